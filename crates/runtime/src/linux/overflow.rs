@@ -2,7 +2,7 @@
 //!
 //! A work-stealing runtime wakes a second thread whenever two tasks are ready, and on a virtual machine a wake-up costs more
 //! than most polls do. So tasks run on the *event loop*, which is the one thread that owns the sockets and timers. While they
-//! need more time than it has, each moves to the *overflow threads* at its next poll, and later it moves back.
+//! need more time than it has, those whose polls are long move to the *overflow threads*, and later they move back.
 
 use std::future::poll_fn;
 use std::io;
@@ -17,11 +17,13 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use super::Linux;
 use crate::{Clock, Instant};
 
-const WINDOW: Duration = Duration::from_millis(10);
+const WINDOW: Duration = Duration::from_millis(20);
 /// Polls may take this percentage of a window on the event loop, which needs the rest for its own system calls.
-const BUSY_PERCENT_MAX: u64 = 80;
+const BUSY_PERCENT_MAX: u64 = 90;
 /// How long tasks stay on the overflow threads after the last window that was too busy.
 const RETURN_DELAY: Duration = Duration::from_millis(50);
+/// A task whose polls are shorter than this stays, since waking another thread for each would save the event loop little.
+const LONG_POLL_MIN: Duration = Duration::from_micros(100);
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
 
@@ -50,27 +52,40 @@ pub(super) fn worker_count() -> usize {
 }
 
 impl Threads {
+    fn spawn(&'static self, work: BoxFuture<'static, ()>) {
+        // A new task may be a TLS handshake, which is over in a few polls.
+        self.place(MovableTask { work, poll_time: LONG_POLL_MIN }, self.load.overflows(Linux.now()));
+    }
+
     /// A task moves by being spawned again. That polls it, and so gives whatever it waits for its new waker.
-    fn spawn(&'static self, mut task: BoxFuture<'static, ()>) {
-        let overflows = self.load.overflows(Linux.now());
+    fn place(&'static self, mut task: MovableTask, overflows: bool) {
         let home = if overflows { self.overflow.handle() } else { &self.event_loop };
+        let poll_time_min = if overflows { LONG_POLL_MIN / 2 } else { LONG_POLL_MIN };
         home.spawn(async move {
             let must_move = poll_fn(|context| {
                 let began = Linux.now();
-                if self.load.overflows(began) != overflows {
+                if (self.load.overflows(began) && task.poll_time >= poll_time_min) != overflows {
                     return Poll::Ready(true);
                 }
                 // Its sockets and timers belong to the event loop wherever it runs.
                 let _entered = overflows.then(|| self.event_loop.enter());
-                let polled = task.as_mut().poll(context);
-                self.load.record_poll(began, Linux.now());
+                let polled = task.work.as_mut().poll(context);
+                let ended = Linux.now();
+                self.load.record_poll(began, ended);
+                task.poll_time = (task.poll_time * 7 + (ended - began)) / 8;
                 polled.map(|()| false)
             });
             if must_move.await {
-                self.spawn(task);
+                self.place(task, !overflows);
             }
         });
     }
+}
+
+struct MovableTask {
+    work: BoxFuture<'static, ()>,
+    /// A moving average.
+    poll_time: Duration,
 }
 
 /// How much time polls have lately taken. Every field is in nanoseconds, and a race between threads only blurs one window.
@@ -120,9 +135,9 @@ mod tests {
             load.overflows(at(millis.end * 1000))
         };
         assert!(!overflows_after(0..500, 600));
-        assert!(overflows_after(500..525, 950));
-        assert!(overflows_after(525..550, 100), "a short lull moved the tasks back");
-        assert!(!overflows_after(550..700, 600));
+        assert!(overflows_after(500..545, 990));
+        assert!(overflows_after(545..570, 100), "a short lull moved the tasks back");
+        assert!(!overflows_after(570..700, 600));
     }
 
     #[test]
