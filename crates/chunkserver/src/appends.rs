@@ -73,6 +73,11 @@ impl InOrder<Append> for Server {
 impl InOrder<Replicate> for Server {
     type Admission = Result<(Arc<Replica>, Credit<DiskId>), Refusal>;
 
+    /// The store copies a short batch as it queues it.
+    fn keeps_short_payloads(&self) -> bool {
+        false
+    }
+
     async fn admit(&self, request: &Replicate, payload_bytes: usize) -> Self::Admission {
         let replica = self.leases.get(request.lease)?;
         replica.primary.as_ref().ok_or(Refusal::NoLease)?.count_batch();

@@ -45,11 +45,10 @@ impl Inbox {
         Ok(taken)
     }
 
-    /// Like [`take`](Self::take), but a short payload is copied. Its request is charged only for its length, and a slice
+    /// Copies a payload that was [taken](Self::take), if it is short. Its request is charged only for its length, and a slice
     /// would keep the whole buffer for as long as the request waits.
-    pub async fn take_to_keep(&mut self, bytes: usize) -> io::Result<BytesMut> {
-        let taken = self.take(bytes).await?;
-        Ok(if bytes < READ_AHEAD_BYTES { BytesMut::from(&taken[..]) } else { taken })
+    pub fn to_keep(taken: BytesMut) -> BytesMut {
+        if taken.len() < READ_AHEAD_BYTES { BytesMut::from(&taken[..]) } else { taken }
     }
 
     /// Discards a payload, holding little of it at a time.

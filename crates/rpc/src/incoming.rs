@@ -203,7 +203,7 @@ impl IncomingConnection {
             Some(account) if bytes > ALLOWANCE_BYTES => Some(self.receive_large(account, bytes).await?),
             _ => None,
         };
-        Ok((with_payload_timeout(self.inbox.take_to_keep(bytes)).await?, reservation))
+        Ok((with_payload_timeout(self.inbox.take(bytes)).await?, reservation))
     }
 
     /// Buffers `bytes`, which take nothing from the budget until the connection's allowance of them has arrived. The first

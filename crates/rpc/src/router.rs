@@ -13,6 +13,7 @@ use protocol::wire::Envelope;
 use protocol::{Principal, Refusal, Request};
 use rustc_hash::FxHashMap;
 
+use crate::inbox::Inbox;
 use crate::incoming::{Dispatch, IncomingConnection};
 use crate::old_clients::OldClients;
 use crate::peer::Recheck;
@@ -44,6 +45,11 @@ pub struct Router {
 /// A handler that takes requests one at a time, in the order in which each connection sent them.
 pub trait InOrder<R: Request>: Send + Sync + 'static {
     type Admission: Send;
+
+    /// Whether a short payload may outlive [`take`](Self::take). If not, it needn't be copied out of the connection's buffer.
+    fn keeps_short_payloads(&self) -> bool {
+        true
+    }
 
     /// Waits until there is room for the payload, which has all arrived, so that a sender that stalls holds none.
     /// Meanwhile the connection isn't read, which pushes back on the sender.
@@ -121,6 +127,7 @@ impl Router {
                         return Ok(());
                     };
                     let (payload, reservation) = incoming.payload(envelope, responder.account()).await?;
+                    let payload = Inbox::to_keep(payload);
                     let share = incoming.share_of(&request, responder.account());
                     if let Err(refusal) = recheck.check(request.access()) {
                         responder.reply(Err(refusal));
@@ -155,6 +162,8 @@ impl Router {
                         return Ok(());
                     };
                     let (payload, _reservation) = incoming.payload(envelope, responder.account()).await?;
+                    let payload =
+                        if service.keeps_short_payloads() { Inbox::to_keep(payload) } else { payload };
                     let admission = service.admit(&request, payload.len()).await;
                     match recheck.check(request.access()) {
                         Ok(()) => service.take(request, payload, admission, responder),
