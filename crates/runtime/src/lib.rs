@@ -18,3 +18,6 @@ pub use failure_detector::FailureDetector;
 pub use host::{Entered, Host, cover, enter, jitter, random, random_below, worker_count};
 pub use linux::overflow_from;
 pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, with_panic_handler, yield_now};
+
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }

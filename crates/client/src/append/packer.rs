@@ -169,7 +169,7 @@ impl Packer {
             self.send(state, frame.finish(), deadline, &mut Some(ack))?;
             return Ok(Ack::alone(first, receiver));
         }
-        let is_predicted = first.0 > 0 && self.after_last_awaited.load(Relaxed) == first.0;
+        let is_predicted = runtime::knob!("PRED", 1) == 1 && first.0 > 0 && self.after_last_awaited.load(Relaxed) == first.0;
         if is_predicted && self.may_send(state.closed_frames, *self.completed_frames.borrow()) {
             self.send(state, frame.finish(), deadline, &mut Some(ack))?;
             return Ok(Ack::alone(first, receiver).reporting_to(self.after_last_awaited.clone()));

@@ -28,6 +28,7 @@ pub fn reuse_threads(idle_timeout: Duration, after_job: fn()) {
 /// Runs `job` on a disk thread. It never waits for another job, which may be on a disk that has hung.
 pub(super) fn spawn(job: impl FnOnce() + Send + 'static) {
     match POOL.get() {
+        Some(pool) if crate::knob!("LIFO", 1) == 0 => drop(tokio::task::spawn_blocking(|| { job(); (pool.after_job)() })),
         Some(pool) => pool.spawn(Box::new(job)),
         None => drop(tokio::task::spawn_blocking(job)),
     }

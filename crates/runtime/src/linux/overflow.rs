@@ -54,13 +54,13 @@ pub(super) fn worker_count() -> usize {
 impl Threads {
     fn spawn(&'static self, work: BoxFuture<'static, ()>) {
         // A new task may be a TLS handshake, which is over in a few polls.
-        self.place(MovableTask { work, poll_time: LONG_POLL_MIN }, self.load.overflows(Linux.now()));
+        self.place(MovableTask { work, poll_time: Duration::from_micros(crate::knob!("LP", 100) as u64) }, self.load.overflows(Linux.now()));
     }
 
     /// A task moves by being spawned again. That polls it, and so gives whatever it waits for its new waker.
     fn place(&'static self, mut task: MovableTask, overflows: bool) {
         let home = if overflows { self.overflow.handle() } else { &self.event_loop };
-        let poll_time_min = if overflows { LONG_POLL_MIN / 2 } else { LONG_POLL_MIN };
+        let poll_time_min = if overflows { Duration::from_micros(crate::knob!("LP", 100) as u64) / 2 } else { Duration::from_micros(crate::knob!("LP", 100) as u64) };
         home.spawn(async move {
             let must_move = poll_fn(|context| {
                 let began = Linux.now();
@@ -108,7 +108,7 @@ impl Load {
         let window = now.saturating_sub(window_began);
         if window >= nanoseconds(WINDOW)
             && self.window_began.compare_exchange(window_began, now, Relaxed, Relaxed).is_ok()
-            && self.busy.swap(0, Relaxed) > window / 100 * BUSY_PERCENT_MAX
+            && self.busy.swap(0, Relaxed) > window / 100 * crate::knob!("BP", 90) as u64
         {
             self.overflows_until.store(now + nanoseconds(RETURN_DELAY), Relaxed);
         }

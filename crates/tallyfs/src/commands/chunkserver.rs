@@ -70,6 +70,8 @@ impl Chunkserver {
         config.store.cache_bytes = self.cache_size.map_or(config.store.cache_bytes, |bytes| bytes as usize);
         config.store.silence_timeout = self.disk_silence_timeout.unwrap_or(config.store.silence_timeout);
         config.store.hang_timeout = self.disk_hang_timeout.unwrap_or(config.store.hang_timeout);
+        config.store.run_bytes = runtime::knob!("RUN", 224) << 20;
+        config.replication.eager_bytes = runtime::knob!("EAGER", 32) << 10;
         let options = chunkserver::StartOptions {
             advertise: self.callers.advertise(&self.listen)?,
             credentials: self
@@ -89,13 +91,13 @@ impl Chunkserver {
         let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
         let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
-        let mut event_loop = node::runtime_builder(Some(NonZero::<usize>::MIN));
-        event_loop.thread_keep_alive(Duration::ZERO).on_thread_park(collect_own_heap);
+        let mut event_loop = node::runtime_builder(NonZero::new(runtime::knob!("T", 1)));
+        event_loop.thread_keep_alive(if runtime::knob!("LIFO", 1) == 1 { Duration::ZERO } else { HEAP_INTERVAL }).on_thread_park(collect_own_heap);
         runtime::disk::reuse_threads(HEAP_INTERVAL, collect_own_heap);
         node::block_on_with(event_loop, async {
-            if threads.get() > 1 {
+            if runtime::knob!("T", 0) == 0 {
                 let mut overflow = Builder::new_multi_thread();
-                overflow.worker_threads(threads.get()).on_thread_park(collect_own_heap);
+                overflow.worker_threads(runtime::knob!("OV", 2).max(threads.get())).on_thread_park(collect_own_heap);
                 runtime::overflow_from(Handle::current(), &mut overflow).context("can't start threads")?;
             }
             serve(options).await
@@ -122,7 +124,7 @@ async fn return_spare_memory() -> Infallible {
     loop {
         runtime::sleep(PURGE_INTERVAL).await;
         runtime::disk::release_buffers();
-        mimalloc::collect(true);
+        if runtime::knob!("PURGE", 1) == 1 { mimalloc::collect(true); }
     }
 }
 

@@ -76,7 +76,7 @@ impl Assignment {
     /// Producers that a fault targets get processes of their own. Readers do too, so that checking bytes
     /// never holds up a send.
     pub fn new(scenario: &Scenario, share: Share, cores: usize, file_limit: usize) -> Self {
-        let budget = Budget { threads: cores.div_ceil(2).clamp(1, 32), sockets: file_limit / 2 };
+        let budget = Budget { threads: runtime::knob!("LT", 0).max(cores.div_ceil(2)), sockets: file_limit / 2 };
         let victims = victims(scenario);
         let mut classes = BTreeMap::<Vec<(usize, usize)>, Vec<ProducerSet>>::new();
         for (group, given) in scenario.producers.iter().enumerate() {
