@@ -63,6 +63,9 @@ pub struct Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         self.disk.state().queue.finish_turn(self.grant, self.began, runtime::now());
+        if self.grant.is_run {
+            crate::append::submit(&self.disk);
+        }
         self.disk.give_turns();
     }
 }

@@ -57,3 +57,12 @@ pub use recovery::{extents_in_index, extents_in_segment};
 pub use state::{Appended, ReplicaInfo};
 pub use store::Store;
 pub use verbatim::Verbatim;
+
+#[macro_export] // KNOB
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()));
+        *V
+    }};
+}

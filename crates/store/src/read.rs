@@ -202,7 +202,9 @@ pub async fn read_one_turn(
     let first_bytes = spans.front().map_or(0, |first| first.length as usize);
     let bytes_max = disk.state().watchdog.scattered_read_bytes_max.max(first_bytes);
     let wanted_bytes = span::wanted_bytes(spans, disk.config.transfer_bytes).min(bytes_max);
-    let begin = |granted_bytes: usize| {
+    let needs_turn =
+        !disk.has_separate_log() || spans.iter().any(|it| matches!(it.place, Place::File { .. }));
+    let mut begin = |granted_bytes: usize| {
         let (disk, taken) = (disk.clone(), span::take_for_one_turn(spans, granted_bytes.min(bytes_max)));
         async move {
             let began = runtime::now();
@@ -211,6 +213,11 @@ pub async fn read_one_turn(
             (taken, read)
         }
     };
+    if !needs_turn {
+        // The queue is for the disk itself, which this read doesn't touch.
+        let reading = begin(wanted_bytes.min(disk.config.piece_bytes() as usize));
+        return disk.watch(Access::Read, runtime::on_disk_thread(reading)).await;
+    }
     let began = runtime::now();
     let read = disk.transfer(class, Access::Read, wanted_bytes, begin).await;
     let pause = disk.state().queue.pause_after(class, began.elapsed(), runtime::now());

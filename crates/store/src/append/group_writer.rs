@@ -117,12 +117,14 @@ impl GroupWriter {
         unfilled.is_empty() || self.old_sums.as_ref().is_some_and(|old| old.are_all_known(unfilled))
     }
 
-    /// Places the next commit group, and decides how it is to be written.
+    /// Places the next commit group, and decides how it is to be written. On a busy disk, `busy_group_bytes` is the mean size
+    /// of recent groups. Filler ahead of long ones would have most of the log written twice.
     pub fn lay_out(
         &mut self,
         runs: BTreeMap<Handle, Run>,
         level: Level,
         follows_confirmed: bool,
+        busy_group_bytes: Option<usize>,
         room: Room,
     ) -> GroupWrite {
         let positions = runs.iter().map(|(handle, it)| (*handle, it.position..it.position + it.length));
@@ -142,7 +144,12 @@ impl GroupWriter {
             self.has_filler(offset, end + LEAD_BYTES as u64) && self.last.bytes() <= LEAD_BYTES;
         let filler_bytes = if is_within_filler || self.last.is_last {
             0
-        } else if (end - offset) as usize <= SHORT_GROUP_BYTES {
+        } else if busy_group_bytes
+            .filter(|_| crate::knob!("K_FILL", 1) == 1)
+            .unwrap_or(0)
+            .max((end - offset) as usize)
+            <= SHORT_GROUP_BYTES
+        {
             (room.usual_bytes as usize / 256).clamp(LEAD_BYTES, FILLER_BYTES_MAX) / BLOCK_BYTES * BLOCK_BYTES
         } else {
             LEAD_BYTES

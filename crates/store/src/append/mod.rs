@@ -16,7 +16,13 @@ use crate::state::{Access, GroupId};
 
 /// Starts as many commit groups as should be in flight now, each on a disk thread.
 pub fn submit(disk: &Arc<Disk>) {
-    while let Some(first) = disk.step(|state| state.poll_write(runtime::now())) {
+    loop {
+        let (first, timer) = disk.step(|state| {
+            let now = runtime::now();
+            (state.poll_write(now), state.poll_write_timer(now))
+        });
+        timer.inspect(|at| submit_at(disk, *at));
+        let Some(first) = first else { return };
         disk.call_begun.notify_one();
         runtime::spawn_on_disk_thread(write_groups(disk.clone(), first));
         submit_later(disk);
@@ -35,6 +41,9 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
             state.handle_written(id, result, now);
             (state.poll_write(now), state.replicas.trim_cache(disk.config.cache_bytes, now))
         });
+        if next.is_none() {
+            disk.give_turns();
+        }
         drop(evicted);
         submit(&disk);
         submit_later(&disk);
@@ -47,13 +56,15 @@ fn submit_later(disk: &Arc<Disk>) {
         let (queue, now) = (&disk.state().queue, runtime::now());
         queue.overlap_at().filter(|at| now < *at && queue.has_backlog(now))
     };
-    if let Some(overlap_at) = overlap_at {
-        let disk = Arc::downgrade(disk);
-        runtime::spawn(async move {
-            runtime::sleep_until(overlap_at).await;
-            disk.upgrade().inspect(submit);
-        });
-    }
+    overlap_at.inspect(|at| submit_at(disk, *at));
+}
+
+fn submit_at(disk: &Arc<Disk>, at: runtime::Instant) {
+    let disk = Arc::downgrade(disk);
+    runtime::spawn(async move {
+        runtime::sleep_until(at).await;
+        disk.upgrade().inspect(submit);
+    });
 }
 
 /// Creates the empty files of new replicas, and removes those that were created ahead and never used.

@@ -1,6 +1,7 @@
 //! What to drain next: which runs from memory, and which segments from the log.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::time::Duration;
 
 use protocol::Handle;
@@ -50,9 +51,14 @@ impl<W> State<W> {
         !self.log.is_separate && self.identity.level.has(Feature::Shelf)
     }
 
+    /// Whether long extents cost little to read back from the log, so that they needn't be kept in memory.
+    pub fn is_log_on_flash(&self) -> bool {
+        self.writes_once() || self.log.is_separate
+    }
+
     pub(super) fn run_limits(&self) -> RunLimits {
         let RunLimits { extent_bytes, total_bytes } = self.run_limits;
-        match self.writes_once() {
+        match self.is_log_on_flash() {
             true => RunLimits { extent_bytes, total_bytes: total_bytes / 4 },
             false => RunLimits { extent_bytes: usize::MAX, total_bytes },
         }
@@ -71,7 +77,7 @@ impl<W> State<W> {
     /// of the log it is no burst, and appends gain more by waiting.
     pub fn begin_draining_runs(&mut self, config: &Config) {
         let log_bytes: u64 = self.log.all().map(|segment| segment.bytes).sum();
-        self.holds_appends_to_runs = !self.writes_once() && log_bytes > config.log_bytes / 2;
+        self.holds_appends_to_runs = !self.is_log_on_flash() && log_bytes > config.log_bytes / 2;
     }
 
     pub fn end_draining_runs(&mut self) {
@@ -86,7 +92,7 @@ impl<W> State<W> {
         let (mut due, mut unwanted) = (Vec::new(), Vec::new());
         for (replica, run) in self.replicas.runs() {
             let Some(reason) = self.reason_to_drain(replica, run, config, now) else { continue };
-            if has_room && (!self.writes_once() || has_many_short_extents(replica, run, config)) {
+            if has_room && (!self.is_log_on_flash() || has_many_short_extents(replica, run, config)) {
                 // Taking the greatest product of size and age makes the fewest writes for a given memory.
                 let worth = run.memory_bytes as u128 * (now - run.began).as_micros();
                 due.push((reason, worth, replica.name.handle, run.memory_bytes));
@@ -122,7 +128,7 @@ impl<W> State<W> {
             Some(RunReason::Idle)
         } else if u64::from(later_segments) * self.log.segment_bytes > config.log_bytes / 8 * 7 {
             Some(RunReason::LogSize)
-        } else if age >= config.drain_delay && (self.writes_once() || !self.is_short_of_memory()) {
+        } else if age >= config.drain_delay && (self.is_log_on_flash() || !self.is_short_of_memory()) {
             Some(RunReason::Old)
         } else if self.is_short_of_memory() {
             Some(RunReason::Memory)
@@ -140,6 +146,39 @@ impl<W> State<W> {
             self.writes_once(),
             now,
         )
+    }
+
+    /// A sound replica's generation, and the consecutive extents to drain that begin with its first in a segment.
+    pub fn stretch_to_drain(
+        &self,
+        handle: Handle,
+        segment: u32,
+        config: &Config,
+    ) -> Option<(u64, Range<u32>)> {
+        let is_sound =
+            |it: &&Replica| it.gap.is_none() && !it.may_be_short() && !self.replicas.is_damaged(handle);
+        let replica = self.replicas.get(handle).filter(is_sound)?;
+        // Bytes of later segments take room in the files, and free none in the log for now.
+        let has_room = self.check_writable().is_ok() && self.space.free_bytes > 2 * self.log.live_bytes();
+        if !has_room
+            || self.locked.contains(&handle)
+            || self.log.has_incomplete_segment()
+            || !self.log.shelf.is_empty()
+        {
+            return None;
+        }
+        let bytes_max = (2 * config.piece_bytes()).max(self.log.segment_bytes as u32 / 4);
+        let mut extents = replica.extents().iter().skip_while(|it| it.segment != segment);
+        let mut positions = extents.next().map(|first| first.position..first.end())?;
+        for next in extents {
+            if next.position != positions.end
+                || next.segment != segment && next.end() - positions.start > bytes_max
+            {
+                break;
+            }
+            positions.end = next.end();
+        }
+        Some((replica.generation, positions))
     }
 
     /// How old a segment must be to be drained from a log that is within its limits, or `None` if the disk has no time to spare.
@@ -187,6 +226,14 @@ impl Log {
         let has_too_many_extents =
             self.drainable().map(|it| it.live_extents).sum::<usize>() > config.log_extents;
         let is_too_large = bytes - self.shelf.usage.0 > config.log_bytes || dead_bytes > free_bytes;
+        // Cleaning such a segment costs less than it saves, since appends are quicker in a recycled file than in a new one.
+        let sparse_divisor =
+            if dead_bytes > live_bytes { crate::knob!("K_SPARSE", 8) } else { SPARSE_DIVISOR };
+        let is_worth_cleaning = |it: &Segment| {
+            it.live_bytes <= it.bytes / sparse_divisor
+                && it.removed_bytes > it.bytes / 2
+                && now - it.closed >= config.drain_delay / 16
+        };
 
         let first = if has_too_many_extents {
             ready().max_by_key(|segment| segment.live_extents)?
@@ -198,6 +245,10 @@ impl Log {
             ready()
                 .min_by_key(|it| live_share(it))
                 .filter(|it| is_too_large || live_share(it) <= mean_share)?
+        } else if self.is_separate && bytes > config.log_bytes / 2 {
+            ready().next()?
+        } else if let Some(sparse) = ready().find(|it| writes_once && is_worth_cleaning(it)) {
+            sparse
         } else {
             let age_min = age_min?;
             let is_tiny = live_bytes <= TINY_LOG_SEGMENTS * self.segment_bytes;
@@ -214,7 +265,7 @@ impl Log {
         let mut segments = vec![first.id.number];
         for next in ready().filter(|it| is_cleaning && it.id.number > first.id.number) {
             if next.live_bytes > room_bytes
-                || live_share(next) > live_share(first) + 1
+                || next.live_bytes * 64 / next.bytes.max(1) > first.live_bytes * 64 / first.bytes.max(1) + 2
                 || !has_long_extents(next, config)
             {
                 break;

@@ -55,7 +55,7 @@ impl<W> State<W> {
     pub fn free_file_for(&mut self, dead: &Segment, config: &Config, now: Instant) -> Option<FreeFile> {
         let is_sound = self.log.free_files.forget(dead.id.number);
         let count = self.log.free_files.free.len() + 1;
-        let room_bytes = if self.log.is_separate { config.log_bytes / 4 } else { self.space.free_bytes / 50 };
+        let room_bytes = if self.log.is_separate { config.log_bytes / 4 } else { self.space.free_bytes / 10 };
         let fits = count <= COUNT_MAX && count as u64 * dead.bytes <= room_bytes;
         let due = (dead.has_removed_since.unwrap_or(now) + config.erase_delay).min(now + LIFETIME_MAX);
         (is_sound && fits && now < due && self.is_recycling(config, now))

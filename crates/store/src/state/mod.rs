@@ -9,6 +9,7 @@ mod health;
 mod medium;
 mod meter;
 mod news;
+mod pacing;
 mod queue;
 mod replicas;
 mod segments;
@@ -32,6 +33,7 @@ use self::cache::RunLimits;
 pub use self::drain_orders::{DrainOrder, RunReason};
 use self::medium::Medium;
 use self::meter::LoadMeter;
+use self::pacing::Pacer;
 pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
 pub use self::segments::{Log, Segment, Stage};
@@ -92,6 +94,7 @@ pub struct State<W> {
     pub drained_bytes_total: u64,
     pub read_bytes_total: u64,
     appends: Appends,
+    pacer: Pacer,
     groups: VecDeque<Group>,
     started_group_count: u64,
     /// Outcomes that the store's user has yet to take.
@@ -148,15 +151,16 @@ impl<W> State<W> {
     ) -> Self {
         Self {
             medium: if log.shelf.is_empty() { Medium::default() } else { Medium::FLASH },
+            queue: Queue::new(config.transfer_bytes, !log.is_separate),
             identity,
             replicas,
             log,
-            queue: Queue::new(config.transfer_bytes),
             watchdog: Watchdog::new(config),
             meter: LoadMeter::new(now),
             drained_bytes_total: 0,
             read_bytes_total: 0,
             appends: Appends::default(),
+            pacer: Pacer::new(now),
             groups: VecDeque::new(),
             started_group_count: 0,
             appended: Vec::new(),
@@ -342,6 +346,9 @@ impl<W> State<W> {
     pub fn poll_write(&mut self, now: Instant) -> Option<(GroupId, u64, GroupWrite)> {
         let limit_bytes =
             self.queue.group_limit(self.appends.waiting_bytes(), now).filter(|_| !self.awaits_memory())?;
+        if self.is_next_group_short() && self.pacer.pause_end(now).is_some() {
+            return None;
+        }
         // After a failed write, the next group must go to a new segment, which it does once that failure is confirmed.
         if self.groups.iter().any(|group| group.is_exclusive || group.result.is_some()) {
             return None;
@@ -352,16 +359,27 @@ impl<W> State<W> {
         if head.is_none_or(|head| self.groups.iter().any(|group| group.segment != head)) {
             return None;
         }
-        let write = self.log.append(self.appends.take_group(limit_bytes), self.identity.level, now);
+        let runs = self.appends.take_group(limit_bytes);
+        let write = self.log.append(runs, self.identity.level, self.pacer.busy_group_bytes(), now);
         let extents = write.table.extents.clone();
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
         let grant = self.queue.start_group(bytes, limit_bytes, now);
+        self.pacer.start_group(extents.iter().map(|(handle, _)| handle.lease.file), bytes, now);
         self.started_group_count += 1;
         let (id, segment, is_exclusive) =
             (self.started_group_count, write.segment.number, write.is_exclusive());
         self.groups.push_back(Group { id, segment, extents, grant, is_exclusive, result: None });
         self.is_active = true;
         Some((id, self.watchdog.begin_steps(Access::Write, write.step_count()), write))
+    }
+
+    fn is_next_group_short(&self) -> bool {
+        (1..self.queue.long_group_bytes()).contains(&self.appends.waiting_bytes())
+    }
+
+    /// When [`poll_write`](Self::poll_write) should be called again, if it is waiting for more appends. Each time is given once.
+    pub fn poll_write_timer(&mut self, now: Instant) -> Option<Instant> {
+        self.is_next_group_short().then(|| self.pacer.poll_timer(now))?
     }
 
     /// A commit group's write has returned. Groups are confirmed in the order of the log.
@@ -371,6 +389,7 @@ impl<W> State<W> {
         while let Some(group) = self.groups.pop_front_if(|group| group.result.is_some()) {
             let result = group.result.expect("it has returned");
             self.queue.finish_group(group.grant, now);
+            self.pacer.finish_group(self.appends.waiting_bytes() > 0 || !self.groups.is_empty());
             match &result {
                 Ok(()) => self.confirm(&group.extents, now),
                 Err(error) => {

@@ -4,6 +4,9 @@
 //! that short, by learning how many bytes the drive gets through in a target time, much as TCP Vegas does for a link.
 //! One such limit is on commit groups, and another on a window that everything else shares. A flood of appends makes
 //! the window's requests late, and so squeezes it down to its floor. Within the window, each [`Class`] has a share.
+//!
+//! On a drive with slow syncs, commit groups and the drain's long writes take turns instead. A group that was queued behind
+//! such a write would have had its appends chosen too early, and its time would shrink the next group for no reason.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -52,9 +55,13 @@ const WINDOW_FACTOR_MAX: usize = 5;
 /// Nobody waits for a routine copy, so beside appends it gets a turn only while the window has less than this in flight.
 const REPAIR_WINDOW_FACTOR_MAX: usize = 2;
 const IDLE_WINDOW_FACTOR_MAX: usize = 32;
-/// How long one write of a run takes. Each costs a spinning disk two seeks besides, so shorter ones would fall behind.
-const RUN_TURN_TIME: Duration = Duration::from_millis(25);
+/// How long the runs that are written together take. Each costs a spinning disk a seek, so shorter turns would fall behind.
+const RUN_TURN_TIME: Duration = Duration::from_millis(35);
 const RUN_FACTOR_MAX: usize = 16;
+/// Each further run in a turn counts for this fraction of it besides its bytes, to allow for its seek.
+const RUN_SEEK_DIVISOR: usize = 5;
+/// A drive whose syncs take this long is taken to serve one request at a time.
+const SERIAL_SYNC_TIME: Duration = Duration::from_millis(4);
 
 /// What a read or a write is for, if it isn't an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +72,7 @@ pub enum Class {
     Tail,
     /// A seal, which such readers wait for.
     Seal,
-    /// The drain of a run from memory. It makes one request at a time, which may be longer than the window.
+    /// The drain of a run from memory. Its requests have a limit of their own, which may be longer than the window.
     Run,
     /// Any other reader.
     Scan,
@@ -102,6 +109,7 @@ pub struct Grant {
     in_flight_bytes: usize,
     /// The limit held it back. Only then does its time say anything about the limit.
     is_limited: bool,
+    pub is_run: bool,
     at: Instant,
 }
 
@@ -150,6 +158,8 @@ impl SyncTime {
 
 pub struct Queue<W> {
     floor_bytes: usize,
+    /// Commit groups go to the same drive as everything else.
+    has_own_log: bool,
     /// Nothing may start, so that a read can be timed.
     pub is_paused: bool,
     /// The bytes of each commit group in flight.
@@ -162,6 +172,11 @@ pub struct Queue<W> {
     last_limited_group: Option<Instant>,
     /// While a drain is forced, the bytes that may still be appended before more must be drained.
     allowance: Option<i64>,
+
+    runs_in_flight: usize,
+    run_bytes_in_flight: usize,
+    /// If a commit group and a run are both waiting, the group goes first.
+    is_group_next: bool,
 
     window_rate: Rate,
     window_bytes_in_flight: usize,
@@ -177,10 +192,11 @@ pub struct Queue<W> {
 }
 
 impl<W> Queue<W> {
-    pub fn new(floor_bytes: usize) -> Self {
+    pub fn new(floor_bytes: usize, has_own_log: bool) -> Self {
         let first_guess = 4.0 * floor_bytes as f64 / GROUP_TIME_MIN.as_secs_f64();
         Self {
             floor_bytes,
+            has_own_log,
             is_paused: false,
             groups: VecDeque::new(),
             group_began: Instant::BOOT,
@@ -189,6 +205,9 @@ impl<W> Queue<W> {
             last_group: None,
             last_limited_group: None,
             allowance: None,
+            runs_in_flight: 0,
+            run_bytes_in_flight: 0,
+            is_group_next: false,
             window_rate: Rate(first_guess / 2.0),
             window_bytes_in_flight: 0,
             bare_sync_time: SyncTime::default(),
@@ -203,11 +222,26 @@ impl<W> Queue<W> {
     /// Where a sync alone takes longer than the usual bound, a group's bytes get as long again.
     fn group_time(&self) -> Duration {
         let sync_time = self.sync_time.estimate();
-        (SYNCS_PER_GROUP * sync_time).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX.max(2 * sync_time))
+        (SYNCS_PER_GROUP * sync_time).clamp(
+            GROUP_TIME_MIN,
+            GROUP_TIME_MAX.max(2 * sync_time) + Duration::from_millis(crate::knob!("K_GROUP", 0)),
+        )
     }
 
     pub fn has_slow_syncs(&self) -> bool {
         self.sync_time.estimate() >= SLOW_SYNC_TIME
+    }
+
+    /// Whether commit groups and runs keep out of each other's way.
+    fn alternates(&self) -> bool {
+        self.has_own_log
+            && (SERIAL_SYNC_TIME..SLOW_SYNC_TIME).contains(&self.sync_time.estimate())
+            && crate::knob!("K_ALT", 1) == 1
+    }
+
+    /// A commit group of this size gains little by being longer.
+    pub fn long_group_bytes(&self) -> usize {
+        2 * self.floor_bytes
     }
 
     /// When a second commit group may start, if just one is in flight.
@@ -220,6 +254,10 @@ impl<W> Queue<W> {
     /// The size at which a commit group is full, if one should be written now.
     pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
         if waiting_bytes == 0 || self.is_paused || self.allowance.is_some_and(|bytes| bytes <= 0) {
+            return None;
+        }
+        let is_run_next = !self.is_group_next && !self.waiting[Class::Run as usize].is_empty();
+        if self.alternates() && (self.runs_in_flight > 0 || is_run_next) {
             return None;
         }
         if self.sync_time.is_stale(now) {
@@ -242,11 +280,13 @@ impl<W> Queue<W> {
         self.groups.push_back(bytes);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
+        // A group that is kept short to time a sync has left the other appends waiting.
+        self.is_group_next = self.sync_time.is_stale(now) && self.sync_time.measured.is_some();
         let is_limited = bytes >= limit_bytes && !self.sync_time.is_stale(now);
         if is_limited {
             self.last_limited_group = Some(now);
         }
-        Grant { bytes, in_flight_bytes: self.groups.iter().sum(), is_limited, at: now }
+        Grant { bytes, in_flight_bytes: self.groups.iter().sum(), is_limited, is_run: false, at: now }
     }
 
     /// Groups finish in the order in which they started.
@@ -271,6 +311,11 @@ impl<W> Queue<W> {
 
     pub fn is_taking_appends(&self, now: Instant) -> bool {
         self.last_group.is_some_and(|last| now - last < MEMORY)
+    }
+
+    /// Whether other requests would delay appends.
+    fn shares_drive_with_appends(&self, now: Instant) -> bool {
+        self.has_own_log && self.is_taking_appends(now)
     }
 
     /// Whether appends have lately had to wait for a later group than the next.
@@ -314,18 +359,38 @@ impl<W> Queue<W> {
 
     /// Where syncs are slow, a request is late whatever its size, and appends lose little more by waiting for it.
     fn window_time(&self, now: Instant) -> Duration {
-        let usual = if self.is_taking_appends(now) { WINDOW_TIME } else { IDLE_WINDOW_TIME };
+        let usual = if self.shares_drive_with_appends(now) { WINDOW_TIME } else { IDLE_WINDOW_TIME };
         usual.max(3 * self.bare_sync_time.estimate())
+    }
+
+    /// How much of the first waiting run may be written now, if any may.
+    fn run_limit(&self) -> Option<usize> {
+        let (_, wanted_bytes) = self.waiting[Class::Run as usize].front()?;
+        let is_turn_over = self.is_group_next && self.runs_in_flight > 0;
+        if self.alternates() && (is_turn_over || !self.groups.is_empty()) {
+            return None;
+        }
+        let turn_bytes =
+            self.group_rate.bytes_in(RUN_TURN_TIME * crate::knob!("K_TURN", 35) as u32 / 35).clamp(
+                self.floor_bytes,
+                RUN_FACTOR_MAX * self.floor_bytes * crate::knob!("K_TURN", 35) as usize / 35,
+            );
+        let taken_bytes = self.run_bytes_in_flight + self.runs_in_flight * turn_bytes / RUN_SEEK_DIVISOR;
+        Some(turn_bytes.saturating_sub(taken_bytes))
+            .filter(|left| *left >= (turn_bytes / 2).min(*wanted_bytes))
     }
 
     /// The next waiter that has its turn, and how much it may transfer.
     pub fn poll_turn(&mut self, now: Instant) -> Option<(W, Grant)> {
-        let waiting_classes =
-            Class::ALL.into_iter().filter(|class| !self.waiting[*class as usize].is_empty());
+        let run_limit = self.run_limit();
+        let waiting_classes = Class::ALL.into_iter().filter(|class| match run_limit {
+            Some(_) => *class == Class::Run,
+            None => *class != Class::Run && !self.waiting[*class as usize].is_empty(),
+        });
         let class =
             waiting_classes.min_by_key(|class| self.served[*class as usize]).filter(|_| !self.is_paused)?;
         let factor_max = match class {
-            _ if !self.is_taking_appends(now) => IDLE_WINDOW_FACTOR_MAX,
+            _ if !self.shares_drive_with_appends(now) => IDLE_WINDOW_FACTOR_MAX,
             Class::Repair => REPAIR_WINDOW_FACTOR_MAX,
             _ => WINDOW_FACTOR_MAX,
         };
@@ -333,13 +398,10 @@ impl<W> Queue<W> {
         let window_bytes = window_bytes.clamp(self.floor_bytes, factor_max * self.floor_bytes);
 
         let wanted_bytes = self.waiting[class as usize].front()?.1;
-        let bytes = wanted_bytes.min(match class {
-            Class::Run => self
-                .group_rate
-                .bytes_in(RUN_TURN_TIME)
-                .clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes),
-            _ => window_bytes.saturating_sub(self.window_bytes_in_flight),
-        });
+        let bytes =
+            wanted_bytes.min(run_limit.unwrap_or(
+                window_bytes.saturating_sub(self.window_bytes_in_flight - self.run_bytes_in_flight),
+            ));
         if class != Class::Run && bytes < wanted_bytes.min(self.floor_bytes.max(window_bytes / 3)) {
             return None;
         }
@@ -348,6 +410,11 @@ impl<W> Queue<W> {
             self.last_repair = Some(now);
         }
         self.window_bytes_in_flight += bytes;
+        if class == Class::Run {
+            self.runs_in_flight += 1;
+            self.run_bytes_in_flight += bytes;
+            self.is_group_next = false;
+        }
         self.virtual_time = self.served[class as usize];
         let is_rescue_waiting = !self.waiting[Class::Rescue as usize].is_empty();
         self.served[class as usize] += bytes as u64 * class.cost_per_byte(is_rescue_waiting);
@@ -358,6 +425,7 @@ impl<W> Queue<W> {
                 bytes,
                 in_flight_bytes,
                 is_limited: class != Class::Run && 2 * in_flight_bytes > window_bytes,
+                is_run: class == Class::Run,
                 at: now,
             },
         ))
@@ -366,9 +434,14 @@ impl<W> Queue<W> {
     /// `began` is when the turn's transfer reached a disk thread, if it was made at all.
     pub fn finish_turn(&mut self, grant: Grant, began: Option<Instant>, now: Instant) {
         self.window_bytes_in_flight -= grant.bytes;
+        if grant.is_run {
+            self.runs_in_flight -= 1;
+            self.run_bytes_in_flight -= grant.bytes;
+            self.is_group_next = true;
+        }
         self.last_turn = now;
         let Some(began) = began.filter(|_| grant.is_limited) else { return };
-        let (time, halvings) = match self.is_taking_appends(now) {
+        let (time, halvings) = match self.shares_drive_with_appends(now) {
             true => (now - grant.at, WINDOW_HALVINGS_BESIDE_APPENDS),
             false => ((now - grant.at).saturating_sub(CPU_WAITS_PER_TURN * (began - grant.at)), HALVINGS),
         };

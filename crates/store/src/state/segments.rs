@@ -309,11 +309,17 @@ impl Log {
     }
 
     /// Lays a commit group out at the end of the head.
-    pub fn append(&mut self, runs: BTreeMap<Handle, Run>, level: Level, now: Instant) -> GroupWrite {
+    pub fn append(
+        &mut self,
+        runs: BTreeMap<Handle, Run>,
+        level: Level,
+        busy_group_bytes: Option<usize>,
+        now: Instant,
+    ) -> GroupWrite {
         let room = self.room();
         let head = self.head.as_mut().expect("a head has been prepared");
         let segment = self.segments.get_mut(&head.number()).expect("the head is listed");
-        let write = head.lay_out(runs, level, segment.groups_in_flight == 0, room);
+        let write = head.lay_out(runs, level, segment.groups_in_flight == 0, busy_group_bytes, room);
         segment.bytes = head.file_bytes();
         segment.groups_in_flight += 1;
         self.last_group = now;

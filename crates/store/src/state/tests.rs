@@ -118,7 +118,7 @@ fn serve(queue: &mut Queue<Class>, count: usize) -> [usize; Class::ALL.len()] {
 
 #[test]
 fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle() {
-    let mut queue = Queue::new(FLOOR_BYTES);
+    let mut queue = Queue::new(FLOOR_BYTES, true);
     queue.push(Class::Drain, FLOOR_BYTES, Class::Drain);
     assert_eq!(serve(&mut queue, 1000)[Class::Drain as usize], 1000 * FLOOR_BYTES);
     for class in [Class::Tail, Class::Scan, Class::Repair, Class::Scrub] {
@@ -133,7 +133,7 @@ fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle(
 
 #[test]
 fn seals_have_a_tails_share_but_give_way_to_a_last_copy() {
-    let mut queue = Queue::new(FLOOR_BYTES);
+    let mut queue = Queue::new(FLOOR_BYTES, true);
     let mut turns_with = |class, count| {
         queue.push(class, FLOOR_BYTES, class);
         let [rescue, tail, seal, ..] = serve(&mut queue, count).map(|bytes| bytes / FLOOR_BYTES);
@@ -149,7 +149,7 @@ fn seals_have_a_tails_share_but_give_way_to_a_last_copy() {
 #[test]
 fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
     const TURN_TIME: Duration = Duration::from_millis(200);
-    let (mut queue, mut now) = (Queue::new(FLOOR_BYTES), START);
+    let (mut queue, mut now) = (Queue::new(FLOOR_BYTES, true), START);
     let (mut drain_asks_at, mut turns) = (Some(now), [0; Class::ALL.len()]);
     queue.push(Class::Repair, usize::MAX, Class::Repair);
     let mut next = queue.poll_turn(now);

@@ -15,6 +15,7 @@ use protocol::frame::Walker;
 use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, Mode};
 
+use super::drain_ahead::drain_replicas_of;
 use crate::disk::{Disk, State};
 use crate::error::is_out_of_space;
 use crate::layout::ReplicaName;
@@ -90,8 +91,16 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     let began = runtime::now();
     let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
     for &number in &order.segments {
+        let mut failed = Vec::new();
+        if disk.has_separate_log() {
+            for (handle, error) in drain_replicas_of(disk, number, order.is_forced).await {
+                failed.push(handle);
+                outcome = outcome.and(Err(error));
+            }
+        }
         let chooses = |state: &State, it: &Replica| {
-            !state.locked.contains(&it.name.handle) && !it.has_gap_before(number)
+            let handle = &it.name.handle;
+            !state.locked.contains(handle) && !it.has_gap_before(number) && !failed.contains(handle)
         };
         let (read, result) =
             read_shares(disk, number, class_of(&order), chooses, |it| note_progress(disk, &order, it)).await;
@@ -126,7 +135,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     outcome
 }
 
-fn class_of(order: &DrainOrder) -> Class {
+pub fn class_of(order: &DrainOrder) -> Class {
     if order.is_forced { Class::Tail } else { Class::Drain }
 }
 
@@ -138,7 +147,7 @@ fn stretches_of(share: &Share) -> Vec<Range<u32>> {
     stretches
 }
 
-async fn drain_share(
+pub async fn drain_share(
     disk: &Arc<Disk>,
     order: &DrainOrder,
     handle: Handle,
@@ -147,7 +156,8 @@ async fn drain_share(
     let (class, stretches) = (class_of(order), Arc::new(stretches_of(&share)));
     if !order.is_forced && disk.state().is_short_of_memory() {
         // A run that overflows memory would cost as much as this share does.
-        let relieved = disk.until(|state| (!state.is_short_of_memory() || state.writes_once()).then_some(()));
+        let relieved =
+            disk.until(|state| (!state.is_short_of_memory() || state.is_log_on_flash()).then_some(()));
         let _ = runtime::timeout(disk.config.check_interval, relieved).await;
     }
     let verifying = async move { (verify(handle, &share), share) };

@@ -1,6 +1,6 @@
 //! Draining runs from memory into their replicas' files, so that the log needn't be read.
 //!
-//! The runs of a round are written one at a time, in long turns between which appends go ahead. Their files are then synced
+//! The runs of a round are written a few at a time, in long turns between which appends go ahead. Their files are then synced
 //! together, which costs the drive about as much as one sync.
 
 use std::collections::VecDeque;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use protocol::Handle;
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
@@ -23,6 +24,8 @@ use crate::state::{Access, Class, RunReason};
 
 /// After a run that could have waited, appends have the disk for this many times as long as it took.
 const PAUSE_FACTOR: u32 = 3;
+/// So many short runs can share a turn.
+const CONCURRENT_RUNS: usize = 4;
 const BLOCK: u32 = BLOCK_BYTES as u32;
 
 /// One run on its way to its file.
@@ -69,8 +72,10 @@ async fn drain_round(disk: &Arc<Disk>, reason: RunReason, handles: Vec<Handle>) 
         _ => runtime::cover("a run is drained from memory"),
     }
     let mut writes = Vec::new();
-    for &handle in &handles {
-        match write_run(disk, handle, reason).await {
+    let write = async |handle| (handle, write_run(disk, handle, reason).await);
+    let mut writing = stream::iter(handles.clone()).map(write).buffer_unordered(CONCURRENT_RUNS);
+    while let Some((handle, written)) = writing.next().await {
+        match written {
             Ok(Some(write)) => writes.push(write),
             failed => give_up(disk, handle, failed.err()),
         }
@@ -119,7 +124,7 @@ async fn write_run(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> io::R
                 io::Result::Ok(Some(unsynced))
             }
         };
-        let access = if reason >= RunReason::LogSize { Access::UnsyncedWrite } else { Access::Write };
+        let access = if reason == RunReason::Idle { Access::UnsyncedWrite } else { Access::Write };
         let written = disk.transfer(Class::Run, access, (end - position) as usize, begin).await?;
         let Some(unsynced) = written else { return Ok(None) };
         write.unsynced = unsynced;
@@ -152,7 +157,7 @@ async fn plan(disk: &Disk, handle: Handle, reason: RunReason) -> Option<(RunWrit
     Some((RunWrite { handle, expected, positions: start..end, unsynced: None, _share: share }, pieces))
 }
 
-/// Returns the file, if it has yet to be synced. Bytes are left in the page cache only if the log is idle or nearly full, since
+/// Returns the file, if it has yet to be synced. Bytes are left in the page cache only if the log is idle, since
 /// an append would wait for all of them at once.
 async fn write_turn(
     path: &Path,
@@ -166,7 +171,7 @@ async fn write_turn(
         return Ok(Some(file));
     }
     file.write_at(positions.start.into(), pieces).await?;
-    if reason >= RunReason::LogSize {
+    if reason == RunReason::Idle {
         return Ok(Some(file));
     }
     file.sync().await.map(|()| None)

@@ -2,6 +2,7 @@
 
 pub mod compact;
 pub mod drain;
+mod drain_ahead;
 pub mod drain_runs;
 pub mod health;
 pub mod scrub_place;

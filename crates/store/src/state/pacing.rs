@@ -1,0 +1,116 @@
+//! Spacing commit groups out while a crowd is appending.
+//!
+//! Flash confirms a write so soon that each group would hold about one record. A group costs about 7 kB of tables, parity and
+//! padding, a sync, and several changes of thread. A few writers that each wait for an answer would only be slowed by a pause,
+//! so groups are spaced out only while many files are being appended to at the same time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use protocol::FileId;
+use runtime::Instant;
+
+/// The least time from the start of one group to the start of the next, in a crowd.
+const GROUP_INTERVAL: Duration = Duration::from_millis(2);
+/// The appends of each period of this length decide how those of the next are treated.
+const PERIOD: Duration = Duration::from_millis(250);
+const CROWD_FILES_MIN: usize = 48;
+/// Appends count as concurrent if at least one group in this many follows closely on the one before.
+const CLOSE_GROUP_DIVISOR: usize = 4;
+
+#[derive(Default)]
+struct Period {
+    /// No more are kept than it takes to make a crowd.
+    files: BTreeSet<FileId>,
+    bytes: usize,
+    group_count: usize,
+    /// How many of the groups had an append that came before the previous group had been confirmed.
+    close_group_count: usize,
+}
+
+impl Period {
+    fn is_concurrent(&self) -> bool {
+        self.close_group_count > self.group_count / CLOSE_GROUP_DIVISOR
+    }
+}
+
+pub struct Pacer {
+    previous: Period,
+    current: Period,
+    period_began: Instant,
+    last_group: Instant,
+    /// When the timer that was last asked for goes off.
+    timer: Instant,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            previous: Period::default(),
+            current: Period::default(),
+            period_began: now,
+            last_group: now,
+            timer: now,
+        }
+    }
+
+    pub fn start_group(&mut self, files: impl Iterator<Item = FileId>, bytes: usize, now: Instant) {
+        if now - self.period_began >= PERIOD {
+            let ended = std::mem::take(&mut self.current);
+            self.previous = if now - self.last_group < PERIOD { ended } else { Period::default() };
+            self.period_began = now;
+        }
+        if self.current.files.len() < CROWD_FILES_MIN {
+            self.current.files.extend(files);
+        }
+        self.current.bytes += bytes;
+        self.current.group_count += 1;
+        self.last_group = now;
+    }
+
+    pub fn finish_group(&mut self, are_appends_waiting: bool) {
+        self.current.close_group_count += usize::from(are_appends_waiting);
+    }
+
+    /// The mean size of recent groups, if appends have been waiting for each other.
+    pub fn busy_group_bytes(&self) -> Option<usize> {
+        self.previous.is_concurrent().then(|| self.previous.bytes / self.previous.group_count)
+    }
+
+    /// The time until which a short group should wait for more appends, if it should.
+    pub fn pause_end(&self, now: Instant) -> Option<Instant> {
+        let is_crowded = self.previous.is_concurrent() && self.previous.files.len() >= CROWD_FILES_MIN;
+        Some(self.last_group + GROUP_INTERVAL * crate::knob!("K_PACE", 2) as u32 / 2)
+            .filter(|end| is_crowded && now < *end)
+    }
+
+    /// The end of the present pause, for the first caller alone.
+    pub fn poll_timer(&mut self, now: Instant) -> Option<Instant> {
+        let end = self.pause_end(now).filter(|end| *end > self.timer)?;
+        self.timer = end;
+        Some(end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a pause follows a second of groups, one each millisecond, which take the files in turn.
+    fn pauses_after(pacer: &mut Pacer, file_count: u64, is_concurrent: bool) -> bool {
+        for step in 0..1000 {
+            let now = pacer.last_group + Duration::from_millis(1);
+            pacer.start_group([FileId(step % file_count)].into_iter(), 1000, now);
+            pacer.finish_group(is_concurrent);
+        }
+        pacer.pause_end(pacer.last_group).is_some()
+    }
+
+    #[test]
+    fn only_concurrent_appends_to_many_files_are_made_to_wait() {
+        let mut pacer = Pacer::new(Instant::BOOT);
+        assert!(pauses_after(&mut pacer, 100, true));
+        assert!(!pauses_after(&mut pacer, 100, false));
+        assert!(!pauses_after(&mut pacer, 16, true));
+    }
+}
