@@ -4,6 +4,7 @@
 //! link, rename or removal is durable only once [`sync_dir`] has returned for the directory that changed.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -88,6 +89,11 @@ pub trait File: Send + Sync {
 
     /// Makes each read through this handle fetch only what it asks for. The kernel's readahead can be megabytes.
     fn disable_readahead(&self) -> Io<()> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
+    /// Starts fetching these ranges into the page cache, so that the drive can work on all of them at once.
+    fn prefetch(&self, _ranges: Vec<Range<u64>>) -> Io<()> {
         Box::pin(std::future::ready(Ok(())))
     }
 

@@ -90,6 +90,18 @@ impl Drop for ReplicaGuard<'_> {
     }
 }
 
+/// The sole right to drain one replica. It holds up no seal or removal.
+pub struct DrainGuard {
+    disk: Arc<Disk>,
+    handle: Handle,
+}
+
+impl Drop for DrainGuard {
+    fn drop(&mut self) {
+        self.disk.change(|state| state.draining.remove(&self.handle));
+    }
+}
+
 /// A call that the watchdog counts as pending, until this is dropped.
 struct Pending<'a> {
     disk: &'a Disk,
@@ -223,6 +235,11 @@ impl Disk {
     pub fn try_lock(&self, handle: Handle) -> Option<ReplicaGuard<'_>> {
         let is_ours = self.state().locked.insert(handle);
         is_ours.then(|| ReplicaGuard { disk: self, handle })
+    }
+
+    pub async fn begin_draining(self: &Arc<Self>, handle: Handle) -> DrainGuard {
+        self.until(|state| state.draining.insert(handle).then_some(())).await;
+        DrainGuard { disk: self.clone(), handle }
     }
 
     /// Closes a replica, and waits until nothing more will be appended to it.

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::fs;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSlice};
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -267,6 +269,15 @@ impl File for OpenFile {
 
     fn disable_readahead(&self) -> Io<()> {
         self.call(|file| Ok(rustix::fs::fadvise(file, 0, None, Advice::Random)?))
+    }
+
+    fn prefetch(&self, ranges: Vec<Range<u64>>) -> Io<()> {
+        self.call(move |file| {
+            for range in ranges.into_iter().filter(|it| !it.is_empty()) {
+                rustix::fs::fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::WillNeed)?;
+            }
+            Ok(())
+        })
     }
 
     fn lock(&self) -> Io<()> {

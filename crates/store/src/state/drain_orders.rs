@@ -77,7 +77,9 @@ impl<W> State<W> {
     /// of the log it is no burst, and appends gain more by waiting.
     pub fn begin_draining_runs(&mut self, config: &Config) {
         let log_bytes: u64 = self.log.all().map(|segment| segment.bytes).sum();
-        self.holds_appends_to_runs = !self.is_log_on_flash() && log_bytes > config.log_bytes / 2;
+        self.queue.is_log_filling = log_bytes > config.log_bytes / 2;
+        self.holds_appends_to_runs = !self.is_log_on_flash() && self.queue.is_log_filling;
+        self.queue.are_runs_overflowing = self.replicas.cache.run_bytes > self.run_limits().total_bytes / 16 * 14;
     }
 
     pub fn end_draining_runs(&mut self) {
@@ -112,6 +114,15 @@ impl<W> State<W> {
             }
         }
         Some((reason, handles))
+    }
+
+    /// Whether some of a segment's extents are about to be drained from memory, which costs far less than reading them.
+    pub fn has_due_run_in(&self, segment: u32, config: &Config, now: Instant) -> bool {
+        let is_due = |(replica, run): (&Replica, &MemoryRun)| {
+            replica.run_at(run.start(), segment).next().is_some()
+                && self.reason_to_drain(replica, run, config, now) == Some(RunReason::LogSize)
+        };
+        self.holds_appends_to_runs && self.replicas.runs().any(is_due)
     }
 
     fn reason_to_drain(

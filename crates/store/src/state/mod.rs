@@ -115,6 +115,8 @@ pub struct State<W> {
     shrinking: BTreeSet<Handle>,
     /// Those of them whose ends have proved to follow a torn write, each with where it is to be cut.
     due_cuts: BTreeMap<Handle, u32>,
+    /// The replicas that one of the two drains is writing. The other waits, since it would spoil that work.
+    pub draining: BTreeSet<Handle>,
     /// The next health check is to record the replicas' lengths.
     pub has_unrecorded_lengths: bool,
     /// The files of copies that were dropped unfinished.
@@ -174,6 +176,7 @@ impl<W> State<W> {
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
             shrinking: BTreeSet::new(),
+            draining: BTreeSet::new(),
             due_cuts: BTreeMap::new(),
             has_unrecorded_lengths: true,
             abandoned: Vec::new(),

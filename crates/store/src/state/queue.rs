@@ -173,6 +173,11 @@ pub struct Queue<W> {
     /// While a drain is forced, the bytes that may still be appended before more must be drained.
     allowance: Option<i64>,
 
+    /// The runs have nearly filled their memory, so their turns are longer.
+    pub are_runs_overflowing: bool,
+    /// The log is on its way to its limit, so the drain of its segments doesn't give way to runs.
+    pub is_log_filling: bool,
+    last_run: Option<Instant>,
     runs_in_flight: usize,
     run_bytes_in_flight: usize,
     /// If a commit group and a run are both waiting, the group goes first.
@@ -205,6 +210,7 @@ impl<W> Queue<W> {
             last_group: None,
             last_limited_group: None,
             allowance: None,
+are_runs_overflowing: false, is_log_filling: false,            last_run: None,
             runs_in_flight: 0,
             run_bytes_in_flight: 0,
             is_group_next: false,
@@ -230,6 +236,21 @@ impl<W> Queue<W> {
 
     pub fn has_slow_syncs(&self) -> bool {
         self.sync_time.estimate() >= SLOW_SYNC_TIME
+    }
+
+    /// Whether the drive is taken up by commit groups and runs in turn.
+    fn is_alternating(&self, now: Instant) -> bool {
+        self.alternates() && self.is_taking_appends(now) && self.last_run.is_some_and(|last| now - last < MEMORY)
+    }
+
+    /// Whether a routine drain of segments is to go slowly. Any run that it crowded out would only add to its own work.
+    pub fn does_drain_give_way(&self, now: Instant) -> bool {
+        self.is_alternating(now) && !self.is_log_filling
+    }
+
+    /// In a flood, appends wait for many turns in any case, so longer ones with fewer seeks serve them sooner.
+    fn turn_factor(&self, now: Instant) -> u32 {
+        if self.is_alternating(now) && self.has_backlog(now) { crate::knob!("K_F", 3) as u32 } else { 1 }
     }
 
     /// Whether commit groups and runs keep out of each other's way.
@@ -268,7 +289,7 @@ impl<W> Queue<W> {
         }
         // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
         let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
-        let limit = self.group_rate.bytes_in(self.group_time());
+        let limit = self.group_rate.bytes_in(self.group_time() * self.turn_factor(now));
         (self.groups.is_empty() || may_overlap)
             .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
     }
@@ -293,9 +314,10 @@ impl<W> Queue<W> {
     pub fn finish_group(&mut self, grant: Grant, now: Instant) {
         self.groups.pop_front();
         let time = now - mem::replace(&mut self.group_began, now);
+        if crate::knob!("K_T", 0) == 1 { eprintln!("{:.3} G {}K {:?} lim {} est {:?} rate {:.0}", (now - Instant::BOOT).as_secs_f64(), grant.bytes >> 7, time.as_millis(), grant.is_limited, self.sync_time.estimate().as_millis(), self.group_rate.0 / 125e3); } // TRACE
         let is_short = grant.bytes <= self.floor_bytes || self.sync_time.is_stale(grant.at);
         if grant.is_limited {
-            self.group_rate.record(grant.bytes, time, self.group_time(), HALVINGS);
+            self.group_rate.record(grant.bytes, time, self.group_time() * self.turn_factor(now), HALVINGS);
         } else if is_short && grant.in_flight_bytes == grant.bytes {
             let sample = time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 2);
             self.sync_time.record(sample, now);
@@ -342,6 +364,7 @@ impl<W> Queue<W> {
         let is_repairing = self.last_repair.is_some_and(|last| now - last < MEMORY);
         let factor = match class {
             Class::Scrub if is_repairing || self.is_taking_appends(now) => SCRUB_PAUSE_FACTOR,
+            Class::Drain if self.does_drain_give_way(now) => SCRUB_PAUSE_FACTOR,
             Class::Drain if is_repairing => DRAIN_PAUSE_FACTOR,
             _ => 0,
         };
@@ -364,7 +387,7 @@ impl<W> Queue<W> {
     }
 
     /// How much of the first waiting run may be written now, if any may.
-    fn run_limit(&self) -> Option<usize> {
+    fn run_limit(&self, now: Instant) -> Option<usize> {
         let (_, wanted_bytes) = self.waiting[Class::Run as usize].front()?;
         let is_turn_over = self.is_group_next && self.runs_in_flight > 0;
         if self.alternates() && (is_turn_over || !self.groups.is_empty()) {
@@ -375,6 +398,8 @@ impl<W> Queue<W> {
                 self.floor_bytes,
                 RUN_FACTOR_MAX * self.floor_bytes * crate::knob!("K_TURN", 35) as usize / 35,
             );
+        let turn_bytes = turn_bytes * self.turn_factor(now) as usize;
+        let turn_bytes = if self.are_runs_overflowing { turn_bytes * crate::knob!("K_O", 3) as usize / 2 } else { turn_bytes };
         let taken_bytes = self.run_bytes_in_flight + self.runs_in_flight * turn_bytes / RUN_SEEK_DIVISOR;
         Some(turn_bytes.saturating_sub(taken_bytes))
             .filter(|left| *left >= (turn_bytes / 2).min(*wanted_bytes))
@@ -382,7 +407,7 @@ impl<W> Queue<W> {
 
     /// The next waiter that has its turn, and how much it may transfer.
     pub fn poll_turn(&mut self, now: Instant) -> Option<(W, Grant)> {
-        let run_limit = self.run_limit();
+        let run_limit = self.run_limit(now);
         let waiting_classes = Class::ALL.into_iter().filter(|class| match run_limit {
             Some(_) => *class == Class::Run,
             None => *class != Class::Run && !self.waiting[*class as usize].is_empty(),
@@ -411,6 +436,7 @@ impl<W> Queue<W> {
         }
         self.window_bytes_in_flight += bytes;
         if class == Class::Run {
+            self.last_run = Some(now);
             self.runs_in_flight += 1;
             self.run_bytes_in_flight += bytes;
             self.is_group_next = false;
@@ -434,6 +460,7 @@ impl<W> Queue<W> {
     /// `began` is when the turn's transfer reached a disk thread, if it was made at all.
     pub fn finish_turn(&mut self, grant: Grant, began: Option<Instant>, now: Instant) {
         self.window_bytes_in_flight -= grant.bytes;
+        if crate::knob!("K_T", 0) == 1 { eprintln!("{:.3}   run={} {}K {:?}", (now - Instant::BOOT).as_secs_f64(), grant.is_run, grant.bytes >> 7, (now - grant.at).as_millis()); } // TRACE
         if grant.is_run {
             self.runs_in_flight -= 1;
             self.run_bytes_in_flight -= grant.bytes;

@@ -91,6 +91,10 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     let began = runtime::now();
     let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
     for &number in &order.segments {
+        if order.is_forced {
+            let runs_drained = disk.until(|state| (!state.has_due_run_in(number, &disk.config, runtime::now())).then_some(()));
+            let _ = runtime::timeout(disk.config.check_interval * RETRY_CHECKS, runs_drained).await;
+        }
         let mut failed = Vec::new();
         if disk.has_separate_log() {
             for (handle, error) in drain_replicas_of(disk, number, order.is_forced).await {
@@ -103,7 +107,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
             !state.locked.contains(handle) && !it.has_gap_before(number) && !failed.contains(handle)
         };
         let (read, result) =
-            read_shares(disk, number, class_of(&order), chooses, |it| note_progress(disk, &order, it)).await;
+            read_shares(disk, number, class_of(disk, &order), chooses, |it| note_progress(disk, &order, it)).await;
         outcome = outcome.and(result);
         for (handle, Share { generation, pieces }) in read {
             shares
@@ -114,7 +118,8 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
         }
     }
     let writes = stream::iter(shares).map(|(handle, share)| drain_share(disk, &order, handle, share));
-    let mut writes = writes.buffer_unordered(CONCURRENT_REPLICAS);
+    let gives_way = disk.state().queue.does_drain_give_way(runtime::now()) && !order.is_forced;
+    let mut writes = writes.buffer_unordered(if gives_way { 1 } else { CONCURRENT_REPLICAS });
     while let Some(written) = writes.next().await {
         outcome = outcome.and(written);
     }
@@ -135,8 +140,12 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     outcome
 }
 
-pub fn class_of(order: &DrainOrder) -> Class {
-    if order.is_forced { Class::Tail } else { Class::Drain }
+pub fn class_of(disk: &Disk, order: &DrainOrder) -> Class {
+    match order.is_forced {
+        true if disk.has_separate_log() || crate::knob!("K_FRUN", 1) == 0 => Class::Tail,
+        true => Class::Run,
+        false => Class::Drain,
+    }
 }
 
 /// The stretches of consecutive bytes in a share, in order of position.
@@ -153,7 +162,7 @@ pub async fn drain_share(
     handle: Handle,
     share: Share,
 ) -> Result<(), StoreError> {
-    let (class, stretches) = (class_of(order), Arc::new(stretches_of(&share)));
+    let (class, stretches) = (class_of(disk, order), Arc::new(stretches_of(&share)));
     if !order.is_forced && disk.state().is_short_of_memory() {
         // A run that overflows memory would cost as much as this share does.
         let relieved =
@@ -169,6 +178,7 @@ pub async fn drain_share(
     {
         return Err(error);
     }
+    let _draining = disk.begin_draining(handle).await;
     loop {
         let wanted_bytes = pieces.iter().map(|(_, piece)| piece.len()).sum();
         let begin = |granted_bytes| {
@@ -193,7 +203,13 @@ pub async fn drain_share(
                 Some(written)
             }
         };
-        match disk.transfer(class, Access::Write, wanted_bytes, begin).await {
+        let began = runtime::now();
+        let written = disk.transfer(class, Access::Write, wanted_bytes, begin).await;
+        if disk.state().queue.does_drain_give_way(runtime::now()) {
+            let pause = disk.state().queue.pause_after(class, began.elapsed(), runtime::now());
+            runtime::sleep(pause).await;
+        }
+        match written {
             Some(Ok(bytes)) => {
                 disk.state().drained_bytes_total += bytes as u64;
                 note_progress(disk, order, bytes);

@@ -22,7 +22,7 @@ const CONCURRENT_REPLICAS: usize = 3;
 /// Drains a long stretch of each sound replica that has bytes in a segment. Returns those that failed, each with its error.
 pub async fn drain_replicas_of(disk: &Arc<Disk>, segment: u32, is_forced: bool) -> Vec<(Handle, StoreError)> {
     let order = DrainOrder { segments: vec![segment], is_forced, credit_factor: 1 };
-    let class = class_of(&order);
+    let class = class_of(disk, &order);
     let handles: BTreeSet<_> =
         disk.state().log.get(segment).iter().flat_map(|it| &it.runs).map(|(handle, _)| *handle).collect();
     let begin_reading = |handle| {

@@ -17,7 +17,7 @@ use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
 use super::drain::{rename_drained_replicas, take_front, verify};
 use crate::append;
-use crate::disk::{Disk, ReplicaGuard};
+use crate::disk::{Disk, DrainGuard, ReplicaGuard};
 use crate::error::is_out_of_space;
 use crate::read::Share;
 use crate::state::{Access, Class, RunReason};
@@ -25,7 +25,7 @@ use crate::state::{Access, Class, RunReason};
 /// After a run that could have waited, appends have the disk for this many times as long as it took.
 const PAUSE_FACTOR: u32 = 3;
 /// So many short runs can share a turn.
-const CONCURRENT_RUNS: usize = 4;
+const CONCURRENT_RUNS: usize = 8;
 const BLOCK: u32 = BLOCK_BYTES as u32;
 
 /// One run on its way to its file.
@@ -39,6 +39,7 @@ struct RunWrite {
     unsynced: Option<Arc<dyn File>>,
     /// Held so that the memory isn't freed under the state's lock.
     _share: Share,
+    _guard: DrainGuard,
 }
 
 pub async fn run(disk: Arc<Disk>) {
@@ -73,7 +74,7 @@ async fn drain_round(disk: &Arc<Disk>, reason: RunReason, handles: Vec<Handle>) 
     }
     let mut writes = Vec::new();
     let write = async |handle| (handle, write_run(disk, handle, reason).await);
-    let mut writing = stream::iter(handles.clone()).map(write).buffer_unordered(CONCURRENT_RUNS);
+    let mut writing = stream::iter(handles.clone()).map(write).buffer_unordered(crate::knob!("K_C", CONCURRENT_RUNS as u64) as usize);
     while let Some((handle, written)) = writing.next().await {
         match written {
             Ok(Some(write)) => writes.push(write),
@@ -137,12 +138,13 @@ async fn write_run(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> io::R
 }
 
 /// Also returns the pieces that are yet to be written. It is `None` if there are none, or if they have rotted in memory.
-async fn plan(disk: &Disk, handle: Handle, reason: RunReason) -> Option<(RunWrite, VecDeque<(u32, Bytes)>)> {
+async fn plan(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> Option<(RunWrite, VecDeque<(u32, Bytes)>)> {
+    let guard = disk.begin_draining(handle).await;
     let (share, expected, drained_end, may_leave_tail) = {
         let state = disk.state();
         let replica = state.replicas.get(handle).filter(|it| !it.name.is_whole && it.gap.is_none())?;
         let share = Share { generation: replica.generation, pieces: replica.run_pieces() };
-        let may_leave_tail = reason == RunReason::Memory && state.is_open(handle);
+        let may_leave_tail = reason == RunReason::Memory && state.is_open(handle) && replica.run.as_ref()?.began.elapsed().as_secs() < crate::knob!("K_TAIL", 1000);
         (share, (replica.generation, replica.unlock_count), replica.run.as_ref()?.drained_end, may_leave_tail)
     };
     let (start, mut end) =
@@ -154,7 +156,7 @@ async fn plan(disk: &Disk, handle: Handle, reason: RunReason) -> Option<(RunWrit
     let share = runtime::on_disk_thread(async move { verify(handle, &share).ok().map(|()| share) }).await?;
     let mut pieces = share.pieces.clone();
     take_front(&mut pieces, drained_end.saturating_sub(start) as usize);
-    Some((RunWrite { handle, expected, positions: start..end, unsynced: None, _share: share }, pieces))
+    Some((RunWrite { handle, expected, positions: start..end, unsynced: None, _share: share, _guard: guard }, pieces))
 }
 
 /// Returns the file, if it has yet to be synced. Bytes are left in the page cache only if the log is idle, since

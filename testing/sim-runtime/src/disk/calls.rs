@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -186,7 +187,12 @@ impl State {
         let latency = if call == Call::Sync { &self.latency.sync } else { &self.latency.call };
         let latency = self.timeline.random.time(latency.clone());
         if call == Call::Sync && self.write_bytes_per_second.is_some() {
-            self.transfers_end_at = self.transfers_end_at.max(starts_at) + latency;
+            let may_share = |last: &Range<Duration>| starts_at < last.start && last.end == self.transfers_end_at;
+            if !self.last_shared_sync.as_ref().is_some_and(may_share) {
+                starts_at = starts_at.max(self.transfers_end_at);
+                self.transfers_end_at = starts_at + latency;
+                self.last_shared_sync.iter_mut().for_each(|last| *last = starts_at..self.transfers_end_at);
+            }
             return self.transfers_end_at;
         }
         starts_at + latency

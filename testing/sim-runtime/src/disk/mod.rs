@@ -47,6 +47,8 @@ struct State {
     /// The true time at which the reads and writes that have begun will all have been transferred.
     transfers_end_at: Duration,
     seek_time: Duration,
+    /// When the last sync in that queue begins and ends, if syncs are shared.
+    last_shared_sync: Option<Range<Duration>>,
     /// The file that was last read or written, and the range in it.
     head: (Weak<Mutex<Contents>>, RangeInclusive<usize>),
     reads: u64,
@@ -109,6 +111,7 @@ impl Volume {
             write_bytes_per_second: None,
             transfers_end_at: Duration::ZERO,
             seek_time: Duration::ZERO,
+            last_shared_sync: None,
             head: (Weak::new(), 0..=0),
             reads: 0,
             bytes_read: 0,
@@ -237,6 +240,11 @@ impl Volume {
     /// begins within it.
     pub fn set_seek_time(&self, time: Duration) {
         self.0.lock().seek_time = time;
+    }
+
+    /// Lets a sync share the one before it, if that is last in the drive's queue and has yet to begin, as Linux does.
+    pub fn share_syncs(&self) {
+        self.0.lock().last_shared_sync = Some(Range::default());
     }
 
     /// How many reads have succeeded.

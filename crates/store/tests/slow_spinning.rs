@@ -1,0 +1,145 @@
+//! What one spinning disk sustains under appends to 300 files, in simulated time.
+//!
+//! The disk is the lab's: 150 MB/s, and 8 ms for a seek or a sync. Every size and rate is divided by `SCALE`.
+
+#[allow(dead_code)]
+#[path = "store/sample.rs"]
+mod sample;
+
+use std::cell::RefCell;
+use std::path::Path;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::frame::Header;
+use protocol::level::Level;
+use protocol::{Sequence, WriterId};
+use sim_runtime::DiskLatency;
+use tallyfs_store::Config;
+
+use crate::sample::{Sample, TestStore};
+
+const SCALE: usize = 8;
+const FILES: usize = 300;
+const CHUNK_BYTES: u32 = (64 << 20) / SCALE as u32;
+/// No more appends than this are in flight, so an offered rate that is too high is a closed loop.
+const WRITERS: usize = 600;
+const SEEK_TIME: Duration = Duration::from_millis(8);
+
+#[derive(Clone, Copy)]
+struct Load {
+    offered_mb_s: f64,
+    seconds: u64,
+    log_mib: u64,
+    is_log_on_flash: bool,
+}
+
+/// The figures of the appends that were sent after the first 20 s.
+#[derive(Debug)]
+struct Measured {
+    mb_s: f64,
+    p99: Duration,
+    longest: Duration,
+}
+
+fn config(load: Load) -> Config {
+    let usual = Config::default();
+    Config {
+        log_dir: load.is_log_on_flash.then(|| "/ssd".into()),
+        log_bytes: (load.log_mib << 20) / SCALE as u64,
+        segment_bytes: usual.segment_bytes / SCALE as u64,
+        cache_bytes: usual.cache_bytes / SCALE,
+        run_bytes: usual.run_bytes / SCALE,
+        transfer_bytes: usual.transfer_bytes / SCALE,
+        ..usual
+    }
+}
+
+fn uniform() -> f64 {
+    (runtime::random() >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// Makes a sample hold only its file's next frame.
+fn advance(sample: &mut Sample, record_bytes: usize) {
+    if sample.whole().length > CHUNK_BYTES {
+        *sample = Sample::in_file(sample.handle.lease.file.0, sample.handle.index.0 + 1, []);
+    }
+    let payload = runtime::random().to_le_bytes().repeat(record_bytes / 8);
+    let mut digest = sample.whole();
+    let header = Header::record(WriterId(1), Sequence(0), &payload).placed(sample.handle, digest.length);
+    digest.add(&header);
+    sample.frames = vec![[&header.encode()[..], &payload].concat().into()];
+    sample.prefixes = vec![*sample.prefixes.last().unwrap(), digest];
+}
+
+/// Sends records of 1 to 256 KiB at random times, to files that are chosen by Zipf's law.
+async fn offer(store: &TestStore, load: Load) -> Measured {
+    let mut files = Vec::from_iter((1..=FILES as u64).map(|file| Sample::in_file(file, 0, [])));
+    let weights = Vec::from_iter((1..=FILES).map(|rank| (1..=rank).map(|it| (it as f64).powf(-env("ZIPF", 1.0))).sum::<f64>()));
+    let mean_bytes = 1024.0 * 255.0 / 256f64.ln();
+    let began = runtime::now();
+    let window = began + Duration::from_secs(env("FROM", 20.0) as u64)..began + Duration::from_secs(load.seconds);
+    let answers = RefCell::new(Vec::new());
+    let (mut in_flight, mut due) = (FuturesUnordered::new(), began);
+    let mut shown = began; // TRACE
+    while runtime::now() < window.end {
+        if shown.elapsed().as_secs() >= 5 && env("TRACE", 0.0) > 0.0 { shown = runtime::now(); let s = store.stats(); eprintln!("{:?} log {} live {} drained {} lag {:?}", began.elapsed().as_secs(), s.log_bytes >> 17, s.log_live_bytes >> 17, s.drained_bytes_total >> 17, due.elapsed()); } // TRACE
+        let generation = began.elapsed().as_secs() / 5; // TRACE
+        if env("ROT", 0.0) > 0.0 && files[0].handle.lease.file.0 != 1 + 1000 * generation { files = Vec::from_iter((1..=FILES as u64).map(|file| Sample::in_file(file + 1000 * generation, 0, []))); if generation >= 2 { let s = (**store).clone(); runtime::spawn(async move { runtime::sleep(Duration::from_secs_f64(env("ROT", 0.0))).await; s.delete_all((1..=FILES as u64).map(|f| Sample::in_file(f + 1000 * (generation - 2), 0, []).handle)).await.unwrap(); }) } } // TRACE
+        let pick = uniform() * weights[FILES - 1];
+        let file = &mut files[weights.partition_point(|it| *it < pick)];
+        let record_bytes = 1024.0 * 256f64.powf(uniform());
+        advance(file, record_bytes as usize / SCALE);
+        let (appending, sent, answers) = (file.append(store, 0), runtime::now(), &answers);
+        if file.whole().length > CHUNK_BYTES {
+            store.close(file.handle);
+        }
+        in_flight.push(async move {
+            appending.await.unwrap();
+            answers.borrow_mut().push((sent.elapsed(), sent, record_bytes));
+        });
+        if in_flight.len() == WRITERS {
+            in_flight.next().await;
+        }
+        due = due + Duration::from_secs_f64(-(1.0 - uniform()).ln() * mean_bytes / (load.offered_mb_s * 1e6));
+        if runtime::now() < due {
+            let _ = runtime::timeout_at(due, async { while in_flight.next().await.is_some() {} }).await;
+            runtime::sleep_until(due).await;
+        }
+    }
+    in_flight.count().await;
+    let mut answers = answers.take();
+    answers.retain(|(_, sent, _)| window.contains(sent));
+    answers.sort_unstable_by_key(|(wait, ..)| *wait);
+    Measured {
+        mb_s: answers.iter().map(|it| it.2).sum::<f64>() / 1e6 / (window.end - window.start).as_secs_f64(),
+        p99: answers[answers.len() * 99 / 100].0,
+        longest: answers[answers.len() - 1].0,
+    }
+}
+
+fn measure(load: Load) -> Measured {
+    sim_runtime::run(env("SEED", 0.0) as u64, async move |world| {
+        let machine = world.machine("a");
+        let disk = machine.disk();
+        machine.mount("/ssd");
+        disk.set_latency(DiskLatency { sync: SEEK_TIME..=SEEK_TIME, ..DiskLatency::default() });
+        disk.set_seek_time(SEEK_TIME.mul_f64(env("SEEK", 1.0)));
+        disk.set_read_rate(Some(150_000_000 / SCALE as u64));
+        disk.set_write_rate(Some(150_000_000 / SCALE as u64));
+        disk.share_syncs();
+        let offering = async move {
+            let store = TestStore::open(Path::new("/disk"), config(load)).await.unwrap();
+            store.raise_level(Level::NEWEST).await.unwrap();
+            offer(&store, load).await
+        };
+        machine.run(offering).await
+    })
+}
+
+fn env(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }
+#[test]
+fn experiment() {
+    eprintln!("{:?}", measure(Load { offered_mb_s: env("RATE", 30.0), seconds: env("SECS", 80.0) as u64, log_mib: env("LOG", 1e6) as u64, is_log_on_flash: env("SSD", 0.0) > 0.0 }));
+}
