@@ -202,7 +202,8 @@ pub async fn read_one_turn(
     let first_bytes = spans.front().map_or(0, |first| first.length as usize);
     let bytes_max = disk.state().watchdog.scattered_read_bytes_max.max(first_bytes);
     let is_prefetched = source == Source::Cache && disk.state().is_log_on_flash();
-    let scattered_bytes = if is_prefetched { disk.config.piece_bytes() as usize } else { disk.config.transfer_bytes };
+    let scattered_bytes =
+        if is_prefetched { disk.config.piece_bytes() as usize } else { disk.config.transfer_bytes };
     let wanted_bytes = span::wanted_bytes(spans, scattered_bytes).min(bytes_max);
     let needs_turn =
         !disk.has_separate_log() || spans.iter().any(|it| matches!(it.place, Place::File { .. }));

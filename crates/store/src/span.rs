@@ -167,11 +167,11 @@ pub async fn read_spans(
                 if !segment.as_ref().is_some_and(|(open, _)| Arc::ptr_eq(open, path)) {
                     match open_for_reading(path, mode).await {
                         Ok(file) => {
- if mode == Mode::Read {
- prefetch(&*file, path, spans).await;
- }
- segment = Some((path, file));
- }
+                            if mode == Mode::Read {
+                                prefetch(&*file, path, spans).await;
+                            }
+                            segment = Some((path, file));
+                        }
                         Err(error) => {
                             pieces.push(Bytes::new());
                             return (pieces, Some(first.failed(0, BLOCK_BYTES, error)));
@@ -213,7 +213,8 @@ pub async fn read_spans(
 async fn prefetch(file: &dyn File, segment: &PinnedSegment, spans: &[Span]) {
     let is_in_segment = |span: &Span| span.segment().is_some_and(|it| Arc::ptr_eq(it, segment));
     let reads = spans.chunk_by(|span, next| span.gap_to(next).is_some()).filter(|it| is_in_segment(&it[0]));
-    let ranges = Vec::from_iter(reads.map(|it| it[0].offset() as u64..(it[0].offset() + covered_bytes(it)) as u64));
+    let ranges =
+        Vec::from_iter(reads.map(|it| it[0].offset() as u64..(it[0].offset() + covered_bytes(it)) as u64));
     if ranges.len() > 1 {
         // The reads themselves report any error.
         let _ = file.prefetch(ranges).await;

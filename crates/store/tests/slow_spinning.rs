@@ -76,17 +76,13 @@ fn advance(sample: &mut Sample, record_bytes: usize) {
 /// Sends records of 1 to 256 KiB at random times, to files that are chosen by Zipf's law.
 async fn offer(store: &TestStore, load: Load) -> Measured {
     let mut files = Vec::from_iter((1..=FILES as u64).map(|file| Sample::in_file(file, 0, [])));
-    let weights = Vec::from_iter((1..=FILES).map(|rank| (1..=rank).map(|it| (it as f64).powf(-env("ZIPF", 1.0))).sum::<f64>()));
+    let weights = Vec::from_iter((1..=FILES).map(|rank| (1..=rank).map(|it| 1.0 / it as f64).sum::<f64>()));
     let mean_bytes = 1024.0 * 255.0 / 256f64.ln();
     let began = runtime::now();
-    let window = began + Duration::from_secs(env("FROM", 20.0) as u64)..began + Duration::from_secs(load.seconds);
+    let window = began + Duration::from_secs(20)..began + Duration::from_secs(load.seconds);
     let answers = RefCell::new(Vec::new());
     let (mut in_flight, mut due) = (FuturesUnordered::new(), began);
-    let mut shown = began; // TRACE
     while runtime::now() < window.end {
-        if shown.elapsed().as_secs() >= 5 && env("TRACE", 0.0) > 0.0 { shown = runtime::now(); let s = store.stats(); eprintln!("{:?} log {} live {} drained {} lag {:?}", began.elapsed().as_secs(), s.log_bytes >> 17, s.log_live_bytes >> 17, s.drained_bytes_total >> 17, due.elapsed()); } // TRACE
-        let generation = began.elapsed().as_secs() / 5; // TRACE
-        if env("ROT", 0.0) > 0.0 && files[0].handle.lease.file.0 != 1 + 1000 * generation { files = Vec::from_iter((1..=FILES as u64).map(|file| Sample::in_file(file + 1000 * generation, 0, []))); if generation >= 2 { let s = (**store).clone(); runtime::spawn(async move { runtime::sleep(Duration::from_secs_f64(env("ROT", 0.0))).await; s.delete_all((1..=FILES as u64).map(|f| Sample::in_file(f + 1000 * (generation - 2), 0, []).handle)).await.unwrap(); }) } } // TRACE
         let pick = uniform() * weights[FILES - 1];
         let file = &mut files[weights.partition_point(|it| *it < pick)];
         let record_bytes = 1024.0 * 256f64.powf(uniform());
@@ -120,12 +116,12 @@ async fn offer(store: &TestStore, load: Load) -> Measured {
 }
 
 fn measure(load: Load) -> Measured {
-    sim_runtime::run(env("SEED", 0.0) as u64, async move |world| {
+    sim_runtime::run(0, async move |world| {
         let machine = world.machine("a");
         let disk = machine.disk();
         machine.mount("/ssd");
         disk.set_latency(DiskLatency { sync: SEEK_TIME..=SEEK_TIME, ..DiskLatency::default() });
-        disk.set_seek_time(SEEK_TIME.mul_f64(env("SEEK", 1.0)));
+        disk.set_seek_time(SEEK_TIME);
         disk.set_read_rate(Some(150_000_000 / SCALE as u64));
         disk.set_write_rate(Some(150_000_000 / SCALE as u64));
         disk.share_syncs();
@@ -134,12 +130,31 @@ fn measure(load: Load) -> Measured {
             store.raise_level(Level::NEWEST).await.unwrap();
             offer(&store, load).await
         };
-        machine.run(offering).await
+        let measured = machine.run(offering).await;
+        println!("{measured:?}");
+        measured
     })
 }
 
-fn env(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }
+const STEADY: Load = Load { offered_mb_s: 30.0, seconds: 80, log_mib: 1 << 20, is_log_on_flash: false };
+
 #[test]
-fn experiment() {
-    eprintln!("{:?}", measure(Load { offered_mb_s: env("RATE", 30.0), seconds: env("SECS", 80.0) as u64, log_mib: env("LOG", 1e6) as u64, is_log_on_flash: env("SSD", 0.0) > 0.0 }));
+fn the_drain_keeps_up_with_a_steady_load_without_stalling_it() {
+    let measured = measure(STEADY);
+    assert!(
+        measured.p99 < Duration::from_millis(250) && measured.longest < Duration::from_millis(500),
+        "{measured:?}"
+    );
+}
+
+#[test]
+fn a_flood_that_has_filled_the_log_gets_a_fifth_of_the_disks_speed() {
+    let measured = measure(Load { offered_mb_s: 200.0, log_mib: 1024, ..STEADY });
+    assert!(measured.mb_s > 30.0, "{measured:?}");
+}
+
+#[test]
+fn with_its_log_on_flash_the_disk_takes_90_mb_s_within_50_ms() {
+    let measured = measure(Load { offered_mb_s: 90.0, log_mib: 2048, is_log_on_flash: true, ..STEADY });
+    assert!(measured.mb_s > 88.0 && measured.p99 < Duration::from_millis(50), "{measured:?}");
 }

@@ -274,7 +274,12 @@ impl File for OpenFile {
     fn prefetch(&self, ranges: Vec<Range<u64>>) -> Io<()> {
         self.call(move |file| {
             for range in ranges.into_iter().filter(|it| !it.is_empty()) {
-                rustix::fs::fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::WillNeed)?;
+                rustix::fs::fadvise(
+                    file,
+                    range.start,
+                    NonZeroU64::new(range.end - range.start),
+                    Advice::WillNeed,
+                )?;
             }
             Ok(())
         })

@@ -79,7 +79,8 @@ impl<W> State<W> {
         let log_bytes: u64 = self.log.all().map(|segment| segment.bytes).sum();
         self.queue.is_log_filling = log_bytes > config.log_bytes / 2;
         self.holds_appends_to_runs = !self.is_log_on_flash() && self.queue.is_log_filling;
-        self.queue.are_runs_overflowing = self.replicas.cache.run_bytes > self.run_limits().total_bytes / 16 * 14;
+        self.queue.are_runs_overflowing =
+            self.replicas.cache.run_bytes > self.run_limits().total_bytes / 16 * 14;
     }
 
     pub fn end_draining_runs(&mut self) {

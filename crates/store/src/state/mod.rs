@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::path::PathBuf;
 
-use protocol::{ChunkDigest, Handle, Version};
+use protocol::{ChunkDigest, Handle, LogPosition, Version};
 use runtime::Instant;
 use runtime::disk::Space;
 
@@ -86,6 +86,8 @@ struct Group {
 
 pub struct State<W> {
     pub identity: Identity,
+    /// The newest log position that anybody has asked to have saved in the identity file.
+    pub wanted_log_position: Option<LogPosition>,
     pub replicas: Replicas,
     pub log: Log,
     pub queue: Queue<W>,
@@ -155,6 +157,7 @@ impl<W> State<W> {
             medium: if log.shelf.is_empty() { Medium::default() } else { Medium::FLASH },
             queue: Queue::new(config.transfer_bytes, !log.is_separate),
             identity,
+            wanted_log_position: None,
             replicas,
             log,
             watchdog: Watchdog::new(config),

@@ -56,10 +56,12 @@ const WINDOW_FACTOR_MAX: usize = 5;
 const REPAIR_WINDOW_FACTOR_MAX: usize = 2;
 const IDLE_WINDOW_FACTOR_MAX: usize = 32;
 /// How long the runs that are written together take. Each costs a spinning disk a seek, so shorter turns would fall behind.
-const RUN_TURN_TIME: Duration = Duration::from_millis(35);
+const RUN_TURN_TIME: Duration = Duration::from_millis(40);
 const RUN_FACTOR_MAX: usize = 16;
 /// Each further run in a turn counts for this fraction of it besides its bytes, to allow for its seek.
 const RUN_SEEK_DIVISOR: usize = 5;
+/// In a flood, appends wait for many turns in any case, so turns that are this many times as long serve them sooner.
+const FLOOD_TURN_FACTOR: u32 = 3;
 /// A drive whose syncs take this long is taken to serve one request at a time.
 const SERIAL_SYNC_TIME: Duration = Duration::from_millis(4);
 
@@ -210,7 +212,9 @@ impl<W> Queue<W> {
             last_group: None,
             last_limited_group: None,
             allowance: None,
-are_runs_overflowing: false, is_log_filling: false,            last_run: None,
+            are_runs_overflowing: false,
+            is_log_filling: false,
+            last_run: None,
             runs_in_flight: 0,
             run_bytes_in_flight: 0,
             is_group_next: false,
@@ -228,10 +232,7 @@ are_runs_overflowing: false, is_log_filling: false,            last_run: None,
     /// Where a sync alone takes longer than the usual bound, a group's bytes get as long again.
     fn group_time(&self) -> Duration {
         let sync_time = self.sync_time.estimate();
-        (SYNCS_PER_GROUP * sync_time).clamp(
-            GROUP_TIME_MIN,
-            GROUP_TIME_MAX.max(2 * sync_time) + Duration::from_millis(crate::knob!("K_GROUP", 0)),
-        )
+        (SYNCS_PER_GROUP * sync_time).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX.max(2 * sync_time))
     }
 
     pub fn has_slow_syncs(&self) -> bool {
@@ -240,7 +241,9 @@ are_runs_overflowing: false, is_log_filling: false,            last_run: None,
 
     /// Whether the drive is taken up by commit groups and runs in turn.
     fn is_alternating(&self, now: Instant) -> bool {
-        self.alternates() && self.is_taking_appends(now) && self.last_run.is_some_and(|last| now - last < MEMORY)
+        self.alternates()
+            && self.is_taking_appends(now)
+            && self.last_run.is_some_and(|last| now - last < MEMORY)
     }
 
     /// Whether a routine drain of segments is to go slowly. Any run that it crowded out would only add to its own work.
@@ -248,16 +251,13 @@ are_runs_overflowing: false, is_log_filling: false,            last_run: None,
         self.is_alternating(now) && !self.is_log_filling
     }
 
-    /// In a flood, appends wait for many turns in any case, so longer ones with fewer seeks serve them sooner.
     fn turn_factor(&self, now: Instant) -> u32 {
-        if self.is_alternating(now) && self.has_backlog(now) { crate::knob!("K_F", 3) as u32 } else { 1 }
+        if self.is_alternating(now) && self.has_backlog(now) { FLOOD_TURN_FACTOR } else { 1 }
     }
 
     /// Whether commit groups and runs keep out of each other's way.
     fn alternates(&self) -> bool {
-        self.has_own_log
-            && (SERIAL_SYNC_TIME..SLOW_SYNC_TIME).contains(&self.sync_time.estimate())
-            && crate::knob!("K_ALT", 1) == 1
+        self.has_own_log && (SERIAL_SYNC_TIME..SLOW_SYNC_TIME).contains(&self.sync_time.estimate())
     }
 
     /// A commit group of this size gains little by being longer.
@@ -314,7 +314,6 @@ are_runs_overflowing: false, is_log_filling: false,            last_run: None,
     pub fn finish_group(&mut self, grant: Grant, now: Instant) {
         self.groups.pop_front();
         let time = now - mem::replace(&mut self.group_began, now);
-        if crate::knob!("K_T", 0) == 1 { eprintln!("{:.3} G {}K {:?} lim {} est {:?} rate {:.0}", (now - Instant::BOOT).as_secs_f64(), grant.bytes >> 7, time.as_millis(), grant.is_limited, self.sync_time.estimate().as_millis(), self.group_rate.0 / 125e3); } // TRACE
         let is_short = grant.bytes <= self.floor_bytes || self.sync_time.is_stale(grant.at);
         if grant.is_limited {
             self.group_rate.record(grant.bytes, time, self.group_time() * self.turn_factor(now), HALVINGS);
@@ -393,13 +392,12 @@ are_runs_overflowing: false, is_log_filling: false,            last_run: None,
         if self.alternates() && (is_turn_over || !self.groups.is_empty()) {
             return None;
         }
-        let turn_bytes =
-            self.group_rate.bytes_in(RUN_TURN_TIME * crate::knob!("K_TURN", 35) as u32 / 35).clamp(
-                self.floor_bytes,
-                RUN_FACTOR_MAX * self.floor_bytes * crate::knob!("K_TURN", 35) as usize / 35,
-            );
+        let turn_bytes = self
+            .group_rate
+            .bytes_in(RUN_TURN_TIME)
+            .clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes);
         let turn_bytes = turn_bytes * self.turn_factor(now) as usize;
-        let turn_bytes = if self.are_runs_overflowing { turn_bytes * crate::knob!("K_O", 3) as usize / 2 } else { turn_bytes };
+        let turn_bytes = if self.are_runs_overflowing { turn_bytes * 3 / 2 } else { turn_bytes };
         let taken_bytes = self.run_bytes_in_flight + self.runs_in_flight * turn_bytes / RUN_SEEK_DIVISOR;
         Some(turn_bytes.saturating_sub(taken_bytes))
             .filter(|left| *left >= (turn_bytes / 2).min(*wanted_bytes))
@@ -460,7 +458,6 @@ are_runs_overflowing: false, is_log_filling: false,            last_run: None,
     /// `began` is when the turn's transfer reached a disk thread, if it was made at all.
     pub fn finish_turn(&mut self, grant: Grant, began: Option<Instant>, now: Instant) {
         self.window_bytes_in_flight -= grant.bytes;
-        if crate::knob!("K_T", 0) == 1 { eprintln!("{:.3}   run={} {}K {:?}", (now - Instant::BOOT).as_secs_f64(), grant.is_run, grant.bytes >> 7, (now - grant.at).as_millis()); } // TRACE
         if grant.is_run {
             self.runs_in_flight -= 1;
             self.run_bytes_in_flight -= grant.bytes;

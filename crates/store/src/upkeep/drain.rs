@@ -92,7 +92,8 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
     for &number in &order.segments {
         if order.is_forced {
-            let runs_drained = disk.until(|state| (!state.has_due_run_in(number, &disk.config, runtime::now())).then_some(()));
+            let runs_drained = disk
+                .until(|state| (!state.has_due_run_in(number, &disk.config, runtime::now())).then_some(()));
             let _ = runtime::timeout(disk.config.check_interval * RETRY_CHECKS, runs_drained).await;
         }
         let mut failed = Vec::new();
@@ -107,7 +108,8 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
             !state.locked.contains(handle) && !it.has_gap_before(number) && !failed.contains(handle)
         };
         let (read, result) =
-            read_shares(disk, number, class_of(disk, &order), chooses, |it| note_progress(disk, &order, it)).await;
+            read_shares(disk, number, class_of(disk, &order), chooses, |it| note_progress(disk, &order, it))
+                .await;
         outcome = outcome.and(result);
         for (handle, Share { generation, pieces }) in read {
             shares
@@ -142,7 +144,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
 
 pub fn class_of(disk: &Disk, order: &DrainOrder) -> Class {
     match order.is_forced {
-        true if disk.has_separate_log() || crate::knob!("K_FRUN", 1) == 0 => Class::Tail,
+        true if disk.has_separate_log() => Class::Tail,
         true => Class::Run,
         false => Class::Drain,
     }

@@ -74,7 +74,7 @@ async fn drain_round(disk: &Arc<Disk>, reason: RunReason, handles: Vec<Handle>) 
     }
     let mut writes = Vec::new();
     let write = async |handle| (handle, write_run(disk, handle, reason).await);
-    let mut writing = stream::iter(handles.clone()).map(write).buffer_unordered(crate::knob!("K_C", CONCURRENT_RUNS as u64) as usize);
+    let mut writing = stream::iter(handles.clone()).map(write).buffer_unordered(CONCURRENT_RUNS);
     while let Some((handle, written)) = writing.next().await {
         match written {
             Ok(Some(write)) => writes.push(write),
@@ -138,13 +138,17 @@ async fn write_run(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> io::R
 }
 
 /// Also returns the pieces that are yet to be written. It is `None` if there are none, or if they have rotted in memory.
-async fn plan(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> Option<(RunWrite, VecDeque<(u32, Bytes)>)> {
+async fn plan(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    reason: RunReason,
+) -> Option<(RunWrite, VecDeque<(u32, Bytes)>)> {
     let guard = disk.begin_draining(handle).await;
     let (share, expected, drained_end, may_leave_tail) = {
         let state = disk.state();
         let replica = state.replicas.get(handle).filter(|it| !it.name.is_whole && it.gap.is_none())?;
         let share = Share { generation: replica.generation, pieces: replica.run_pieces() };
-        let may_leave_tail = reason == RunReason::Memory && state.is_open(handle) && replica.run.as_ref()?.began.elapsed().as_secs() < crate::knob!("K_TAIL", 1000);
+        let may_leave_tail = reason == RunReason::Memory && state.is_open(handle);
         (share, (replica.generation, replica.unlock_count), replica.run.as_ref()?.drained_end, may_leave_tail)
     };
     let (start, mut end) =
@@ -156,7 +160,10 @@ async fn plan(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> Option<(Ru
     let share = runtime::on_disk_thread(async move { verify(handle, &share).ok().map(|()| share) }).await?;
     let mut pieces = share.pieces.clone();
     take_front(&mut pieces, drained_end.saturating_sub(start) as usize);
-    Some((RunWrite { handle, expected, positions: start..end, unsynced: None, _share: share, _guard: guard }, pieces))
+    Some((
+        RunWrite { handle, expected, positions: start..end, unsynced: None, _share: share, _guard: guard },
+        pieces,
+    ))
 }
 
 /// Returns the file, if it has yet to be synced. Bytes are left in the page cache only if the log is idle, since

@@ -187,7 +187,8 @@ impl State {
         let latency = if call == Call::Sync { &self.latency.sync } else { &self.latency.call };
         let latency = self.timeline.random.time(latency.clone());
         if call == Call::Sync && self.write_bytes_per_second.is_some() {
-            let may_share = |last: &Range<Duration>| starts_at < last.start && last.end == self.transfers_end_at;
+            let may_share =
+                |last: &Range<Duration>| starts_at < last.start && last.end == self.transfers_end_at;
             if !self.last_shared_sync.as_ref().is_some_and(may_share) {
                 starts_at = starts_at.max(self.transfers_end_at);
                 self.transfers_end_at = starts_at + latency;
