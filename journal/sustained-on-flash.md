@@ -41,3 +41,26 @@ The cores were 85% idle, and no function of ours took over 2% of the rest. The l
 ## A cold reader
 
 A read now has the kernel fetch all of its extents in a segment at once. `disk/cold-file-fast-undrained` made 841 MB/s on an idle machine. On a busy one it made about 300 both before and after, so the change's own gain is unproven.
+
+## Runs with chunks of 4 MiB
+
+[Three ladders](../docs/performance.md#a-continuous-load) on a further VM all held 160 MB/s with level logs, and missed at 220. Beside them, another process made a durable write of 4 KiB every 10 ms.
+Its writes that took over 20 ms added up to at most 54 ms in any 10 s at 160 MB/s, and to as much as 358 ms at 220, when the disk was taking 740 MB/s. So the disk itself stalls at that rate, though we haven't shown that this is all of the p99.
+The p99 of 12 to 14 ms at 110 MB/s suggests that the runs above had slower VMs, but the larger chunks may be the cause instead. BookKeeper's three runs in this sitting were cut off by our own time limit, and gave no figures.
+
+## The older code
+
+These were alternating runs of commit `ca02ff3`, which the table calls "now", and 0.1.0. The roofline was 256 MB/s.
+
+    scripts/bench sustained --chunk-size 32MiB --rate 100 --slo-ms 0 --warmup 90
+    TALLYFS_SERVERS=OLD_BINARY scripts/bench sustained --chunk-size 32MiB --rate 100 --slo-ms 0 --warmup 65 --seconds 30
+
+| At 100 MB/s | Now, over 60 s | 0.1.0, over 30 s | Target |
+|---|---|---|---|
+| p99, ms | 10, 45, 10 | 221, 24, 106 | 50 |
+| p50, ms | 3.4, 3.8, 3.5 | 24, 3.8, 3.9 | |
+| Bytes written for each byte appended | 4.7, 4.7, 4.7 | 4.1, 5.2, 5.2 | 3.6, **missed** |
+| Bytes read for each | 0.4, 0.4, 0.4 | 0.9, 1.0, 1.1 | |
+| The servers' CPU, s/GB | 37, 37, 37 | 31, 35, 34 | 15, **missed** |
+| The largest server's memory, MiB | 503, 491, 491 | 280, 309, 284 | 512 |
+| Bytes that the logs gained for each | **3.1, 3.3, 3.0** | -0.2, 0.0, 0.1 | Under 0.3 |
