@@ -39,6 +39,6 @@ primary's answers. A token may move 100 leases at once, for a gateway that loses
 | | |
 |---|---|
 | Filling a primary's table of writers | A hand-over for each 262,144 records or requests, of that file alone, with no blame. It is left unlimited: delaying the next lease would stall the file's honest writers |
-| Reporting a commit mark | It counts only with [the primary's tag](bug-L29-a-seal-from-one-old-image.md#fix), so it is true, and holds up no seal that has all that was committed |
+| Reporting a commit mark | It counts only with [the primary's tag](bugs/L29-a-seal-from-one-old-image.md#fix), so it is true, and holds up no seal that has all that was committed |
 | Removing files | It takes the admin right, and blames nobody |
 | Overloading a disk | A flood can still make a replica slow, which its peers report, and that does count against the server. It has the back-off for lateness, and nothing more |

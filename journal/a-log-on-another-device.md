@@ -16,7 +16,7 @@ BookKeeper answers this with a journal on a device of its own. But a disk and it
 | How is an old log known? | The stamp alone, in both places | Not enough. An old image of the *disk* frees the segments of replicas that it doesn't know, before any stamp is written, and the real disk then comes back to an empty log with the right stamp |
 | | The stamp, and a session that each start replaces | **Chosen.** The session is in file names, so a full disk still opens |
 | What does a lost log mean? | A new state for the disk | Rejected |
-| | A segment of zeros is added | **Chosen.** That is the erased end of [H76](bug-H76-zeros-at-the-end-of-one-log.md), so seals, alarms and `repair give-up` already know it, and the doubt outlasts restarts |
+| | A segment of zeros is added | **Chosen.** That is the erased end of [H76](bugs/H76-zeros-at-the-end-of-one-log.md), so seals, alarms and `repair give-up` already know it, and the doubt outlasts restarts |
 | How is a log moved? | Drain it first | Rejected. A full disk can't drain, and neither can an incomplete segment |
 | | Copy it at the start | **Chosen** |
 
@@ -32,7 +32,7 @@ If the disk had already recorded the replica's length, it knows that it lost a f
 
 ## What is left
 
-- An independent check lost two log devices of an open chunk in one power cut. The seal then waits for an operator, which is [H63](bug-H63-an-erased-log-beside-a-lost-disk.md). A lost log could answer as a new disk does, but then an SSD that is only mounted late, beside one old image, would end the chunk short.
+- An independent check lost two log devices of an open chunk in one power cut. The seal then waits for an operator, which is [H63](bugs/H63-an-erased-log-beside-a-lost-disk.md). A lost log could answer as a new disk does, but then an SSD that is only mounted late, beside one old image, would end the chunk short.
 - The log of a disk that has died stays on the SSD, with its records, until an operator removes it.
 - The watchdog sees one disk and not two devices. A platter that hangs while its log takes appends is noticed only once a call has taken `--disk-hang-timeout`.
 - The lab can put the log outside its modelled disk, but its faults don't reach the log there.

@@ -15,13 +15,13 @@ It costs memory and waiting during an outage. Such a batch counts against its to
 After an outage of over two minutes, a record may be resent beyond the default `--resend-window`. A consumer that trims to its cursor may then get an error, where it used to get a duplicate in silence.
 
 A batch without a number has no fix. Its retry is byte for byte the same as a new batch of equal lines, which must be stored if it gets 200 (promise 55 of [the frozen list](../testing/promises/PROMISES.md)), and which would get 503 for ever if it were refused (56).
-[W33](bug-W33-a-retry-at-another-gateway.md) has since moved the memory of numbered batches from the gateway to the coordinators. A batch that is in doubt now holds up only its own producer.
+[W33](bugs/W33-a-retry-at-another-gateway.md) has since moved the memory of numbered batches from the gateway to the coordinators. A batch that is in doubt now holds up only its own producer.
 
 ## A tail that resumed from an offset repeated records: fixed
 
 There were two causes.
 
-- **The tail read a chunk that then shrank.** [W10](bug-W10-cursors-after-a-second-seal.md) made a JSON tail wait for the seal to be finalized, with only a unit test. `test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank` now
+- **The tail read a chunk that then shrank.** [W10](bugs/W10-cursors-after-a-second-seal.md) made a JSON tail wait for the seal to be finalized, with only a unit test. `test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank` now
   shows it on real processes. A second tail, which allows repeats, is its control, and does get the record twice.
 - **The first copy of a resent record was trimmed or lost between the two tails.** The second tail was a new reader, and so gave the second copy. A tail with `from` is now taken to continue another that gave everything below that offset, and stops with 410 as
   one with a cursor does. `test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_is_trimmed` failed before that. The cost is that a first tail which starts just there needs `seek=true` or `allow_repeats=true`.
@@ -38,9 +38,9 @@ Kafka's idempotent producer escapes this only by taking a new id at each start, 
 
 The window is as narrow as the promise allows: the token, the file, the name, the number and every record must be equal, within ten minutes. It is also loud, since the reply has `Tallyfs-Repeat: true`, and the gateway logs a warning and counts it.
 `test_only_the_same_batch_for_the_same_file_counts_as_a_repeat` shows that any other batch is stored, and `test_equal_batches_are_all_appended_without_a_sequence_and_counted_as_repeats_under_one` shows the drop and its count.
-It is listed as [L41](bug-L41-restarted-numbering.md).
+It is listed as [L41](bugs/L41-restarted-numbering.md).
 
 ## Review
 
-An independent review broke the first fix twice, since it went on with a whole batch after its 503 ([W34](bug-W34-a-batch-held-after-its-503.md), [W35](bug-W35-the-rest-of-a-batch-came-late.md)). It read the fix of resumed tails, and ran its tests.
+An independent review broke the first fix twice, since it went on with a whole batch after its 503 ([W34](bugs/W34-a-batch-held-after-its-503.md), [W35](bugs/W35-the-rest-of-a-batch-came-late.md)). It read the fix of resumed tails, and ran its tests.
 Both arguments that no fix exists hold. A repeated batch without a number breaks no promise, and a dropped batch does, so only that is a known issue.

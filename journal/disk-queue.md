@@ -43,7 +43,7 @@ On the fast disk, one group in flight gave 937, 758 and 642 MB/s flat out, and t
 | A turn reads one run, or 256 KiB of scattered extents; target 20 ms | 78, 50, 50 | 392, 412, 373 |
 | The same with 14 ms | 64, 51, 53 | 372, 386, 372 |
 
-Each extent of a turn waited behind a commit group, so the window counted bytes that weren't on the drive. We chose 16 ms. [H38](bug-H38-repair-and-scans-beside-appends.md) later steadied the window, and made it 19 ms.
+Each extent of a turn waited behind a commit group, so the window counted bytes that weren't on the drive. We chose 16 ms. [H38](bugs/H38-repair-and-scans-beside-appends.md) later steadied the window, and made it 19 ms.
 
 **Shares aren't enough for work that can wait.** A copy asks for its next turn only when the last has ended, so a scrub or the drain got every other turn whatever its share. And on a spinning disk even the window's floor cost appends two seeks for each group.
 So a routine scrub pauses for thirty times as long as it ran while there are appends or repair, and the drain for twice as long during repair.

@@ -5,7 +5,7 @@
 ## The problem
 
 With 20,000 open files on twelve servers, one death ends about 4,000 leases. Each took two reports, two or three entries, three or more fences and three notifications, and then three adoptions, a copy and two more entries to finalize.
-Each of those was a task or two on the leader. Appends stalled for 6 to 15 s, and Raft's own tasks [starved](bug-H170-failovers-starve-raft.md).
+Each of those was a task or two on the leader. Appends stalled for 6 to 15 s, and Raft's own tasks [starved](bugs/H170-failovers-starve-raft.md).
 
 ## The options
 

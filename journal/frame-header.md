@@ -2,7 +2,7 @@
 
 **Chosen:** one fixed header of 48 bytes, where it was 36. It has room for a position, a pack of up to 4,096 records, a codec, keys and headers, payloads of up to
 4 MiB, and a pad with a payload. Until those are built, each new field has one lawful value. [The format](../docs/reference/chunk-format.md#frames) has the layout.
-The word that was kept for a position has since gone to [a keyed tag](bug-W22-a-frame-hidden-in-a-record.md).
+The word that was kept for a position has since gone to [a keyed tag](bugs/W22-a-frame-hidden-in-a-record.md).
 
 **The problem.** The disk's format was changing anyway, and two more changes were planned: one order for every file, and packed, compressed records. Each would have made
 every stored chunk unreadable again. But a small record pays for every byte of the header. A lone record of 100 bytes now takes 148 bytes where it took 136, and one of 1 KiB takes 1.1% more.

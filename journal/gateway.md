@@ -37,7 +37,7 @@ These were reasoned about, not measured.
 - **Chosen at first: remember acknowledged batches, by a keyed 128-bit digest of file, producer, number and records.** A hit means that these
   very bytes are on three disks at those offsets. Forgetting costs a duplicate, never a record. It covers the common retry, a
   timeout during a failover, but not a second gateway.
-- **Chosen now: have the coordinators remember each batch's writer.** [W33](bug-W33-a-retry-at-another-gateway.md) has the design.
+- **Chosen now: have the coordinators remember each batch's writer.** [W33](bugs/W33-a-retry-at-another-gateway.md) has the design.
 
 ## Memory
 

@@ -18,10 +18,10 @@ The eviction of nonces, `member forget`, the counting in a preview of a drop, ba
 
 ## What was found
 
-- [L63](bug-L63-a-frame-that-a-copy-had.md): an operator was told to give up a frame that a copy of the lease had.
-- [W21](bug-W21-false-end-with-three-servers-down.md) was wider than its file said, since coordinators that had heard from no server answered readers.
-- [W56](bug-W56-an-alarm-that-lapsed.md): the alarm for lost history ended when the chunkservers were stopped.
-- [W57](bug-W57-a-loss-that-was-not-accepted.md): `accept-loss` could succeed without accepting anything.
-- [H66](bug-H66-a-fifth-member-stopped-the-cluster.md): adding a fifth coordinator could stop the cluster.
-- [H67](bug-H67-every-member-replaced-at-once.md): a client was left behind if every coordinator was replaced within seconds.
-- [X14](bug-X14-member-list-for-a-revoked-token.md): a removed coordinator listed the members for a revoked token.
+- [L63](bugs/L63-a-frame-that-a-copy-had.md): an operator was told to give up a frame that a copy of the lease had.
+- [W21](bugs/W21-false-end-with-three-servers-down.md) was wider than its file said, since coordinators that had heard from no server answered readers.
+- [W56](bugs/W56-an-alarm-that-lapsed.md): the alarm for lost history ended when the chunkservers were stopped.
+- [W57](bugs/W57-a-loss-that-was-not-accepted.md): `accept-loss` could succeed without accepting anything.
+- [H66](bugs/H66-a-fifth-member-stopped-the-cluster.md): adding a fifth coordinator could stop the cluster.
+- [H67](bugs/H67-every-member-replaced-at-once.md): a client was left behind if every coordinator was replaced within seconds.
+- [X14](bugs/X14-member-list-for-a-revoked-token.md): a removed coordinator listed the members for a revoked token.

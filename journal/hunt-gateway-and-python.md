@@ -1,6 +1,6 @@
 # A hunt in the gateway and the Python package
 
-It followed the fixes for [W33](bug-W33-a-retry-at-another-gateway.md) and [W20](bug-W20-ctrl-c-in-a-scan.md), and was made by their author.
+It followed the fixes for [W33](bugs/W33-a-retry-at-another-gateway.md) and [W20](bugs/W20-ctrl-c-in-a-scan.md), and was made by their author.
 
 ## What was run
 

@@ -6,9 +6,9 @@ Earlier hunts had only read `member forget`, backups and `restore`, the eviction
 
 | Bug | |
 |---|---|
-| [W78](bug-W78-a-young-answer-was-evicted.md) | A resent change was reported as refused, in a cluster that had had many tokens |
-| [H93](bug-H93-a-deleted-quarantine.md) | A deleted `quarantine/` directory kept failing its disk |
-| [H94](bug-H94-a-seal-waited-for-an-unnamed-disk.md) | A seal waited for a missing disk that no alarm named |
+| [W78](bugs/W78-a-young-answer-was-evicted.md) | A resent change was reported as refused, in a cluster that had had many tokens |
+| [H93](bugs/H93-a-deleted-quarantine.md) | A deleted `quarantine/` directory kept failing its disk |
+| [H94](bugs/H94-a-seal-waited-for-an-unnamed-disk.md) | A seal waited for a missing disk that no alarm named |
 
 All three are fixed. Also, `fsck` straight after `accept-loss` exited 3, for replicas that had yet to take their seal's version. The guide now has `repair status --wait` come first.
 
@@ -32,7 +32,7 @@ These followed [the guide](../docs/guide/operations.md), most of them beside `ap
 - The coordinators were restored from a backup, from a directory, and at new addresses. A restore was begun again from something newer before `accept-loss`. A directory of the first of two restores was started by mistake, and it stopped.
 - Old images raised the alarm, and the newer directories were put back.
 - A disk's identity file was removed, emptied, replaced with another disk's, and removed while the server ran. Each was refused or reported.
-- A disk came back with records that a seal lacked, as in [L29](bug-L29-a-seal-from-one-old-image.md), and `inspect` printed them.
+- A disk came back with records that a seal lacked, as in [L29](bugs/L29-a-seal-from-one-old-image.md), and `inspect` printed them.
 - A numbered batch that was sent again after `accept-loss` was appended again, whether or not the first was kept, as [the gateway's guide](../docs/guide/gateway.md) says.
 - Repair kept to a limit of 1 MB/s. In one of two runs, it copied nothing for 12 s after the limit had been raised to that from 1 B/s, and finished once the limit was reset.
   By reading, the scrubber had been charged at the old rate just as the limit fell, and repair was paying that debt. That wasn't confirmed.

@@ -13,14 +13,14 @@ Over 2,000 seeds were run as the model grew. The suite keeps 16. With rules of t
 ### The last records
 
 `model/last.rs` opens readers of the last 1 to 40 records on the same files, of which two in three also have a writer that numbers its resends backwards. They follow or don't, hold records back, and have room for their records or haven't. Seals cut provisional chunks while they read.
-Each must give exactly that many records with none left out, or all that the file has, or stop for a cause. After the fixes for [W53](bug-W53-a-follower-began-short.md) and [W54](bug-W54-backward-numbers-in-the-last-records.md),
+Each must give exactly that many records with none left out, or all that the file has, or stop for a cause. After the fixes for [W53](bugs/W53-a-follower-began-short.md) and [W54](bugs/W54-backward-numbers-in-the-last-records.md),
 600 seeds passed, with about 3,000 reads that reached their end and 950 that stopped. Files with a lost chunk aren't judged. The suite keeps 12 seeds.
 
 ## What was found
 
-- [L60](bug-L60-a-vote-from-the-other-history.md): a newer coordinator directory passed for a follower of a stale history.
-- [W49](bug-W49-the-last-records-fell-short.md), [W50](bug-W50-a-cut-hid-a-forgotten-record.md) and [H64](bug-H64-a-follower-stopped-at-a-slow-seal.md): readers of the last records, around a slow seal.
-- [W51](bug-W51-a-cut-behind-a-forgotten-writer.md): a reader that had forgotten a writer missed the cut of an open lease. It and W50 each took about a thousand seeds to find, so more seeds may find more.
+- [L60](bugs/L60-a-vote-from-the-other-history.md): a newer coordinator directory passed for a follower of a stale history.
+- [W49](bugs/W49-the-last-records-fell-short.md), [W50](bugs/W50-a-cut-hid-a-forgotten-record.md) and [H64](bugs/H64-a-follower-stopped-at-a-slow-seal.md): readers of the last records, around a slow seal.
+- [W51](bugs/W51-a-cut-behind-a-forgotten-writer.md): a reader that had forgotten a writer missed the cut of an open lease. It and W50 each took about a thousand seeds to find, so more seeds may find more.
 - [The simulator](replaced-tests.md#why-the-simulators-last-reads-may-stop) excused too many stops at voids, and one too few after trims.
 
 The model allows two things that the reader does. It may stop with `OutOfOrder` behind a later record that it only passed over, if a hole is in the way too. And a reader from the end skips a record that was committed before its start, even if that copy is then lost.
@@ -36,4 +36,4 @@ The model has no damaged chunks and no accepted loss of history. Its trims to a 
 ## Review
 
 An independent review added lost chunks, consumers that trim to their cursors, a count of the last records in order, and voids in the closed leases that a job of splits has read. With those, over 2,400 new seeds of all the readers passed, and over 200 of splits alone.
-It found [W52](bug-W52-the-last-records-counted-a-late-resend.md) by reading. The model had missed that, since it let any read of the last records ask to be made again, which it still does while the file changes.
+It found [W52](bugs/W52-the-last-records-counted-a-late-resend.md) by reading. The model had missed that, since it let any read of the last records ask to be made again, which it still does while the file changes.

@@ -14,5 +14,5 @@ The quarantine, give-up marks, the list of damaged replicas, the disk's identity
 
 ## What was found
 
-- [L33](bug-L33-two-damages-in-the-last-group.md) has a fix after all, whose cost is [H60](bug-H60-a-second-sync-beside-scans.md).
-- [L54](bug-L54-a-segment-shorter-than-its-index.md): a segment that was shorter than its index lost its last frames in silence.
+- [L33](bugs/L33-two-damages-in-the-last-group.md) has a fix after all, whose cost is [H60](bugs/H60-a-second-sync-beside-scans.md).
+- [L54](bugs/L54-a-segment-shorter-than-its-index.md): a segment that was shorter than its index lost its last frames in silence.

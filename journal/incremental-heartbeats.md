@@ -8,7 +8,7 @@ The problem was that making files slowed from 534 to 128 a second as 8,600 lease
 
 ## Numbers
 
-[`examples/open_leases.rs`](../crates/coordinator/examples/open_leases.rs) runs one coordinator on one thread, with six real chunkservers and all data in memory. So at 20,000
+`examples/open_leases.rs` (since deleted) runs one coordinator on one thread, with six real chunkservers and all data in memory. So at 20,000
 leases each server has 10,000. Times are the leader's CPU. These are the medians and ranges of three alternating runs, at a load average of 60 to 130 on 32 cores, which makes the rates rough.
 
 | | Leases | Before (the parent of `eebbf3b`) | State machines alone (`eebbf3b`, one run) | Incremental (`847b48d`) |

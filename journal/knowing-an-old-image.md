@@ -4,7 +4,7 @@ Each disk saves a stamp that keeps rising, and the catalog records it. A disk th
 
 ## The problem
 
-[L29](bug-L29-a-seal-from-one-old-image.md) and [L55](bug-L55-two-old-images-and-an-erased-log.md) were left open with proofs that an old image can't be told from a disk that lost power. The proofs hold only for an image from the last moment.
+[L29](bugs/L29-a-seal-from-one-old-image.md) and [L55](bugs/L55-two-old-images-and-an-erased-log.md) were left open with proofs that an old image can't be told from a disk that lost power. The proofs hold only for an image from the last moment.
 In the simulator, an image from an hour before a lease existed sealed that lease short, with no alarm. A rollback shows only to somebody outside it who has saved something later.
 
 ## What to compare

@@ -13,11 +13,11 @@ Some of the runs on modelled disks shared those cores with each other. **No run 
 | The same for 700 s, with one server lost for good at 60 s and another at 180 s | 78 to 110 | **Failed**, as [told below](#a-second-lost-server) | The longest stall was 577 ms, of 1,000 allowed. Every chunk was repaired |
 | `disk/repair-of-small-records-spinning` | 78 to 109 | Passed | Repair took 21 s, of 60 allowed |
 | `disk/scans-of-small-records-spinning` | 78 to 104 | Passed | Readers got 0.53 MB/s, which is all that the files held |
-| `disk/sustained-slow-many-files`, six runs | 78 to 118 | **Missed** | A server took 519 to 585 MiB, of 512 allowed. That was [H55](bug-H55-memory-in-a-forced-drain.md), which has since been fixed |
-| `wide/reshuffle` | 97 to 119 | **Missed** | The p99 was 66 ms before the reshuffle, 92 just after it, and then 63, of 50 allowed. It had no failover. That is [H126](bug-H126-p99-of-a-skewed-load.md), whose file has three more runs |
+| `disk/sustained-slow-many-files`, six runs | 78 to 118 | **Missed** | A server took 519 to 585 MiB, of 512 allowed. That was [H55](bugs/H55-memory-in-a-forced-drain.md), which has since been fixed |
+| `wide/reshuffle` | 97 to 119 | **Missed** | The p99 was 66 ms before the reshuffle, 92 just after it, and then 63, of 50 allowed. It had no failover. That is [H126](bugs/H126-p99-of-a-skewed-load.md), whose file has three more runs |
 | `retry_storm.py`, three runs | 92 to 111 | Passed | The full rate was back within 10 s of the kill |
 | `retry_storm.py` with `coordinators-and-server`, `servers`, `pause` and `shared-cores`, one run each | 99 to 111 | Passed | The backlog was gone within about 10 s of the end of the fault |
-| Seed 3106207 of the simulator | | Passed | That shows little, since [the seed now takes another path](bug-H24-starved-server-never-discards.md#test) |
+| Seed 3106207 of the simulator | | Passed | That shows little, since [the seed now takes another path](bugs/H24-starved-server-never-discards.md#test) |
 
 ## A second lost server
 
@@ -49,6 +49,6 @@ No test is marked for it, because such a test must always fail.
 | Build | Seeds | Failed |
 |---|---|---|
 | `49f3cdf` | 15,000, from 11000000 | Two, which were H106 and H107. Both are fixed |
-| `c49e7ad` | 36,000, from 13000000 | 13004049, 13017068 and 13034458, which all end in the needless alarm of [H134](bug-H134-a-needless-copy-at-a-leader-that-was-cut-off.md). They stop there, so their records weren't read back |
+| `c49e7ad` | 36,000, from 13000000 | 13004049, 13017068 and 13034458, which all end in the needless alarm of [H134](bugs/H134-a-needless-copy-at-a-leader-that-was-cut-off.md). They stop there, so their records weren't read back |
 
 `cargo xtask sim sweep 36000 --from 13000000` repeats the second. The fixes of H139, H140, H141 and L104, and the last of W96, came after it.

@@ -23,7 +23,7 @@ got no alarm on its sixth seed. Reading the code for why turned up two holes, an
 
 A restored leader can commit for up to a heartbeat before any server shows it the truth, and can serve stale reads for that
 long. The alarm is in the leader's memory, not in the log, and lapses after a minute if only one server stands by it and another agrees with the leader:
-otherwise one bad message would stop a cluster for good ([W56](bug-W56-an-alarm-that-lapsed.md)).
+otherwise one bad message would stop a cluster for good ([W56](bugs/W56-an-alarm-that-lapsed.md)).
 
 ## Carrying on afterwards
 
@@ -54,7 +54,7 @@ Reading the code for what else assumed one history found four things, all fixed 
    replica that reports nothing is below the commit mark. Its replicas are now asked as restarted ones are, from their disks.
    That also recovers the records that it took after the backup.
 4. If the new group's log began at term 0, an old member started by mistake would look newer, and its entries could be applied
-   on top of the restored snapshot. The new group's term is the time in seconds. Two tests in `consensus/tests/simulated/other_histories/` start an old member afterwards ([L10](bug-L10-restore-over-running-coordinators.md)).
+   on top of the restored snapshot. The new group's term is the time in seconds. Two tests in `consensus/tests/simulated/other_histories/` start an old member afterwards ([L10](bugs/L10-restore-over-running-coordinators.md)).
 
 It assumes that the servers which stay silent saw no more than the margin beyond those that spoke, so the command refuses with
 more than two silent. Offsets have no such bound, since one entry can skip 32,768 chunks of a 32-bit index. They leap a chunk

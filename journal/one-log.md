@@ -83,7 +83,7 @@ The old store's figures (`15503e8`) are **single runs on another machine, which 
 | | p99, ms | | 1,566, 1,316, 1,509 | 5,095 |
 
 The log takes over five times as much when a spinning disk has many files, and scans no longer stall appends. On slow disks that don't seek it gains nothing, and its p99 under overload is higher. It also uses more memory.
-The scans, the repair and the cold file each missed a limit in every run. [H38](bug-H38-repair-and-scans-beside-appends.md) has later figures for the first two.
+The scans, the repair and the cold file each missed a limit in every run. [H38](bugs/H38-repair-and-scans-beside-appends.md) has later figures for the first two.
 
 `forced-drain` is now `sustained-slow-few-files` again, and the four that this table calls `sustained-*` are now `undrained-*` ([why](replaced-tests.md#the-tests-that-had-been-loosened-by-be4587b)).
 Those four were cut from 130 s to 25 s for these runs, so they end before any segment is a minute old. The disks allow 126 MB/s. The servers' peak memory in them was 199 to 380 MiB, and none had a failover.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Since [L33](bug-L33-two-damages-in-the-last-group.md), a group of over 20 KiB has taken two durable writes, both to new blocks. On a modelled spinning disk the second costs a rotation, which is [H60](bug-H60-a-second-sync-beside-scans.md).
+Since [L33](bugs/L33-two-damages-in-the-last-group.md), a group of over 20 KiB has taken two durable writes, both to new blocks. On a modelled spinning disk the second costs a rotation, which is [H60](bugs/H60-a-second-sync-beside-scans.md).
 On a virtual SSD, fio made 1,067 MB/s of durable 1 MiB writes to new blocks, and 1,981 over old ones.
 
 One unordered write can leave any of its sectors unwritten. So it is safe only if a start can recognize what was there before, and if damage can't look like that. A new block reads as zeros, and so can damage.
@@ -56,5 +56,5 @@ The model appends zeros, one repeated word and varied bytes over each other, whi
 ## What is left
 
 - Only segments that the running process filled are recycled, since nothing else shows that a file is unchanged and has no link in quarantine. A flash disk whose records live for days has two syncs for that long after a restart.
-- A group whose table is longer than its lead still takes two syncs ([H61](bug-H61-a-power-cut-in-a-long-table.md)).
+- A group whose table is longer than its lead still takes two syncs ([H61](bugs/H61-a-power-cut-in-a-long-table.md)).
 - A start reads the whole of a recycled head and spare, which is up to 128 MiB more than before.

@@ -32,12 +32,12 @@ The main job's rate within 50 ms fell by a fifth, small records are 30% slower, 
 The machine slowed from round to round, so that the older build ranged from 765 to 1,379 MB/s flat out, and a difference of a tenth in a rate is within the noise.
 
 In an earlier comparison, `9fb4f4f` kept 700 MB/s within 50 ms, and was 10% slower than `be4587b` for small records and 6% for a lone append. The likely cause of the rest is that a commit group of over 20 KiB now takes
-[two syncs](bug-L33-two-damages-in-the-last-group.md), so that zeros never pass for a torn write. That fix wasn't timed alone. `b8cff18`, which has it, kept 550 MB/s, and was 24% slower for small records and 17% for a lone append.
-Since then each acknowledgement has gained [a keyed hash](bug-L29-a-seal-from-one-old-image.md#cost), and each request [an allocation](bug-H98-requests-larger-than-their-charge.md). Neither was timed alone.
+[two syncs](bugs/L33-two-damages-in-the-last-group.md), so that zeros never pass for a torn write. That fix wasn't timed alone. `b8cff18`, which has it, kept 550 MB/s, and was 24% slower for small records and 17% for a lone append.
+Since then each acknowledgement has gained [a keyed hash](bugs/L29-a-seal-from-one-old-image.md#cost), and each request [an allocation](bugs/H98-requests-larger-than-their-charge.md). Neither was timed alone.
 
-Other costs don't show in these runs. Each commit group has [4,096 bytes of parity](bug-L26-zeros-in-the-last-group.md), so a lone small append writes 8 KiB where it wrote 4. Creating a file takes
-[one more sync](bug-L27-last-second-of-a-newer-directory.md). Each replica takes [one more inode](bug-L40-a-last-chunk-cut-between-frames.md). A gateway's numbered batch takes
-[two entries in the coordinators' log](bug-W33-a-retry-at-another-gateway.md) for each MiB, and a cluster takes [830 such batches a second](bug-W40-a-batch-forgotten-early.md) in the long run.
+Other costs don't show in these runs. Each commit group has [4,096 bytes of parity](bugs/L26-zeros-in-the-last-group.md), so a lone small append writes 8 KiB where it wrote 4. Creating a file takes
+[one more sync](bugs/L27-last-second-of-a-newer-directory.md). Each replica takes [one more inode](bugs/L40-a-last-chunk-cut-between-frames.md). A gateway's numbered batch takes
+[two entries in the coordinators' log](bugs/W33-a-retry-at-another-gateway.md) for each MiB, and a cluster takes [830 such batches a second](bugs/W40-a-batch-forgotten-early.md) in the long run.
 
 ## One log for each disk
 

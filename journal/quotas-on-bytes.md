@@ -2,7 +2,7 @@
 
 ## The problem
 
-An operator couldn't see which team took the space without walking its files, and [one token could fill every disk](bug-X08-a-token-fills-the-disks.md).
+An operator couldn't see which team took the space without walking its files, and [one token could fill every disk](bugs/X08-a-token-fills-the-disks.md).
 
 ## What was built
 

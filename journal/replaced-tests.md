@@ -42,11 +42,11 @@ remember, and isn't a small change. As shipped a reader remembers 131,072 writer
 
 **`test_ctrl_c_ends_any_wait`, for pyarrow and polars** (bb9f0c7). It expected death by SIGINT, but an engine wraps a stream's error in its own exception.
 It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The other four cases are unchanged. The gap is real, and
-[documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream has been tried, and [is worse](bug-W20-ctrl-c-in-a-scan.md).
+[documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream has been tried, and [is worse](bugs/W20-ctrl-c-in-a-scan.md).
 
 **What the nemesis may destroy of the coordinators** (`loss_budget.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
-five vote. Two losses are tried only with demotion off, so two losses *during* demotions went untested until [L15](bug-L15-demotion-shrinks-the-quorum.md).
+five vote. Two losses are tried only with demotion off, so two losses *during* demotions went untested until [L15](bugs/L15-demotion-shrinks-the-quorum.md).
 
 ## A second reading
 
@@ -769,7 +769,7 @@ a chunk that has no good holder. The story is unchanged, and the mutant has a te
 
 ## Changes that look before they are sent
 
-A change to a setting now asks for a revision first, and a trim for an offset ([L3](bug-L03-late-changes.md)). Three tests cut a client off from the leader so that a change's first attempt is held up, and as they stood they
+A change to a setting now asks for a revision first, and a trim for an offset ([L3](bugs/L03-late-changes.md)). Three tests cut a client off from the leader so that a change's first attempt is held up, and as they stood they
 would have held up only that question: `a_retention_rule_that_was_taken_back_does_not_return…` and `a_trim_that_has_returned_does_not_drop_later_records…` in the client's `late_copies.rs`, and
 `a_late_copy_of_a_request_does_not_bring_back_a_retention_rule` in the simulator's `operators.rs`. Each now asks before the cut, so it is still the change that arrives late. Their timing and assertions are unchanged.
 The hostile client's extreme numbers and the lab's floods send the new forms of the same requests.
@@ -787,7 +787,7 @@ Two tests in the catalog's `snapshots.rs` took a snapshot's last part for a page
 
 ## Tests that disk format 3 changed
 
-[The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed.
+[The log's new format](bugs/L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed.
 An independent reading found them as strict as before, with two remarks. The full disk's shorter records were a change of workload, so a new test keeps the records of 2,440 bytes, and passes.
 The mark for a gap is still demanded by `crashes.rs`, but by no run of a whole cluster. Only 5 of 600 fresh seeds reached it.
 
@@ -803,7 +803,7 @@ The mark for a gap is still demanded by `crashes.rs`, but by no run of a whole c
 | The coverage marks in `crashes.rs` and `slow_seeds.rs` | "A segment is used again" is gone with its code. Torn writes no longer leave gaps, which `crashes.rs` now checks, so the cluster's seeds need not reach that mark. New marks for the copy and for rot are demanded |
 | The simulator's operator and its count of losses | Stricter. The operator gives up only on replicas that were counted as lost, and damage to one copy of a table counts as no loss |
 
-## Readers that no longer repeat (L6, W1, W9, W10)
+## Readers that no longer repeat (L6, W901, W909, W10)
 
 No fault, timing or seed changed in any of these. An independent review read each, and found them as strict as before for the rules that remain.
 It made the checker stricter again: `a_trim_excuses_no_repeat…` now counts a repeat in a reader from the end too.
@@ -832,12 +832,12 @@ The review also changed one line of `only_an_operator_ends_a_chunk_at_a_rotten_f
 A second independent review read them, and found them as strict: the old answers are still tested, in another order, and two cases still demand that the chunk end at the frame.
 It also read the operator's new conditions, which only narrow what the operator may do.
 
-## A flush that remembers (W2)
+## A flush that remembers (W902)
 
 `giving_up_tells_a_record_that_left_from_one_that_did_not` ended by appending one more record and demanding that a flush succeed, although two earlier records had failed. That was the bug.
 It now demands that the record's own ack succeeds, and that the flush still fails. Its faults, timing and other checks are unchanged. An independent review found it as strict as before: it still checks the record's acknowledgement and what is read back.
 
-## The last records of a wide file (W7)
+## The last records of a wide file (W907)
 
 These expected the records with the highest offsets, which was the bug. No fault, timing or seed changed.
 An independent review read each, and found that the random tests would accept a needless refusal, so it added `the_last_records_are_refused_if_and_only_if…`.
@@ -851,7 +851,7 @@ An independent reading found both as strict.
 
 ## Demotion among three coordinators
 
-Two tests in `crates/consensus/tests/consensus/lost_state/` waited for one of three members to be demoted, which [no longer happens](bug-L15-demotion-shrinks-the-quorum.md).
+Two tests in `crates/consensus/tests/consensus/lost_state/` waited for one of three members to be demoted, which [no longer happens](bugs/L15-demotion-shrinks-the-quorum.md).
 
 | Was | Is |
 |---|---|
@@ -902,7 +902,7 @@ The replica was gone within 1.9 s in 80 seeds before that change, and within 1.2
 
 ## A lost sync now fails its disk
 
-`one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bug-H09-one-call-that-never-returns.md) the disk is hung at that same moment, so
+`one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bugs/H09-one-call-that-never-returns.md) the disk is hung at that same moment, so
 the call that is then under way fails. The test excuses only that call, keeps its bounds of 7 and 9 s, and also demands that the disk has failed. An independent reading found it as strict, since a call that fails any earlier still fails the test.
 
 ## Stories that relied on the moment of a heartbeat
@@ -929,18 +929,18 @@ An independent review read both changes, without running them, and found `flood`
 
 ## The simulator's checker took a void for a record
 
-`read_from_disks` listed a void as a record that nobody had sent, so any random run that ended with one failed ([W25](bug-W25-a-record-at-a-given-up-offset.md)). It now leaves voids out, and fails unless an operator gave up on the frame at that very offset.
+`read_from_disks` listed a void as a record that nobody had sent, so any random run that ended with one failed ([W25](bugs/W25-a-record-at-a-given-up-offset.md)). It now leaves voids out, and fails unless an operator gave up on the frame at that very offset.
 `saved_on_three::at_the_end` is unchanged, so a void in place of an acknowledged record still fails. The test that ran seed 5005300 is replaced by the story `the_checkers_do_not_take_a_void_for_a_record`.
 
 ## The test of barriers
 
-`barriers_on_many_wide_files_wait_for_no_more_than_two_rotations` checked that new writers followed the old ones' records after a barrier, and that the barrier's wait was bounded. [Buckets](bug-W17-two-gateways.md) have replaced barriers, and have no such wait.
+`barriers_on_many_wide_files_wait_for_no_more_than_two_rotations` checked that new writers followed the old ones' records after a barrier, and that the barrier's wait was bounded. [Buckets](bugs/W17-two-gateways.md) have replaced barriers, and have no such wait.
 `sim/tests/buckets.rs` checks the same order for new writers and for old ones, by offset and for a follower, and under failovers too. The test of a gateway's restarts on real processes is unchanged.
 An independent review finds it as strict. The old limit on time was for a wait that no longer exists.
 
 ## Tests that knew the length of a commit group
 
-[L26](bug-L26-zeros-in-the-last-group.md) made each commit group 4,096 bytes longer. No seed changed.
+[L26](bugs/L26-zeros-in-the-last-group.md) made each commit group 4,096 bytes longer. No seed changed.
 
 - Tests that damage a place in a segment now count in groups of two blocks. Two that wanted two short groups in a segment, and one that wanted ten, have segments twice as long.
 - **Four tests made a torn write by zeroing one sector**, which a start now rebuilds. They also zero that sector's parity, and expect what they did before. They are `a_torn_last_group_is_cut…`, `a_torn_frame_with_a_bad_sector…`,
@@ -956,39 +956,39 @@ That review read the other changes, and found them as strict as before. The offs
 
 ## Tests that expected a writer's records out of order
 
-Since [W24](bug-W24-order-after-giving-up.md), a reader stops with `OutOfOrder` before a resent record that follows a later one of its writer. Seven tests in `client/tests/scripted` had asserted the silent disorder.
+Since [W24](bugs/W24-order-after-giving-up.md), a reader stops with `OutOfOrder` before a resent record that follows a later one of its writer. Seven tests in `client/tests/scripted` had asserted the silent disorder.
 Each now demands that error at that record, and then the same records as before from a read that allows repeats, so none lets a record be dropped. Two of them moved to `order.rs`, wholly or in part.
 Three tests of the checker's excuses for disorder now expect `Reordered` from every reader.
 An independent review read each change. The checker's tests are stricter, and the client's demand the same records as before, and the error too.
 
 ## A lease's end that was lost from a finalized chunk
 
-The test of [W15](bug-W15-a-repeat-after-three-losses.md) was meant to read an open lease, but its fake cluster had only finalized chunks, one of which it removed. No seal shortens a finalized chunk, and a cursor keeps nothing of one.
+The test of [W15](bugs/W15-a-repeat-after-three-losses.md) was meant to read an open lease, but its fake cluster had only finalized chunks, one of which it removed. No seal shortens a finalized chunk, and a cursor keeps nothing of one.
 The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open lease, exclusive and concurrent, which is then sealed short. It demands `MayRepeat` at the resend, where the old one took any error.
-An independent review found the new test sound, but the old one realistic after all, since a restore with `accept-loss` does remove finalized chunks. That was [W32](bug-W32-a-repeat-after-accept-loss.md), whose test restores the case.
+An independent review found the new test sound, but the old one realistic after all, since a restore with `accept-loss` does remove finalized chunks. That was [W32](bugs/W32-a-repeat-after-accept-loss.md), whose test restores the case.
 
 ## How many syncs a commit takes
 
-`a_commit_takes_one_sync_and_a_confirmation_none` timed `Leadership::propose`, which now also saves the commit index ([L27](bug-L27-last-second-of-a-newer-directory.md)). The test holds `propose_with_cost`, which every decision about a lease uses,
+`a_commit_takes_one_sync_and_a_confirmation_none` timed `Leadership::propose`, which now also saves the commit index ([L27](bugs/L27-last-second-of-a-newer-directory.md)). The test holds `propose_with_cost`, which every decision about a lease uses,
 to the same limit of one sync, and `propose` to two. It had passed only because none of its commits came just after the periodic sync that looks for a hung disk, so that sync is now off in it.
 An independent review accepts that. The second sync is the recorded cost of the fix. The test no longer sees the periodic sync, which could always make a commit wait for two.
 
 ## Where a member's log is rotted
 
-`a_damaged_member_sets_its_data_aside_and_rejoins` needs rot in a group that isn't mirrored. The mirrored groups at the start of the log are now padded ([L25](bug-L25-lone-coordinator-last-change.md)), and reach past three quarters of it,
+`a_damaged_member_sets_its_data_aside_and_rejoins` needs rot in a group that isn't mirrored. The mirrored groups at the start of the log are now padded ([L25](bugs/L25-lone-coordinator-last-change.md)), and reach past three quarters of it,
 so the test rots the byte 1,000 before the end. Its assertions are the same. An independent review found it as strict, since it still demands that the data be set aside.
 
 ## A stale group that no longer knows how its history began
 
-`a_newer_directory_is_kept_aside_if_the_stale_group_no_longer_knows…` had the stale group hold 40 elections. A group now remembers the start of its history through those ([L16](bug-L16-newer-directories-put-back.md)), so a new test demands more of that case: that the member stop.
+`a_newer_directory_is_kept_aside_if_the_stale_group_no_longer_knows…` had the stale group hold 40 elections. A group now remembers the start of its history through those ([L16](bugs/L16-newer-directories-put-back.md)), so a new test demands more of that case: that the member stop.
 The old test keeps its assertions, with 40 restarts of the whole group in place of the elections. The simulator's last phase now removes a coordinator's copy when the new alarm names one, as it does a late replica.
 
 An independent review found the 40 restarts as strict. The test still demands that a copy be kept in some seed and that none be overwritten, and the case that it gave up is now held to more.
-It found the removal of copies less strict, since the operator acted whatever had raised the alarm, and an ordinary power cut can raise it ([H36](bug-H36-a-needless-copy-after-a-power-cut.md)). The operator now acts only in a run in which a coordinator has had an old image or rot.
+It found the removal of copies less strict, since the operator acted whatever had raised the alarm, and an ordinary power cut can raise it ([H36](bugs/H36-a-needless-copy-after-a-power-cut.md)). The operator now acts only in a run in which a coordinator has had an old image or rot.
 
 ## The last reads of a trimmed file
 
-The simulator's last reads could stop with `OutOfOrder` only past a void. A trim between two first copies has the same effect ([W24](bug-W24-order-after-giving-up.md)), so seed 6730154 of `652229ba` failed on a right answer.
+The simulator's last reads could stop with `OutOfOrder` only past a void. A trim between two first copies has the same effect ([W24](bugs/W24-order-after-giving-up.md)), so seed 6730154 of `652229ba` failed on a right answer.
 They may now also stop at a record that the disks show to be late: it was resent, was first sent below a trim, has no earlier copy left, and follows a later record of its writer. The file is then read with repeats allowed, which must give every record on the disks.
 `a_trim_between_resent_records_first_copies…` in `sim/tests/readers.rs` scripts that.
 
@@ -997,17 +997,17 @@ It now needs the later record to be at or after the reader's start, and the file
 
 ## Who may ask for a path's revision
 
-The access matrix expected `GetRevision` for a path to be refused to a token that may only append there. A creation now begins with that request ([L3](bug-L03-late-changes.md)), so the matrix expects it to need the right to append.
+The access matrix expected `GetRevision` for a path to be refused to a token that may only append there. A creation now begins with that request ([L3](bugs/L03-late-changes.md)), so the matrix expects it to need the right to append.
 It is still refused to readers and to other paths' tokens, and for the whole cluster it still needs an administrator.
 An independent review accepts that. The reply has the path's id, which `Stat` gives to the same token, and the log's position and the uptime, which tell only how busy and how old the cluster is.
 
 ## Giving up on a frame never ends a lease, and headers have a tag
 
-- `only_an_operator_ends_a_chunk_at_a_rotten_frame…` in `coordinator/tests/seal.rs` expected a lease to end at a given-up frame that only one disk had. That was [L30](bug-L30-giving-up-beside-an-old-image.md). It now expects a hole there.
-- `the_fields_that_are_not_yet_used…` no longer covers bytes 24 to 31 of a header, which now hold the tag ([W22](bug-W22-a-frame-hidden-in-a-record.md)).
+- `only_an_operator_ends_a_chunk_at_a_rotten_frame…` in `coordinator/tests/seal.rs` expected a lease to end at a given-up frame that only one disk had. That was [L30](bugs/L30-giving-up-beside-an-old-image.md). It now expects a hole there.
+- `the_fields_that_are_not_yet_used…` no longer covers bytes 24 to 31 of a header, which now hold the tag ([W22](bugs/W22-a-frame-hidden-in-a-record.md)).
 - The store's `a_rotten_frame_is_not_the_end_of_its_replica…` now asks `find_next_frame` where a frame with a lost header ends, and expects the same place as before.
 - The trap `a_batch_that_arrives_after_a_second_seal…` tells the checkers which frame it gives up on, since that now leaves a void where it left an empty chunk.
-- The four open replicas in the store's `damage.rs` were chunks of one lease, which no primary writes side by side. Since [L31](bug-L31-giving-up-on-a-hidden-end.md) a later chunk shows that an earlier one was padded, so they now belong to four files. No expectation changed.
+- The four open replicas in the store's `damage.rs` were chunks of one lease, which no primary writes side by side. Since [L31](bugs/L31-giving-up-on-a-hidden-end.md) a later chunk shows that an earlier one was padded, so they now belong to four files. No expectation changed.
 - The probe `forged_record` reads the honest frame's tag from the disk, still requires that whole frame to be there, and puts the same tag in its forgery. Its expectations are unchanged.
 - The simulator's last reads may stop with `MayRepeat` or `OutOfOrder`, as the client's guide says, but only beyond a frame that the operator gave up on. Such a file is then also read with repeats allowed, and that read must give every record on the disks.
 - The checker excuses a record that is stored out of its writer's order, or given so to a reader from the end, only if there is a void between where it was first sent and that copy. Runs without a void are judged as before.
@@ -1016,7 +1016,7 @@ An independent review found the seal's table, the header's bits, the store's two
 so any earlier void excused it, and the last reads could stop at any record after a void. Both now need a record that was resent, with a void between where it was first sent and that copy.
 A second independent review read those two, and found that each excuses only a part of what it did before.
 
-The three open replicas in the store's `parity.rs` were chunks of one lease too. Since [L32](bug-L32-a-replica-cut-between-frames.md) that shows a lost end, so they now belong to three files. No expectation changed.
+The three open replicas in the store's `parity.rs` were chunks of one lease too. Since [L32](bugs/L32-a-replica-cut-between-frames.md) that shows a lost end, so they now belong to three files. No expectation changed.
 An independent review read that, and found it as strict: the frames and their lengths are the same, and only two handles differ.
 
 The stories in `unreadable_frames.rs` need records that no heartbeat has reported. Their set-up lowered its firewall with a heartbeat still held behind it, which sometimes arrived. It now resets those connections first. No expectation changed.
@@ -1024,30 +1024,30 @@ An independent review read that and ran the stories, and found them as strict. A
 
 ## Ctrl-C in a scan
 
-`test_ctrl_c_ends_any_wait` expected a program that was interrupted in a scan to exit with 1, from the engine's exception. That was [W20](bug-W20-ctrl-c-in-a-scan.md). It now expects every case to end by `SIGINT`, and has one more case.
+`test_ctrl_c_ends_any_wait` expected a program that was interrupted in a scan to exit with 1, from the engine's exception. That was [W20](bugs/W20-ctrl-c-in-a-scan.md). It now expects every case to end by `SIGINT`, and has one more case.
 
 `test_ctrl_c_ends_a_stalled_query_once…` failed now and then with DuckDB, and was changed to take DuckDB's `RuntimeError("Query interrupted")` for a `KeyboardInterrupt`, and to run each query once beforehand.
 An independent review finds that the test was wrong, since DuckDB raises that error in a program that doesn't import Tallyfs, but that the change was less strict: all six interruptions could be excused.
 A new case gives DuckDB one thread, so that the stream sees the signal first, and excuses nothing. Another test shows DuckDB's error with no scan. The first query only keeps the signal out of an engine's imports.
 A second independent review read that case, and finds the test as strict again: the excuse is for one exact error, the one-thread query can't match its condition, and all six interruptions must still run their clean-up. It didn't run the test.
 
-For [H10](bug-H10-full-disk-stays-full.md), `what_a_seal_cuts_off_does_not_take_the_room…` waits until the full disk has room for the tail, and not until the reserve is gone, since compacting now makes that room.
+For [H10](bugs/H10-full-disk-stays-full.md), `what_a_seal_cuts_off_does_not_take_the_room…` waits until the full disk has room for the tail, and not until the reserve is gone, since compacting now makes that room.
 
 ## A backup that was to know what nobody could tell it
 
-`a_backup_knows_of_a_record_whose_three_servers_are_out_of_touch` was marked for [L28](bug-L28-restore-and-moved-replicas.md). It demanded that the catalog count a record while the only three servers that knew of it were cut off, which no fix could meet.
+`a_backup_knows_of_a_record_whose_three_servers_are_out_of_touch` was marked for [L28](bugs/L28-restore-and-moved-replicas.md). It demanded that the catalog count a record while the only three servers that knew of it were cut off, which no fix could meet.
 That stood in for the harm, which is that a restore then misses the record. `sim/tests/restored_leases.rs` takes a backup in the same partition, drains the three servers, goes back to the backup, and demands every record. It failed before the fix, with an empty file and no error.
 
 An independent review found the replacement stricter, since it demands the records and not a count of them.
 
 ## Late replicas in the simulator
 
-For a time the simulator's operator moved a file out of quarantine whenever the alarm of [L29](bug-L29-a-seal-from-one-old-image.md) named it. An independent review found that this hid a real fault: the cluster needed an operator after disks had merely been mounted late.
+For a time the simulator's operator moved a file out of quarantine whenever the alarm of [L29](bugs/L29-a-seal-from-one-old-image.md) named it. An independent review found that this hid a real fault: the cluster needed an operator after disks had merely been mounted late.
 That step is gone, and the random runs and the marked test of L29 demand what they did before. `a_disk_that_returns_with_more_than_a_seal_from_disks_alone…` now expects a notice in each of its cases, where it expected an alarm in four of five. The alarm has a test of its own.
 
 ## Bad frames in a copy of an unsealed lease
 
-For [L19](bug-L19-last-replica-of-an-unsealed-lease.md), the test of a survivor with rot became `…is_copied_past_a_rotten_frame`. It still demands the records before the rot and then an error, and now also all the later records once the operator has given up on that frame. An independent review found it stricter.
+For [L19](bugs/L19-last-replica-of-an-unsealed-lease.md), the test of a survivor with rot became `…is_copied_past_a_rotten_frame`. It still demands the records before the rot and then an error, and now also all the later records once the operator has given up on that frame. An independent review found it stricter.
 
 The simulator's operator gave up on a frame only at a server where the simulator had damaged it. In seed 6410089 an unacknowledged frame had a bad sector on both servers that had it, was copied, and then both were wiped, so the seal rightly waited at the copy, and no operator came.
 The operator now also gives up at a server that isn't one of the lease's three, if the chunk has had some loss. As before, it never does while any disk has the frame, and the checkers demand every acknowledged record.
@@ -1057,13 +1057,13 @@ and the operator would have given up on a bad frame that the copying had itself 
 
 ## Fake clusters whose cursors list no writers
 
-Since [W16](bug-W16-a-resend-after-the-window.md), a cursor judges the resends of its last 32 writers by itself. The tests in `client/tests/scripted` have only a few writers, so those that demand `MayRepeat` would have got the right records with no error,
+Since [W16](bugs/W16-a-resend-after-the-window.md), a cursor judges the resends of its last 32 writers by itself. The tests in `client/tests/scripted` have only a few writers, so those that demand `MayRepeat` would have got the right records with no error,
 and would no longer have tested a look-back. Their two fake clusters now set `cursor_writers` to 0, which is how cursors behaved before, and no expectation changed. The tests in `recent_writers.rs` and `client/tests/cluster`, and the simulator, run with a list.
 An independent review ran every scripted test with the shipped 32. Seven got the right records where they demand an error or a repeat, and the test of forged cursors couldn't parse the list, which the probe `cursors` does forge. The rest passed.
 
 ## Tests that needed small records to stay in the log
 
-Since [H6](bug-H06-small-records-on-spinning-disks.md), short extents leave the log within seconds. Three tests of the store had used small records to fill it. No limit, seed or assertion changed.
+Since [H6](bugs/H06-small-records-on-spinning-disks.md), short extents leave the log within seconds. Three tests of the store had used small records to fill it. No limit, seed or assertion changed.
 
 - `steady_appends_are_drained_once_they_are_old` has records of 10,000 bytes, where it had 1,000. It still demands that none is drained before 55 s, and each by 130 s.
 - `deleting_half_of_the_replicas_frees_their_space…` and `the_reserve_is_given_up_for_a_drain…` have no cache, so that the log is as full as each first asserts that it is.
@@ -1072,7 +1072,7 @@ An independent review found all three as strict as before. `deleting_half_of_the
 
 ## The check's random rot, after parity
 
-The fault `rot` often flips a bit in the last 4,096 bytes that a file has in use, to hit a log's last frames. Since [L26](bug-L26-zeros-in-the-last-group.md), those bytes are parity and a table's copy.
+The fault `rot` often flips a bit in the last 4,096 bytes that a file has in use, to hit a log's last frames. Since [L26](bugs/L26-zeros-in-the-last-group.md), those bytes are parity and a table's copy.
 So each such flip now has a twin 4,096 bytes earlier, where the frames are. It draws the same random numbers, and makes every flip that it made before. An independent checker made this change. A second reader found it as strict: it makes every flip that it made before, and the twin also defeats the parity.
 
 ## A late resend that was never acknowledged
@@ -1087,7 +1087,7 @@ The trap `a_resend_that_was_never_acknowledged_is_late_after_a_void` fails with 
 
 ## A rotten table before an unreadable one
 
-`an_unreadable_table_is_silence_though_the_one_before_it_is_rotten` flipped one bit in each copy of a table. Since [H32](bug-H32-two-unreadable-blocks.md) such a table is mended, and the disk rightly gives its frame. The test now flips a bit in four bytes of each copy's salt,
+`an_unreadable_table_is_silence_though_the_one_before_it_is_rotten` flipped one bit in each copy of a table. Since [H32](bugs/H32-two-unreadable-blocks.md) such a table is mended, and the disk rightly gives its frame. The test now flips a bit in four bytes of each copy's salt,
 which is beyond mending, and expects what it did before.
 
 An independent review found it **as strict**. Its assertions are unchanged, and it still catches its mutant, `stop-at-a-rotten-table`. The old damage has a stronger test of its own, `rot_in_both_tables_of_the_last_group_holds_up_no_seal`.
@@ -1101,12 +1101,12 @@ The runs were on 12 cores at a high priority, of a machine with a load average o
 
 | The change | Verdict |
 |---|---|
-| `kill-busiest` and `pause-busiest` got disks twice as fast after they had failed (4fe8922) | **The first forms were right, and are restored** byte for byte. Three runs of six missed the p99, by 0.2 to 18% ([H54](bug-H54-p99-after-a-fault-at-high-load.md)) |
-| The four `disk/sustained-*` lost their small log (ed0cc87) | **The first forms were right, and are restored** byte for byte. `forced-drain` was a copy of one, and is gone. The later forms measure something else, and stay as `disk/undrained-*`. One run missed the limit on memory ([H55](bug-H55-memory-in-a-forced-drain.md)) |
+| `kill-busiest` and `pause-busiest` got disks twice as fast after they had failed (4fe8922) | **The first forms were right, and are restored** byte for byte. Three runs of six missed the p99, by 0.2 to 18% ([H54](bugs/H54-p99-after-a-fault-at-high-load.md)) |
+| The four `disk/sustained-*` lost their small log (ed0cc87) | **The first forms were right, and are restored** byte for byte. `forced-drain` was a copy of one, and is gone. The later forms measure something else, and stay as `disk/undrained-*`. One run missed the limit on memory ([H55](bugs/H55-memory-in-a-forced-drain.md)) |
 | A drain that commits nothing was fenced in 5 s, and now has 30 (4fe8922, ce024da) | **The rule changed, rightly, and no promise gave the 5 s.** It fenced leases whose disks were working flat out, which [caused 49 failovers](failure-detector.md#wrong-guesses) in one run. What it had guarded has a test again: `a_hand_over_whose_drain_stops_is_fenced_within_five_seconds` pauses a replica, or hangs its disk, in mid-drain. A primary that doesn't acknowledge a hand-over still has 5 s, and its test |
 | The tests of repair's throttle were deleted (5c7aae2) | **They went with their code, and have been replaced.** `repair_beside_appends.rs` judges two ratios in simulated time. The suite now also runs `repair-beside-appends.toml` at its full rate, for safety. Its limits are unchanged |
 | Three limits in `moves.rs` | Two were restored, and [the third draft was wrong](#three-limits-in-movesrs-that-were-loosened-before-they-were-first-committed). We agree |
-| `one-slow-small-records`, from 15 ms to 25 (108bb70) | **Replaced by the rule that the number stood for.** The lab can now compare two windows, and the scenario demands 1.3 times its own healthy p99. That was 1.02 to 1.06 in three runs. The 25 ms stay too, and were missed ([H57](bug-H57-small-records-p99.md)) |
+| `one-slow-small-records`, from 15 ms to 25 (108bb70) | **Replaced by the rule that the number stood for.** The lab can now compare two windows, and the scenario demands 1.3 times its own healthy p99. That was 1.02 to 1.06 in three runs. The 25 ms stay too, and were missed ([H57](bugs/H57-small-records-p99.md)) |
 | `wide-by-load` became a closed load (44fc6b9) | **Restored.** The suite runs the old form, `wide/by-open-load.toml`, at its full rate |
 | `overload` had no limit on its quiet file | **The draft's 2 s are restored.** They were missed because the store didn't take files in turn, and now it does. Three runs stalled for 0.20 to 0.42 s |
 | A token's quota of names was halved (f4b18cb) | **Right.** `tenants` found that a token could take too much memory, and the system's default was changed. The test's limit wasn't, and it still fills whatever the quota allows |
@@ -1117,7 +1117,7 @@ The runs were on 12 cores at a high priority, of a machine with a load average o
 
 ## The probe `late_resend` allows `OutOfOrder`
 
-This was so from the probe's first commit (78e8ebf), and wasn't recorded here. With a record's first copy trimmed, promise 19 forbids giving its resend after a later record, and promise 35 demands it ([W24](bug-W24-order-after-giving-up.md)).
+This was so from the probe's first commit (78e8ebf), and wasn't recorded here. With a record's first copy trimmed, promise 19 forbids giving its resend after a later record, and promise 35 demands it ([W24](bugs/W24-order-after-giving-up.md)).
 The probe lets a plain `cat` stop with an error there. It still demands that what came before is in order, that a `cat` which exits 0 reaches the end, and that `--allow-repeats` gives all three records.
 So it is **weaker than promise 35 read alone**, and no reader that streams can keep both. It failed on the build before the fix. It takes any loud exit for that error, and doesn't check its words, which the tests in `client/tests/scripted/order.rs` do.
 
@@ -1136,7 +1136,7 @@ The suite's run now waits up to two more minutes for the repair, and then judges
 
 ## Ctrl-C in a scan under a debugger
 
-The marked case `sys.settrace(…); pyarrow.table(batches)` of `test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs` could never have passed with a right fix for [W20](bug-W20-ctrl-c-in-a-scan.md), since that test ends by requiring that nothing is tracing.
+The marked case `sys.settrace(…); pyarrow.table(batches)` of `test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs` could never have passed with a right fix for [W20](bugs/W20-ctrl-c-in-a-scan.md), since that test ends by requiring that nothing is tracing.
 `test_ctrl_c_in_a_scan_is_not_swallowed_under_a_debugger_and_leaves_it_running` replaces it. It requires `KeyboardInterrupt` as well, and that the debugger is still told of the lines that follow.
 
 An independent review agreed that the old case couldn't pass. But the new test was less strict: it didn't require the `finally` block to run, or each of six interrupts to arrive exactly once.
@@ -1144,7 +1144,7 @@ So the old case is back beside it, unmarked. It now ends by requiring that the p
 
 ## Torn writes leave filler
 
-Since [L33](bug-L33-two-damages-in-the-last-group.md), a torn write leaves filler and not zeros, and a long commit group takes two syncs. No seed, limit or workload changed.
+Since [L33](bugs/L33-two-damages-in-the-last-group.md), a torn write leaves filler and not zeros, and a long commit group takes two syncs. No seed, limit or workload changed.
 
 | Test | Before | Now |
 |---|---|---|
@@ -1153,7 +1153,7 @@ Since [L33](bug-L33-two-damages-in-the-last-group.md), a torn write leaves fille
 | `appends_to_many_replicas_share_one_sync_…` | 100 appends take one sync | `…_share_one_groups_syncs_…`: they take one or two. This is the fix's cost |
 | `whatever_was_confirmed_survives_and_no_change_is_half_made` | Some seed takes a table from the next group's | Its segments are too short for that now, since a segment's first group is written alone. `log_model.rs` requires that mark |
 | `every_confirmed_frame_outlasts_power_cuts_…` | Some seed crashes between a compaction's two renames | None of its 500 seeds does now, though one of 6,000 does, and all of those pass. `compacting_a_full_disks_log_loses_nothing_…` cuts the power at each step, and requires that mark |
-| `scans_get_half_of_the_spare_bandwidth_and_appends_stay_within_50_ms` | Both limits in one test | A test for each limit, with the same seeds. That of appends fails, as [H60](bug-H60-a-second-sync-beside-scans.md) |
+| `scans_get_half_of_the_spare_bandwidth_and_appends_stay_within_50_ms` | Both limits in one test | A test for each limit, with the same seeds. That of appends fails, as [H60](bugs/H60-a-second-sync-beside-scans.md) |
 
 An independent review checked each of these. The faked tears are what a torn write now leaves, and the zeros that they used to leave are tested as damage. The test of earlier use is stricter than it was.
 Both marks are still required by another test. The two tests of scans have the same seeds and limits, and neither limit can now hide the other. The test of shared syncs is weaker by the fix's cost, so
@@ -1161,7 +1161,7 @@ Both marks are still required by another test. The two tests of scans have the s
 
 ## A flood of new connections
 
-`test_strangers_that_keep_asking_for_challenges_keep_no_operator_out` was the marked test of [X10](bug-X10-a-flood-of-challenges.md). It raced two flooding processes against a coordinator for two minutes. Now that the flood has to outrun
+`test_strangers_that_keep_asking_for_challenges_keep_no_operator_out` was the marked test of [X10](bugs/X10-a-flood-of-challenges.md). It raced two flooding processes against a coordinator for two minutes. Now that the flood has to outrun
 the coordinator's accepting, the machine decides the outcome, so the test could neither be expected to fail nor to pass. `strangers_that_connect_faster_than_a_node_accepts_keep_no_node_out` makes the same demand in the simulator:
 a caller with the node key connects from the flood's address, and is answered within a second. It is still expected to fail.
 
@@ -1183,7 +1183,7 @@ reader's start. It takes the bound from the frame that the reader saw, so it rel
 
 ## A reader of the last records and a provisional first copy (H64)
 
-Two scripted tests expected `OutOfOrder` from such a reader while the first copy was intact, in a chunk that was still provisional. That error was [the bug](bug-H64-a-follower-stopped-at-a-slow-seal.md). Both still forbid a record out of order.
+Two scripted tests expected `OutOfOrder` from such a reader while the first copy was intact, in a chunk that was still provisional. That error was [the bug](bugs/H64-a-follower-stopped-at-a-slow-seal.md). Both still forbid a record out of order.
 `the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted` now expects `Unfinalized`. The provisional half of `a_reader_of_the_last_records_does_not_reorder_a_record_from_before_its_start` became
 `a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that_cuts_a_record`, which expects `OutOfOrder` once the seal has cut the copy.
 
@@ -1191,7 +1191,7 @@ An independent review finds the second change stricter than the old test, since 
 
 ## The count of the last records (W52)
 
-The [fix](bug-W52-the-last-records-counted-a-late-resend.md) no longer counts a resend that comes after a later record of its writer, so four scripted tests changed.
+The [fix](bugs/W52-the-last-records-counted-a-late-resend.md) no longer counts a resend that comes after a later record of its writer, so four scripted tests changed.
 
 - `…though_a_resend_was_counted` now expects the right three records. It still expects `Unfinalized` from a reader that begins between the first copies.
 - `…if_a_counted_resend_proves_to_be_a_duplicate` no longer accepts an error.
@@ -1204,11 +1204,11 @@ These tests are now in `last_records.rs`, and share their set-up, with the same 
 
 ## The check's fault `rot` skips a log's filler
 
-Since [L33](bug-L33-two-damages-in-the-last-group.md), filler follows a log's last group where zeros did. The fault would have taken that filler for the last bytes in use, so it now skips it as it skips zeros, and reaches the same frames as before. An independent review read the change, and agrees.
+Since [L33](bugs/L33-two-damages-in-the-last-group.md), filler follows a log's last group where zeros did. The fault would have taken that filler for the last bytes in use, so it now skips it as it skips zeros, and reaches the same frames as before. An independent review read the change, and agrees.
 
 ## The limit on numbered batches
 
-`a_busy_token_pushes_out_only_its_own_batches` required that a busy token's batch be forgotten early, which is [W40](bug-W40-a-batch-forgotten-early.md).
+`a_busy_token_pushes_out_only_its_own_batches` required that a busy token's batch be forgotten early, which is [W40](bugs/W40-a-batch-forgotten-early.md).
 `a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting` replaces it. It still requires a bounded table, and that a flood pushes out no other client's batch, now even in an open cluster.
 
 `a_replica_that_is_given_up_on_is_kept_whole…` read a file's count of losses from the reply to `Open`, which nothing else read, and which no longer has it. It now requires what the count is for: a stored batch is in doubt after the frame is given up on, and not after a refused second request.
@@ -1233,7 +1233,7 @@ This is an independent reading of 8d3360a1, 87bfef84, 63c4f05d, 4b9d6df3, 98fff8
 | The other tests of 8d3360a1 | They are additions, and were only read |
 | The check's fault `rot` | **As strict.** For seven records of 100 bytes to 256 KiB, the end that it aims at is the same distance from the last record as on 9aaa8ef, to the byte. Without the change it would have been 9 to 82 KB further on, in filler |
 
-[H54](bug-H54-p99-after-a-fault-at-high-load.md#test) now has a marked test, in simulated time. [H55](bug-H55-memory-in-a-forced-drain.md#test) had none, and has since been fixed.
+[H54](bugs/H54-p99-after-a-fault-at-high-load.md#test) now has a marked test, in simulated time. [H55](bugs/H55-memory-in-a-forced-drain.md#test) had none, and has since been fixed.
 
 ## A second reading of the reviewer's changes
 
@@ -1277,13 +1277,13 @@ An independent review read the change, and finds it as strict. The wait comes be
 
 ## The moment of the signal in H48's test
 
-The test sent its signal when the first call of `signal.set_wakeup_fd` returned. Since [H65](bug-H65-ctrl-c-took-a-wake-up-descriptor.md), `list.extend` makes that call, so the test sends it when that returns, which is the same moment.
+The test sent its signal when the first call of `signal.set_wakeup_fd` returned. Since [H65](bugs/H65-ctrl-c-took-a-wake-up-descriptor.md), `list.extend` makes that call, so the test sends it when that returns, which is the same moment.
 It still fails if the signal isn't passed on. An independent review read the change, and finds it as strict: the spare descriptor is in place at that moment, and a signal that is never sent fails the test.
 
 ## One victim at a time in the library's test
 
 `a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_loses_none` kills each node in turn, and starts it again. It waited only for a leader and the chunkservers between victims, so on a busy machine it killed a third coordinator
-while two were still recovering. It then read from a cluster with no leader, which is [H23](bug-H23-four-of-five-after-a-power-cut.md), and that bug has its own test. It now waits for each restarted node to be healthy. Its faults, its records and its assertions are the same.
+while two were still recovering. It then read from a cluster with no leader, which is [H23](bugs/H23-four-of-five-after-a-power-cut.md), and that bug has its own test. It now waits for each restarted node to be healthy. Its faults, its records and its assertions are the same.
 
 An independent review read the change, and accepts it. A restarted coordinator's `/health` says `ok` only once it has heard from the others, is in touch with a leader, votes, and is no longer below its bound (`Member::health`), so the wait does cover its recovery.
 Every assertion about a victim comes before that wait, and a node that never recovers now fails the test. What it no longer meets by chance is a kill during another's recovery, which was never its subject.
@@ -1318,7 +1318,7 @@ Another independent review finds the change sound. It adds one step, and alters 
 
 ## More cases in the tests of L64, X14 and W61
 
-`no_frame_is_given_up_while_a_copy_of_its_lease_is_silent` and `test_an_interrupted_append_has_queued_nothing` now share their steps with new cases. `test_a_coordinator_that_was_removed_lists_no_files_for_a_revoked_token` gains a last assertion, for [W74](bug-W74-member-list-without-a-leader.md). None has lost a step or an expectation.
+`no_frame_is_given_up_while_a_copy_of_its_lease_is_silent` and `test_an_interrupted_append_has_queued_nothing` now share their steps with new cases. `test_a_coordinator_that_was_removed_lists_no_files_for_a_revoked_token` gains a last assertion, for [W74](bugs/W74-member-list-without-a-leader.md). None has lost a step or an expectation.
 
 An independent review compared each with its earlier form, and agrees. The test of W61 now demands a pass of its old case from Python 3.11 on. `test_asyncio_gets_a_signal_that_comes_while_a_scan_looks…` changed with it:
 it raises its signal at the same point, which is now the return of another call. The review moved the set-up of L64's tests into a function that L100's test shares, with the same steps and assertions.
@@ -1376,7 +1376,7 @@ An independent review found it as strict: the count is still exact, and comes fr
 
 ## A stopped `tail` and a stuck pipe (W98)
 
-`a_stopped_tail_gives_up_on_a_consumer_that_is_stuck` demanded that one signal ends a `tail` whose pipe stands still, and that the record is then repeated. That was [the bug](bug-W98-a-stopped-tail-and-a-pause.md): promise 29 forbids the repeat.
+`a_stopped_tail_gives_up_on_a_consumer_that_is_stuck` demanded that one signal ends a `tail` whose pipe stands still, and that the record is then repeated. That was [the bug](bugs/W98-a-stopped-tail-and-a-pause.md): promise 29 forbids the repeat.
 `a_later_signal_ends_a_tail_whose_consumer_is_stuck` has the same records, the same limit of 10 s and the same exit code, and repeats the signal.
 `a_stopped_tail_ends_though_its_errors_go_to_the_same_stuck_consumer` now repeats the signal for its pipe, as it already did for its socket.
 An independent review agrees that the old expectation was wrong, since a pause can't be told from a stuck consumer. Neither test still demands that one signal is enough, which is the fix's cost. In all else they are as strict.
@@ -1553,7 +1553,7 @@ The leader's repair tick is now 60 s in this story, so it sends nothing before t
 
 ## Retention and the resend window
 
-`an_age_limit_judges_a_skipped_lease_by_a_chunk_that_is_surely_newer` demanded that a retention rule drop a skipped lease, which is [L120](bug-L120-retention-passed-a-waiting-seal.md). It now makes the same assertions of an operator's trim by age.
+`an_age_limit_judges_a_skipped_lease_by_a_chunk_that_is_surely_newer` demanded that a retention rule drop a skipped lease, which is [L120](bugs/L120-retention-passed-a-waiting-seal.md). It now makes the same assertions of an operator's trim by age.
 
 The writers of `consume_through_failovers` never give up, so the default resend window is now an hour for their file, and the test's trims would drop nothing. Its consumer asks for 119 s, where it had 120. Its faults and assertions are unchanged.
 
@@ -1562,7 +1562,7 @@ An independent check read both changes, and finds them as strict.
 
 ## Two old images beside a zeroed log
 
-`two_old_images_do_not_end_a_chunk_beside_a_zeroed_log` was marked as a known bug. It took its images at the last moment, which is [the case that no rule can detect](bug-L55-two-old-images-and-an-erased-log.md#cause).
+`two_old_images_do_not_end_a_chunk_beside_a_zeroed_log` was marked as a known bug. It took its images at the last moment, which is [the case that no rule can detect](bugs/L55-two-old-images-and-an-erased-log.md#cause).
 `three_losses_raise_an_alarm_unless_the_images_are_from_the_last_three_seconds` replaces it. That demands the alarm for images that are 3 s old, with one, two and three of them, and shows the limit for images from the last moment.
 An independent check finds that stricter, since the old test was only expected to fail, and its case is kept.
 
@@ -1816,7 +1816,7 @@ An independent check read the change, and ran nothing. It is **as strict** about
 
 ## A secured seed that left the sweep
 
-Seed 1000000079 shows [H231](bug-H231-a-spinning-disk-taken-for-flash.md). It runs unchanged in a test of its own, which is expected to fail, and the sweep of secured seeds leaves it out.
+Seed 1000000079 shows [H231](bugs/H231-a-spinning-disk-taken-for-flash.md). It runs unchanged in a test of its own, which is expected to fail, and the sweep of secured seeds leaves it out.
 That is **looser** until the bug is fixed, since the checks after the failing one no longer run for that seed.
 The bug has since been fixed, and the seed is back in the sweep.
 

@@ -55,7 +55,7 @@ We guessed that the catalog's lock was the trouble, but the copy gained little, 
 
 ## What it costs
 
-[H29](bug-H29-a-burst-of-opens.md) later found two larger costs, and changed how turns are taken. Chunkservers now [use the queue too](bug-H44-failovers-in-a-cold-start.md). The figures on this page are from before that.
+[H29](bugs/H29-a-burst-of-opens.md) later found two larger costs, and changed how turns are taken. Chunkservers now [use the queue too](bugs/H44-failovers-in-a-cold-start.md). The figures on this page are from before that.
 
 A flood that is alone gets a half to two thirds of the reads that it got before, as the second table shows: threads stand idle while turns pass between tasks.
 Three thousand clients that start at once in an open cluster had longest appends of 382, 436, 879 and 306 ms, and without the scheduler and the queue 330, 617, 520 and 214 ms, in alternating runs on the busy machine. That shows no large change, and can't rule out a small one.

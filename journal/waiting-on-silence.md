@@ -26,7 +26,7 @@ for as long as they were really down, and might pick another member that is cut 
 be relayed too. Instead each member counts the calls that come to it for the leader. If one has turned away over twice as many as
 the leader has seen, for three heartbeats running, the leader hands over to that one. Servers and clients are counted apart.
 
-A minority that can't reach the leader stays cut off, unless the leader [has too few servers without it](bug-H28-one-cut-link-stopped-three-servers.md). If servers and clients can reach only different members, leadership goes back
+A minority that can't reach the leader stays cut off, unless the leader [has too few servers without it](bugs/H28-one-cut-link-stopped-three-servers.md). If servers and clients can reach only different members, leadership goes back
 and forth.
 
 Counting clients was a mistake, since any of them could then depose a leader. [Followers now relay for them](a-clients-word.md).

@@ -66,7 +66,7 @@ It had one writer for each token and file. That keeps a shipper's order, but a f
 | Connection | Lost whenever it reconnects or has a pool, as `curl` in a loop does each time | Yes |
 | **Producer's name or else address, hashed to one of 16** | Holds, through one gateway | Over up to 16 leases |
 
-That lost the order across gateways, and across a gateway's restart. The 16 are now [buckets](bug-W17-two-gateways.md), which the coordinators keep in one lease each.
+That lost the order across gateways, and across a gateway's restart. The 16 are now [buckets](bugs/W17-two-gateways.md), which the coordinators keep in one lease each.
 
 Two runs of `tallyfs append` are two writers. Sending each to the highest lease would usually keep their order for `cat`. It was rejected: that lease can end while a lower one stays open, followers
 read leases side by side anyway, and all such runs would share one machine. An order that usually holds is worse than none.

@@ -7,7 +7,7 @@
 A rollback shows only to somebody outside it who has saved a later position. In 0.1.0 a chunkserver saved only the positions of grants, and of commands that it had carried out.
 So when every coordinator returned on an old image, changes that no grant had followed were undone in silence, with every chunkserver up. On real processes, `retention --forever` was undone, the old rule deleted all 1,000 records, and `status` exited 0. In the simulator, a revoked token made a directory.
 
-The same blindness caused [H23](bug-H23-four-of-five-after-a-power-cut.md). Four members of five can't tell an ordinary power cut from one after which two of them are on old images, so they waited for the fifth for ever.
+The same blindness caused [H23](bugs/H23-four-of-five-after-a-power-cut.md). Four members of five can't tell an ordinary power cut from one after which two of them are on old images, so they waited for the fifth for ever.
 
 ## Options
 
