@@ -1,7 +1,7 @@
 # Bugs
 
 Each bug has a file that says how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The open ones are also in
-[the README's known issues](../../README.md#known-issues). The faults that the documents admitted at `be4587b` are judged apart: [losses](../admitted-losses.md),
+[the known issues](../../docs/known-issues.md). The faults that the documents admitted at `be4587b` are judged apart: [losses](../admitted-losses.md),
 [wrong answers](../admitted-wrong-answers.md), [the gateway's faults](../admitted-gateway-faults.md), [hangs](../admitted-hangs.md) and [attacks](../admitted-attacks.md).
 
 W901 to W909 were first called W1 to W9, and older commits call them so. Those names now mean only the protocol's rules for wide files.
