@@ -155,6 +155,11 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 
 - [The field's own words](names.md): the old words and the new, and one command in place of nine scripts.
 
+## Cut from the manual
+
+- [The changes in full](changes-in-full.md): the long changelog.
+- [How repair works](how-repair-works.md), [how a node is shared](sharing-a-node.md), and [the client's retries and edge cases](clients-in-detail.md).
+
 ## Bugs
 
 [bugs/](bugs/README.md) has a file for each bug, whether it is open or fixed.

@@ -68,7 +68,7 @@ before records that were acknowledged ahead of the backup. The search for such a
 
 ## Speed
 
-[The guide](../docs/guide/coding.md#measured-costs) has the figures, from one benchmark and with no tuning or profile.
+[The guide](../docs/performance.md) has the figures, from one benchmark and with no tuning or profile.
 
 | Goal | Result |
 |---|---|

@@ -3,7 +3,7 @@
 **Chosen:** everything that a client can make a node hold is counted against a *principal*: its token, or in an open cluster its
 address. Memory comes from a budget that pushes back on the largest holder (`rpc/src/memory_budget.rs`). Connections come from a table that
 evicts from the largest holder (`rpc/src/limiter.rs`). Work that can't run side by side waits in [a fair queue](sharing-the-leader.md).
-[security.md](../docs/security.md#limits) has the limits.
+[security.md](../docs/reference/limits.md#a-nodes-resources) has the limits.
 
 ## The problem
 

@@ -31,7 +31,7 @@ Such a writer makes the reader rehearse once more. If it does so in a provisiona
 ## What is left
 
 Where frames are gone, or a look-back was shortened, the hostile writer can't be told from an honest one whose record is late ([X11](X11-backward-numbers.md)). The reader then leaves that writer's record out, as
-[the guide](../../docs/guide/client.md#duplicates) says of a late one, and begins one record sooner.
+[the guide](../../docs/guide/reading.md#duplicates) says of a late one, and begins one record sooner.
 
 ## Review
 

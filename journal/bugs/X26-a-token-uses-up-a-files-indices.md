@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The security guide](../../docs/security.md#limits) admitted it. A token that may append to a wide file can have its leases moved twice a second, and each move uses up the lease's range of chunk indices, however little it stored.
+[The security guide](../../docs/reference/limits.md#a-nodes-resources) admitted it. A token that may append to a wide file can have its leases moved twice a second, and each move uses up the lease's range of chunk indices, however little it stored.
 By arithmetic, the file has none left after 48 days at the least, or 3 days with chunks of 4 MiB. Every token's appends to that file are then refused, even once the first token has been revoked.
 [SECURITY.md](../../SECURITY.md) counts denying service to other credentials as a vulnerability, and it breaks promise 89 of [the frozen list](../../testing/promises/PROMISES.md).
 
