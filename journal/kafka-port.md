@@ -16,8 +16,7 @@ Kafka's own batches go back as they were stored. Duplicates and leaps leave hole
 
 An independent check removed a topic's file and wrote it again, under a consumer that was at offset 5. The consumer went on from offset 5 of the new file, and so skipped its first records in silence.
 
-A connection now remembers which file each partition was, and answers `OFFSET_OUT_OF_RANGE` once when that changes. The first form of the hash used the file's id, so a replacement usually sent the consumer to a gateway that remembered nothing. It now uses the topic's name.
-A consumer that also reconnects between the two files can't be told, since the versions of Fetch that we serve have no topic ids.
+The first fix had each connection remember which file each partition was. That missed a consumer that also reconnected, so [a name's files now have separate offsets](bugs/W240-a-replaced-topic-and-a-new-connection.md).
 
 ## What a consumer isn't told
 

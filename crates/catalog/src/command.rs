@@ -176,6 +176,8 @@ pub enum Command {
     SetCapacity(Added<1>, u64),
     CreateTopic(protocol::messages::topics::CreateTopic),
     AddPartitions(protocol::messages::topics::AddPartitions),
+    /// Gives a range of offsets to each partition of the topic at this path that needs one (K5).
+    AssignOffsets(Added<1>, FilePath),
 }
 
 impl Command {
@@ -379,6 +381,7 @@ impl Catalog {
                 return self.apply_once(request.nonce, |catalog| catalog.register_producer(&request));
             }
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
+            Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,
             Command::SetWriterKey(key) => self.tokens.set_writer_key(key),
         }
         Ok(Answer::Done)

@@ -19,6 +19,7 @@ mod epochs;
 mod failover_stats;
 mod grants;
 mod housekeeping;
+mod kafka_offsets;
 mod kafka_writers;
 mod lease_index;
 mod lease_table;
@@ -138,6 +139,7 @@ pub struct Catalog {
     batches: batches::Batches,
     consumers: consumers::Consumers,
     producers: producers::Producers,
+    kafka_offsets: kafka_offsets::KafkaOffsets,
     kafka_writers: kafka_writers::KafkaWriters,
     leases: lease_table::Leases,
     concurrent: lease_table::ConcurrentLeases,

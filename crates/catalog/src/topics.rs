@@ -1,4 +1,4 @@
-//! Kafka's topics. The catalog keeps nothing for them but ordinary files and directories.
+//! Kafka's topics. They are ordinary files and directories.
 
 use protocol::messages::topics::{AddPartitions, PARTITIONS_MAX};
 use protocol::messages::width::WidthLimits;

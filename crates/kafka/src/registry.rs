@@ -169,7 +169,6 @@ impl Gateways {
     }
 
     /// The gateway that a client is told leads a partition. Any would do, so a busy partition's clients are spread over all.
-    /// It goes by the name, so that the consumers of a file that is replaced stay with the gateway that can tell them so.
     pub fn for_partition(&self, topic: &str, index: i32, client: IpAddr) -> &Gateway {
         self.choose(format!("{topic} {index} {client}").as_bytes())
     }

@@ -12,7 +12,7 @@ use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature, Level};
 use protocol::messages::tokens::GetReadScope;
-use protocol::messages::topics::{CreateTopic, OpenTopic, OpenedTopic, PARTITIONS_MAX};
+use protocol::messages::topics::{CreateTopic, OffsetRange, OpenTopic, OpenedTopic, PARTITIONS_MAX};
 use protocol::messages::upgrade::GetLevel;
 use protocol::{FileId, FilePath};
 use runtime::{Instant, Task};
@@ -49,6 +49,7 @@ impl Topic {
 pub struct Partition {
     pub path: FilePath,
     pub opened: Opened,
+    pub offsets: OffsetRange,
 }
 
 /// The topics, as one token sees them.
@@ -87,6 +88,21 @@ impl Topics {
         }
         // Another gateway may just have added it.
         find(self.fresh(name).await?).ok_or(ResponseError::UnknownTopicOrPartition)
+    }
+
+    /// The partition, for a client that is at `offset` in it. Another gateway may have shown that client a newer file.
+    pub async fn partition_at(
+        &self,
+        name: &str,
+        index: i32,
+        offset: i64,
+    ) -> Result<Partition, ResponseError> {
+        let partition = self.partition(name, index).await?;
+        if u64::try_from(offset).is_ok_and(|offset| offset >= partition.offsets.end) {
+            self.forget(name);
+            return self.partition(name, index).await;
+        }
+        Ok(partition)
     }
 
     /// The topic as it was a second ago at most, unless the leader is slow to answer. That it is missing is never cached.
@@ -189,9 +205,9 @@ async fn level_of_cluster(client: &Client) -> Result<Level, Error> {
 async fn look_up(client: Client, path: FilePath) -> Result<Arc<Topic>, Error> {
     let OpenedTopic { node, partitions } =
         client.call(&OpenTopic { added: Added, path: path.clone() }).await?;
-    let partition = |(index, opened): (usize, Opened)| {
+    let partition = |(index, (opened, offsets)): (usize, (Opened, _))| {
         let path = if opened.file == node { path.clone() } else { path.join(&index.to_string())? };
-        Ok(Partition { path, opened })
+        Ok(Partition { path, opened, offsets })
     };
     let partitions = partitions.into_iter().enumerate().map(partition).collect::<Result<_, Error>>()?;
     Ok(Arc::new(Topic { path, node, partitions }))

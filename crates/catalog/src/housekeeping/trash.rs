@@ -152,6 +152,7 @@ impl Catalog {
             self.head.file_count -= u64::from(node.file.is_some());
             self.forget_tally(id);
             self.kafka_writers.forget_file(id);
+            self.kafka_offsets.forget_file(id);
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.set(id, None);
             self.width_rules.set(id, None);

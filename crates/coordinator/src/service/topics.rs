@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::level::Feature;
+use protocol::level::{Added, Feature};
 use protocol::messages::topics::{
     AddPartitions, CreateTopic, GatewayList, OpenTopic, OpenedTopic, RegisterGateway,
 };
@@ -52,12 +52,20 @@ impl Leader {
         self: Arc<Self>,
         OpenTopic { path, .. }: OpenTopic,
     ) -> Result<OpenedTopic, Refusal> {
-        let (node, files) =
-            self.read(|catalog| catalog.resolve(&path).map(|node| (node, catalog.partitions_of(node))))?;
-        if files.is_empty() {
-            return Err(Refusal::NotFound(path));
+        loop {
+            let (node, files) = self.read(|catalog| {
+                catalog.require(Feature::Numbers)?;
+                catalog.resolve(&path).map(|node| (node, catalog.offsets_of_topic(&path, node)))
+            })?;
+            match files {
+                None => _ = self.propose(Command::AssignOffsets(Added, path.clone())).await?,
+                Some(files) if files.is_empty() => return Err(Refusal::NotFound(path)),
+                Some(files) => {
+                    let partitions = files.into_iter().map(|(file, offsets)| (self.opened(file), offsets));
+                    return Ok(OpenedTopic { node, partitions: partitions.collect() });
+                }
+            }
         }
-        Ok(OpenedTopic { node, partitions: files.into_iter().map(|file| self.opened(file)).collect() })
     }
 
     pub async fn create_topic(

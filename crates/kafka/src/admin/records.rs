@@ -25,7 +25,7 @@ pub async fn delete(context: Context, request: DeleteRecordsRequest) -> DeleteRe
         for asked in &topic.partitions {
             let result = DeleteRecordsPartitionResult::default().with_partition_index(asked.partition_index);
             results.push(match delete_from(&context.session, &topic.name, asked).await {
-                Ok(start) => result.with_low_watermark(start.0 as i64),
+                Ok(start) => result.with_low_watermark(start),
                 Err(error) => result.with_low_watermark(-1).with_error_code(error.code()),
             });
         }
@@ -40,16 +40,21 @@ async fn delete_from(
     session: &Session,
     name: &str,
     asked: &DeleteRecordsPartition,
-) -> Result<RecordNumber, ResponseError> {
+) -> Result<i64, ResponseError> {
     let Session { client, topics, .. } = session;
-    let partition = topics.partition(name, asked.partition_index).await?;
+    let partition = topics.partition_at(name, asked.partition_index, asked.offset).await?;
     let end =
         client.end_number_of(partition.opened.clone()).await.map_err(|error| errors::for_topic(&error))?;
-    let below = if asked.offset == HIGH_WATERMARK { end } else { RecordNumber(asked.offset as u64) };
+    let below = match asked.offset {
+        HIGH_WATERMARK => end,
+        ..0 => return Err(ResponseError::OffsetOutOfRange),
+        offset => partition.offsets.number_at(offset).unwrap_or_default(),
+    };
     if below > end {
         return Err(ResponseError::OffsetOutOfRange);
     }
-    trim(client, &partition, below).await.map_err(|error| match error {
+    let start = trim(client, &partition, below).await;
+    start.map(|start| partition.offsets.offset_of(start)).map_err(|error| match error {
         Error::AmbiguousOffset { .. } => ResponseError::PolicyViolation,
         other => errors::for_topic(&other),
     })
@@ -58,7 +63,7 @@ async fn delete_from(
 /// Drops the chunks below the lowest that has a number from `below` on, or else the last number.
 async fn trim(
     client: &Client,
-    Partition { path, opened }: &Partition,
+    Partition { path, opened, .. }: &Partition,
     below: RecordNumber,
 ) -> Result<RecordNumber, Error> {
     let next = client.catalog_numbers_of(opened.clone()).await?.next;

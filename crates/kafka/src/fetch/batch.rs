@@ -1,10 +1,11 @@
 //! Turning stored frames into Kafka's record batches. A pack needs only a header, so nothing is ever compressed here.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use client::StoredFrame;
 use crc_fast::{CrcAlgorithm, Digest};
 use protocol::RecordNumber;
 use protocol::frame::{Codec, Pack};
+use protocol::messages::topics::OffsetRange;
 use protocol::pack::{self, BadPack, Compression, NewRecord, PackBuilder, Times};
 
 const HEADER_BYTES: usize = 61;
@@ -70,10 +71,13 @@ impl Batch {
         HEADER_BYTES + self.records.len()
     }
 
-    pub fn concat(batches: &[Self]) -> Bytes {
+    /// Each header begins with a record number, which becomes an offset here. The checksum doesn't cover it.
+    pub fn concat(batches: &[Self], offsets: OffsetRange) -> Bytes {
         let mut out = Vec::with_capacity(batches.iter().map(Self::bytes).sum());
         for batch in batches {
-            out.extend_from_slice(&batch.header);
+            let mut header = &batch.header[..];
+            out.put_i64(header.get_i64().saturating_add_unsigned(offsets.base));
+            out.extend_from_slice(header);
             out.extend_from_slice(&batch.records);
         }
         out.into()

@@ -13,6 +13,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use parking_lot::Mutex;
+use protocol::messages::topics::OffsetRange;
 use protocol::{FileId, RecordNumber};
 use runtime::Instant;
 use rustc_hash::FxHashSet;
@@ -37,8 +38,6 @@ const RESPONSE_BYTES_MAX: usize = 16 << 20;
 #[derive(Default)]
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
-    /// The file that each partition was at its last fetch. It outlasts the feeds, since a topic may be missing for a while.
-    last_files: Mutex<BTreeMap<(String, i32), FileId>>,
     changed: Arc<Notify>,
 }
 
@@ -51,7 +50,7 @@ struct Kept {
 /// What a fetch asks of one partition.
 struct Wanted {
     partition: Partition,
-    offset: RecordNumber,
+    from: RecordNumber,
 }
 
 pub async fn handle(context: Context, request: FetchRequest) -> FetchResponse {
@@ -85,18 +84,15 @@ async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted
     let mut files = FxHashSet::default();
     for topic in &request.topics {
         for asked in &topic.partitions {
-            let found = context.session.topics.partition(&topic.topic, asked.partition).await;
+            let found =
+                context.session.topics.partition_at(&topic.topic, asked.partition, asked.fetch_offset).await;
             all.push(found.and_then(|partition| {
-                let offset =
-                    u64::try_from(asked.fetch_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
-                if context.feeds.note_file(&topic.topic, asked.partition, partition.opened.file) && offset > 0
-                {
-                    return Err(ResponseError::OffsetOutOfRange);
-                }
+                // A consumer at 0 has read nothing of any file.
+                let from = partition.offsets.number_at(asked.fetch_offset);
+                let from = from.or((asked.fetch_offset == 0).then_some(RecordNumber(0)));
+                let from = from.ok_or(ResponseError::OffsetOutOfRange)?;
                 let is_new = files.insert(partition.opened.file);
-                is_new
-                    .then_some(Wanted { partition, offset: RecordNumber(offset) })
-                    .ok_or(ResponseError::InvalidRequest)
+                is_new.then_some(Wanted { partition, from }).ok_or(ResponseError::InvalidRequest)
             }));
         }
     }
@@ -129,7 +125,13 @@ fn respond(
         let mut answers = FetchableTopicResponse::default().with_topic(topic.topic);
         for (asked, wanted) in topic.partitions.iter().zip(&mut wanted) {
             let room = room.saturating_sub(bytes).min(size(asked.partition_max_bytes));
-            let answer = describe(wanted.and_then(|wanted| context.feeds.take(&wanted, room, bytes == 0)));
+            let answer = wanted
+                .and_then(|wanted| {
+                    Ok(describe(context.feeds.take(&wanted, room, bytes == 0)?, wanted.partition.offsets))
+                })
+                .unwrap_or_else(|error| {
+                    PartitionData::default().with_error_code(error.code()).with_high_watermark(-1)
+                });
             bytes += answer.records.as_ref().map_or(0, Bytes::len);
             answers.partitions.push(answer.with_partition_index(asked.partition));
         }
@@ -138,16 +140,13 @@ fn respond(
     response
 }
 
-fn describe(taken: Result<Taken, ResponseError>) -> PartitionData {
-    let offset = |number: Option<RecordNumber>| number.map_or(-1, |number| number.0 as i64);
-    match taken {
-        Ok(Taken { batches, start, end }) => PartitionData::default()
-            .with_high_watermark(offset(end))
-            .with_last_stable_offset(offset(end))
-            .with_log_start_offset(offset(start))
-            .with_records(Some(Batch::concat(&batches))),
-        Err(error) => PartitionData::default().with_error_code(error.code()).with_high_watermark(-1),
-    }
+fn describe(Taken { batches, start, end }: Taken, offsets: OffsetRange) -> PartitionData {
+    let offset = |number: Option<RecordNumber>| number.map_or(-1, |number| offsets.offset_of(number));
+    PartitionData::default()
+        .with_high_watermark(offset(end))
+        .with_last_stable_offset(offset(end))
+        .with_log_start_offset(offset(start))
+        .with_records(Some(Batch::concat(&batches, offsets)))
 }
 
 fn size(given: i32) -> usize {
@@ -155,25 +154,15 @@ fn size(given: i32) -> usize {
 }
 
 impl Feeds {
-    /// Returns whether the partition was another file at its last fetch, in which case the consumer's offset means nothing.
-    fn note_file(&self, topic: &str, index: i32, file: FileId) -> bool {
-        let mut last_files = self.last_files.lock();
-        let last = last_files.insert((topic.to_owned(), index), file);
-        if last_files.len() > FEEDS_MAX {
-            last_files.pop_first();
-        }
-        last.is_some_and(|last| last != file)
-    }
-
     /// Opens the feed, unless it is open at that offset. `None` if too many are open.
-    fn status(&self, context: &Context, Wanted { partition, offset }: &Wanted) -> Option<Status> {
+    fn status(&self, context: &Context, Wanted { partition, from }: &Wanted) -> Option<Status> {
         let mut by_file = self.by_file.lock();
         let file = partition.opened.file;
         let position = by_file.get(&file).map(|kept| kept.feed.position());
-        if position != Some(Some(*offset)) {
+        if position != Some(Some(*from)) {
             by_file.remove(&file);
             let place = context.session.feed_places.clone().try_acquire_owned().ok()?;
-            let feed = Feed::open(context, partition.clone(), *offset, position == Some(None));
+            let feed = Feed::open(context, partition.clone(), *from, position == Some(None));
             by_file.insert(file, Kept { feed, used: Instant::BOOT, _place: place });
         }
         let kept = by_file.get_mut(&file)?;

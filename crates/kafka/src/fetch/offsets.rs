@@ -52,13 +52,19 @@ async fn answer(
 ) -> ListOffsetsPartitionResponse {
     let answer = ListOffsetsPartitionResponse::default().with_partition_index(index);
     match find(context, &name, index, time_ms).await {
-        Ok(Some((number, time_ms))) => answer.with_offset(number.0 as i64).with_timestamp(time_ms),
+        Ok(Some((offset, time_ms))) => answer.with_offset(offset).with_timestamp(time_ms),
         Ok(None) => answer,
         Err(error) => answer.with_error_code(error.code()),
     }
 }
 
-async fn find(context: &Context, name: &str, index: i32, time_ms: i64) -> Result<Found, ResponseError> {
+/// An offset and its record's time.
+async fn find(
+    context: &Context,
+    name: &str,
+    index: i32,
+    time_ms: i64,
+) -> Result<Option<(i64, i64)>, ResponseError> {
     let client = &context.session.client;
     let partition = context.session.topics.partition(name, index).await?;
     let untimed = |number| Some((number, NO_TIME));
@@ -72,14 +78,15 @@ async fn find(context: &Context, name: &str, index: i32, time_ms: i64) -> Result
             Box::pin(search(client, &partition, time_ms)).await
         }
     };
-    found.map_err(|error| errors::for_topic(&error))
+    let found = found.map_err(|error| errors::for_topic(&error))?;
+    Ok(found.map(|(number, time_ms)| (partition.offsets.offset_of(number), time_ms)))
 }
 
 /// Only the cluster's stamps are indexed. A record is stamped after its producer has made it, so the search reads on from
 /// the first stamp at that time.
 async fn search(
     client: &Client,
-    Partition { path, opened }: &Partition,
+    Partition { path, opened, .. }: &Partition,
     time_ms: i64,
 ) -> Result<Found, Error> {
     let began = runtime::now();

@@ -20,8 +20,8 @@ use kafka_protocol::messages::{
     OffsetDeleteResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
-use protocol::messages::consumers::{ConsumerState, METADATA_BYTES_MAX};
-use protocol::{FileId, RecordNumber};
+use protocol::FileId;
+use protocol::messages::consumers::METADATA_BYTES_MAX;
 
 use super::membership::Identity;
 use super::offsets::{for_coordinator, list_offsets};
@@ -89,8 +89,15 @@ async fn commit(
     if metadata.len() > METADATA_BYTES_MAX {
         return Err(ResponseError::OffsetMetadataTooLarge);
     }
-    let place = RecordNumber(partition.committed_offset.try_into().or(Err(ResponseError::OffsetOutOfRange))?);
-    let file = file_of(group.context, topic, partition.partition_index).await?;
+    let offset = partition.committed_offset;
+    if offset < 0 {
+        return Err(ResponseError::OffsetOutOfRange);
+    }
+    let found = group.context.session.topics.partition_at(topic, partition.partition_index, offset).await;
+    let found = found.map_err(for_coordinator)?;
+    let file = found.opened.file;
+    // A member that is still in an earlier file of this name has read nothing of this one.
+    let place = found.offsets.number_at(offset).unwrap_or_default();
     match group.commit_offset(from, file, place, metadata).await {
         // If that was a fence, a member now learns that it is unknown, and anybody else opens the consumer again.
         Err(ResponseError::CoordinatorLoadInProgress | ResponseError::UnknownMemberId) => {
@@ -138,13 +145,20 @@ async fn committed_partitions(
     Ok(topics.into_iter().collect())
 }
 
+/// The committed offset, and its metadata.
 async fn fetch(
     group: &Result<GroupRef<'_>, ResponseError>,
     topic: &str,
     partition: i32,
-) -> Result<Option<ConsumerState>, ResponseError> {
+) -> Result<Option<(i64, String)>, ResponseError> {
     let group = group.as_ref().map_err(|error| *error)?;
-    match async { group.fetch_offset(file_of(group.context, topic, partition).await?).await }.await {
+    let fetching = async {
+        let found =
+            group.context.session.topics.partition(topic, partition).await.map_err(for_coordinator)?;
+        let state = group.fetch_offset(found.opened.file).await?;
+        Ok(state.map(|state| (found.offsets.offset_of(state.place), state.metadata)))
+    };
+    match fetching.await {
         Err(ResponseError::UnknownTopicOrPartition | ResponseError::InvalidTopicException) => Ok(None),
         outcome => outcome,
     }
@@ -152,12 +166,12 @@ async fn fetch(
 
 fn write_offset(
     index: i32,
-    outcome: Result<Option<ConsumerState>, ResponseError>,
+    outcome: Result<Option<(i64, String)>, ResponseError>,
 ) -> OffsetFetchResponsePartition {
     let response = OffsetFetchResponsePartition::default().with_partition_index(index);
     match outcome {
-        Ok(Some(state)) => {
-            response.with_committed_offset(state.place.0 as i64).with_metadata(Some(state.metadata.into()))
+        Ok(Some((offset, metadata))) => {
+            response.with_committed_offset(offset).with_metadata(Some(metadata.into()))
         }
         _ => response.with_committed_offset(-1).with_error_code(error_code(&outcome)),
     }

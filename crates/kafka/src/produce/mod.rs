@@ -19,6 +19,7 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
 };
 use parking_lot::Mutex;
+use protocol::messages::topics::OffsetRange;
 use protocol::{FileId, RecordNumber, TokenId};
 use rpc::MemoryBudget;
 use tokio::sync::{mpsc, oneshot};
@@ -28,6 +29,7 @@ use self::batch::ProducerId;
 use self::producer::{Producer, Submission};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
+use crate::topics::Partition;
 
 /// How many producers a gateway serves at once, each counted once for each of its partitions. One takes about 4 KB.
 const PRODUCERS_MAX: usize = 200_000;
@@ -151,11 +153,12 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         for partition in &topic.partition_data {
             let submitting = async {
                 check_request(&request)?;
-                let file = context.session.topics.partition(&topic.name, partition.index).await?.opened;
+                let Partition { opened: file, offsets, .. } =
+                    context.session.topics.partition(&topic.name, partition.index).await?;
                 let batch = Batch::parse(partition.records.as_deref().unwrap_or_default(), file.chunk_size)?;
                 let (answer, outcome) = oneshot::channel();
                 let submission = Submission { batch, deadline, answer, _memory: memory.clone() };
-                context.broker.producers.submit(&context, file, submission).map(|()| outcome)
+                context.broker.producers.submit(&context, file, submission).map(|()| (outcome, offsets))
             };
             outcomes.push((partition.index, submitting.await));
         }
@@ -185,21 +188,25 @@ fn check_request(request: &ProduceRequest) -> Result<(), Failure> {
 }
 
 /// A partition's index, and the outcome to come of its batch.
-type Submitted = (i32, Result<oneshot::Receiver<Outcome>, Failure>);
+type Submitted = (i32, Result<(oneshot::Receiver<Outcome>, OffsetRange), Failure>);
 
 async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) -> ProduceResponse {
     let mut response = ProduceResponse::default();
     for (name, outcomes) in topics {
         let mut topic = TopicProduceResponse::default().with_name(name);
         for (index, submitted) in outcomes {
-            let outcome = async { submitted?.await.unwrap_or(Err(ResponseError::RequestTimedOut.into())) };
+            let outcome = async {
+                let (outcome, offsets) = submitted?;
+                let outcome = outcome.await.unwrap_or(Err(ResponseError::RequestTimedOut.into()));
+                outcome.map(|number| number.map_or(-1, |number| offsets.offset_of(number)))
+            };
             // Java retries UNKNOWN_PRODUCER_ID for ever if the log's start is given as unknown. Zero is never past the real one.
             let mut partition = PartitionProduceResponse::default()
                 .with_index(index)
                 .with_base_offset(-1)
                 .with_log_start_offset(0);
             match outcome.await {
-                Ok(number) => partition.base_offset = number.map_or(-1, |number| number.0.cast_signed()),
+                Ok(offset) => partition.base_offset = offset,
                 Err(Failure { error, message }) => {
                     if error == ResponseError::UnknownTopicOrPartition {
                         context.session.topics.forget(&topic.name);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::namespace::{Creation, Opened};
 use crate::level::Added;
-use crate::{Addr, ClusterId, FileId, FilePath, Nonce, Rights};
+use crate::{Addr, ClusterId, FileId, FilePath, Nonce, RecordNumber, Rights};
 
 requests! {
     270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 16 << 10;
@@ -20,6 +20,7 @@ requests! {
 /// The most partitions that a topic has.
 pub const PARTITIONS_MAX: u32 = 256;
 
+/// Looks a topic up. The first look-up of a file under a name also fixes its offsets, which is harmless to repeat or abandon.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenTopic {
     pub added: Added<1>,
@@ -31,7 +32,27 @@ pub struct OpenedTopic {
     /// The id of the file or directory at the path.
     pub node: FileId,
     /// There is at least one.
-    pub partitions: Vec<Opened>,
+    pub partitions: Vec<(Opened, OffsetRange)>,
+}
+
+/// The offsets that Kafka's clients see for one file's records. Earlier files of the same name had lower ones (K5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OffsetRange {
+    /// The offset of record 0.
+    pub base: u64,
+    /// An offset from here on may be a later file's.
+    pub end: u64,
+}
+
+impl OffsetRange {
+    pub fn offset_of(self, number: RecordNumber) -> i64 {
+        self.base.saturating_add(number.0).try_into().unwrap_or(i64::MAX)
+    }
+
+    /// `None` if the offset is negative, or is an earlier file's.
+    pub fn number_at(self, offset: i64) -> Option<RecordNumber> {
+        u64::try_from(offset).ok()?.checked_sub(self.base).map(RecordNumber)
+    }
 }
 
 /// Makes a topic with a maximum width of 1, unless something has its path. It is a file if it has one partition.

@@ -13,6 +13,8 @@ use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, KafkaConnection, Settings};
 
 use crate::hidden_losses::story::{self, CHUNK_BYTES, PATH, SECOND};
+use crate::kafka_produce::{batch, tell};
+use crate::kafka_topics::{STRIDE, write_each};
 
 struct Member<'a> {
     gateway: &'a Machine,
@@ -67,6 +69,21 @@ impl<'a> Member<'a> {
             self.call(request.with_generation_id_or_member_epoch(1).with_topics(vec![topic])).await;
         ResponseError::try_from_code(response.topics[0].partitions[0].error_code)
     }
+}
+
+#[test]
+fn a_commit_of_an_offset_in_a_replaced_topic_passes_none_of_the_new_one() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        gateway.produce(batch("ab")).await.unwrap();
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, PATH, "xyz").await;
+        sleep(5 * SECOND).await;
+        let mut member = Member::join(cluster).await;
+        for (offset, place) in [(2, 0), (STRIDE + 1, 1)] {
+            assert_eq!(member.commit(offset as i64).await, None);
+            assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, place);
+        }
+    });
 }
 
 #[test]

@@ -1,13 +1,15 @@
 //! Kafka's consumers and administrators, behind two gateways. Each letter is a record, and four fill a chunk.
 
+use client::Client;
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, MetadataRequest,
-    MetadataResponse, TopicName,
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
+    ListOffsetsRequest, MetadataRequest, MetadataResponse, TopicName,
 };
 use protocol::RecordNumber;
 use protocol::messages::housekeeping::GetRetention;
@@ -36,6 +38,14 @@ impl Gateway {
         let records =
             self.0.fetch(RecordNumber(from), RecordNumber(to)).await.map_err(|it| it.to_string())?;
         Ok(records.iter().map(|(_, value)| char::from(value[0])).collect())
+    }
+
+    async fn watermarks(&mut self) -> [u64; 2] {
+        let partitions = [-2, -1].map(|time| ListOffsetsPartition::default().with_timestamp(time));
+        let topics =
+            vec![ListOffsetsTopic::default().with_name(topic("0")).with_partitions(partitions.into())];
+        let response = self.0.call(&ListOffsetsRequest::default().with_topics(topics)).await.unwrap();
+        [0, 1].map(|nth| response.topics[0].partitions[nth].offset as u64)
     }
 
     async fn metadata(&mut self) -> MetadataResponse {
@@ -82,31 +92,36 @@ impl Gateway {
     }
 }
 
+/// How far apart the first offsets of a name's successive files are.
+pub const STRIDE: u64 = 1_000_000_000_000;
+
+pub async fn write_each(client: &Client, path: &str, letters: &str) {
+    let appender = client.appender(path).await.unwrap();
+    for letter in letters.bytes() {
+        appender.append(vec![letter]).await.unwrap().await.unwrap();
+    }
+}
+
+fn is_out_of_range(consumed: Result<String, String>) -> bool {
+    consumed.is_err_and(|error| error.contains("OffsetOutOfRange"))
+}
+
 #[test]
 fn a_consumer_whose_topic_is_replaced_is_told_that_its_offset_is_gone() {
     tell(async |_, client, [mut gateway, _]| {
         gateway.produce_each("abc").await;
         assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
-        let leader = gateway.metadata().await.topics[0].partitions[0].leader_id;
-        for _ in 0..5 {
+        for base in (1..=5).map(|nth| nth * STRIDE) {
             client.remove(PATH, false).await.unwrap();
-            let appender = client.appender(PATH).await.unwrap();
-            for letter in ["v", "w", "x", "y", "z"] {
-                appender.append(letter).await.unwrap().await.unwrap();
-            }
-            let now_leader = gateway.metadata().await.topics[0].partitions[0].leader_id;
-            assert_eq!(
-                now_leader, leader,
-                "another gateway couldn't know what the consumer had been reading"
-            );
-            assert!(gateway.consume(3, 5).await.is_err_and(|error| error.contains("OffsetOutOfRange")));
-            assert_eq!(gateway.consume(0, 5).await.unwrap(), "vwxyz");
+            write_each(&client, PATH, "vwxyz").await;
+            gateway.metadata().await;
+            assert!(is_out_of_range(gateway.consume(base - STRIDE + 3, base - STRIDE + 5).await));
+            assert_eq!(gateway.consume(0, base + 5).await.unwrap(), "vwxyz");
         }
     });
 }
 
 #[test]
-#[should_panic(expected = "it skipped the new file's first records")] // Known bug W240
 fn a_consumer_that_reconnects_as_its_topic_is_replaced_is_told_too() {
     tell(async |_, client, [mut gateway, mut other]| {
         gateway.produce_each("ab").await;
@@ -115,6 +130,26 @@ fn a_consumer_that_reconnects_as_its_topic_is_replaced_is_told_too() {
         client.appender(PATH).await.unwrap().append("z").await.unwrap().await.unwrap();
         other.produce_each("ab").await;
         assert!(other.consume(2, 3).await.is_err(), "it skipped the new file's first records");
+    });
+}
+
+#[test]
+fn every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic() {
+    tell(async |cluster, client, [mut gateway, mut other]| {
+        write_each(&client, "/next", "xy").await;
+        gateway.produce_each("a").await;
+        assert_eq!(gateway.watermarks().await, [0, 1]);
+        client.rename(PATH, "/rotated", false).await.unwrap();
+        client.rename("/next", PATH, false).await.unwrap();
+        assert_eq!(other.produce(batch("a")).await, at(STRIDE + 2));
+        // This gateway's cache still has the earlier file.
+        assert_eq!(gateway.consume(STRIDE + 1, STRIDE + 3).await.unwrap(), "ya");
+
+        cluster.leader().stop(Stop::Crash);
+        sleep(10 * SECOND).await;
+        assert_eq!(gateway.watermarks().await, [STRIDE, STRIDE + 3]);
+        assert!(is_out_of_range(gateway.consume(1, 2).await));
+        assert_eq!(gateway.delete_below(1).await, Ok(STRIDE as i64));
     });
 }
 

@@ -1,0 +1,172 @@
+//! K5: no offset of a partition's name ever stands for the records of two files.
+//!
+//! A Kafka consumer's place is only a name and an offset. So each file that is served under a name gets a range of offsets
+//! above those of every earlier file of that name, and an old place can't be taken for one in the new file.
+
+use consensus::{BadPart, PartId};
+use imbl::OrdMap;
+use protocol::messages::topics::OffsetRange;
+use protocol::{FileId, FilePath, Fingerprint, RecordNumber, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
+use super::snapshot::{OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
+
+/// Ranges begin at multiples of this, so that an offset's last digits are its record's number.
+const STRIDE: u64 = 1_000_000_000_000;
+/// Kafka's offsets are signed. A name that has got this far, after four million replacements, begins again at 0.
+const BASE_MAX: u64 = 1 << 62;
+/// This many take about 15 MB.
+const NAMES_MAX: usize = 250_000;
+
+/// The hash of a partition's path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Name(u64, u64);
+
+impl Name {
+    /// Partition 0 has its topic's name, so it keeps its offsets when a topic that is one file gets more partitions.
+    fn of(topic: &FilePath, partition: usize) -> Self {
+        let hash = Fingerprint::of(
+            format!("{topic}/{partition}").trim_end_matches("/0").trim_start_matches('/').as_bytes(),
+        );
+        let (words, _) = hash.as_bytes().as_chunks();
+        Self(u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+    }
+}
+
+impl PartKey for Name {
+    fn to_numbers(&self) -> (u64, u64) {
+        (self.0, self.1)
+    }
+
+    fn from_numbers(major: u64, minor: u64) -> Option<Self> {
+        Some(Self(major, minor))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct KafkaOffsets {
+    /// The name under which each file was last served, and its offsets there.
+    ranges: OrdMap<FileId, (Name, OffsetRange)>,
+    /// The end of each name's latest range. It outlasts the files.
+    used: OrdMap<Name, u64>,
+    /// No name that `used` has forgotten got past this.
+    floor: u64,
+}
+
+impl KafkaOffsets {
+    /// The range that a file should have under a name, if its next record has the number `next`.
+    fn due(&self, name: Name, file: FileId, next: RecordNumber) -> OffsetRange {
+        let used = self.used.get(&name).copied();
+        let held = self
+            .ranges
+            .get(&file)
+            .filter(|(its, range)| *its == name && used.is_none_or(|end| end == range.end));
+        let unused = Some(used.unwrap_or(self.floor)).filter(|base| *base <= BASE_MAX).unwrap_or(0);
+        let base = held.map_or(unused, |(_, range)| range.base);
+        // Gateways look a topic up every second, so half a stride is ample room for what is appended meanwhile.
+        OffsetRange { base, end: base.saturating_add((next.0 + STRIDE / 2).next_multiple_of(STRIDE)) }
+    }
+
+    fn assign(&mut self, name: Name, file: FileId, next: RecordNumber, names_max: usize) {
+        let range = self.due(name, file, next);
+        self.ranges.insert(file, (name, range));
+        if !self.used.contains_key(&name)
+            && self.used.len() >= names_max
+            && let Some(&(forgotten, end)) =
+                self.used.get_next(&name).map(|(name, end)| (*name, *end)).as_ref().or(self.used.get_min())
+        {
+            self.used.remove(&forgotten);
+            self.floor = self.floor.max(end);
+        }
+        self.used.insert(name, range.end);
+    }
+
+    pub fn forget_file(&mut self, file: FileId) {
+        self.ranges.remove(&file);
+    }
+}
+
+impl Table for KafkaOffsets {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(OFFSET_RANGE, table.of(|it| &it.ranges));
+        parts.add_map(OFFSETS_USED, table.of(|it| &it.used));
+        parts.add_value(OFFSET_FLOOR, table.of(|it| &it.floor));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        match id.0 {
+            OFFSET_RANGE => restore_entry(&mut self.ranges, id, bytes),
+            OFFSETS_USED => restore_entry(&mut self.used, id, bytes),
+            _ => bytes.decode().map(|floor| self.floor = floor),
+        }
+    }
+}
+
+impl Catalog {
+    /// The files of the topic at `path`, each with its offsets. `None` if offsets must be assigned first.
+    pub fn offsets_of_topic(&self, path: &FilePath, node: FileId) -> Option<Vec<(FileId, OffsetRange)>> {
+        let assigned = |(name, file, next)| {
+            let range = self.kafka_offsets.due(name, file, next);
+            (self.kafka_offsets.ranges.get(&file) == Some(&(name, range))).then_some((file, range))
+        };
+        self.named_partitions(path, node).into_iter().map(assigned).collect()
+    }
+
+    pub(super) fn assign_offsets(&mut self, path: &FilePath) -> Result<(), Refusal> {
+        for (name, file, next) in self.named_partitions(path, self.resolve(path)?) {
+            self.kafka_offsets.assign(name, file, next, NAMES_MAX);
+        }
+        Ok(())
+    }
+
+    fn named_partitions(&self, path: &FilePath, node: FileId) -> Vec<(Name, FileId, RecordNumber)> {
+        let files = self.partitions_of(node).into_iter().enumerate();
+        files.map(|(index, file)| (Name::of(path, index), file, self.file_numbers(file).next)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assign(offsets: &mut KafkaOffsets, name: u64, file: u64, next: u64) -> u64 {
+        offsets.assign(Name(0, name), FileId(file), RecordNumber(next), 2);
+        offsets.ranges[&FileId(file)].1.base / STRIDE
+    }
+
+    #[test]
+    fn a_file_keeps_its_base_as_it_grows_and_its_successor_begins_beyond_it() {
+        let offsets = &mut KafkaOffsets::default();
+        assert_eq!(assign(offsets, 1, 1, 0), 0);
+        assert_eq!(assign(offsets, 1, 1, 3 * STRIDE - 1), 0);
+        offsets.forget_file(FileId(1));
+        assert_eq!(assign(offsets, 1, 2, 0), 4);
+    }
+
+    #[test]
+    fn a_file_that_returns_to_a_name_begins_beyond_the_one_that_had_it_meanwhile() {
+        let offsets = &mut KafkaOffsets::default();
+        assert_eq!([1, 2, 1].map(|file| assign(offsets, 1, file, 5)), [0, 1, 2]);
+        assert_eq!(assign(offsets, 2, 1, 5), 0);
+    }
+
+    #[test]
+    fn forgetting_a_name_neither_reuses_its_offsets_nor_moves_those_of_its_file() {
+        let offsets = &mut KafkaOffsets::default();
+        assert_eq!([1, 2, 3, 4].map(|it| assign(offsets, it, it, 0)), [0, 0, 0, 1]);
+        assert_eq!(Vec::from_iter(offsets.used.keys().map(|name| name.1)), [3, 4]);
+        assert_eq!(assign(offsets, 1, 5, 0), 1);
+        assert_eq!(assign(offsets, 2, 2, 0), 0);
+    }
+
+    #[test]
+    fn a_file_has_one_name_whichever_directory_is_taken_for_its_topic() {
+        let name = |path: &str, partition| Name::of(&path.parse().unwrap(), partition);
+        assert_eq!(name("/q/a", 0), name("/q/a/0", 0));
+        assert_eq!(name("/q/a", 1), name("/q/a/1", 0));
+        assert_eq!(name("/", 1), name("/1", 0));
+        assert_ne!(name("/q/a", 1), name("/q/a", 10));
+    }
+}
