@@ -248,7 +248,7 @@ pub enum Change {
     /// The sealed lease has provisional chunks, which their holders have yet to hear of (S11).
     Sealed(LeaseId),
     Server(ServerNumber),
-    /// The file's next number rose.
+    /// The file's next number rose, or one of its leases began to be numbered or settled.
     Numbered(FileId),
     /// A lease is no longer open. The grant is `Ending` if it is to be fenced, and still open if it was released.
     LeaseEnded(Arc<Grant>),

@@ -105,12 +105,14 @@ impl Tallies {
         let entry = Arc::make_mut(self.by_file.entry(file).or_default());
         let mut work =
             Work { steps_left: STEPS_PER_ENTRY.saturating_sub(self.steps_taken), ..Work::default() };
-        let next_before = entry.tally.next();
+        let awaited =
+            |tally: &Tally| (tally.next(), Vec::from_iter(tally.unsettled().map(|(lease, _)| lease)));
+        let before = awaited(&entry.tally);
         change(&mut entry.tally, &mut work);
         self.steps_taken = STEPS_PER_ENTRY - work.steps_left;
         entry.is_behind = work.steps_left == 0;
         set_member(&mut self.behind, file, entry.is_behind);
-        Update { has_news: entry.tally.next() != next_before, ended_bases: work.ended_bases }
+        Update { has_news: awaited(&entry.tally) != before, ended_bases: work.ended_bases }
     }
 
     /// Gives a pin its source's numbers as they are now. The two share their pages of runs in memory (T13).
