@@ -1,7 +1,7 @@
 # The journal
 
 A file for each key decision: the problem, the options with their numbers, what went wrong, and the choice. Many figures were
-taken on a busy machine, and say so. [docs/](../docs/README.md) describes what was built.
+taken on a busy machine, and say so. [docs/](../docs/README.md) describes what was built. Where an older entry cites a row of `docs/promises.md`, it means the numbering that the page had in 0.1.0.
 
 ## Leases and failover
 

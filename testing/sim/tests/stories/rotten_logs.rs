@@ -155,7 +155,7 @@ fn a_lease_is_sealed_though_a_reported_record_is_under_a_rotten_last_table() {
     });
 }
 
-/// Three records and a pad fill the first chunk. No frame is bad in all three of its replicas (promise 29).
+/// Three records and a pad fill the first chunk. No frame is bad in all three of its replicas (promise 69).
 fn rot_a_finished_chunk(frame_on_first_disk: usize) {
     let settings = || {
         let mut settings = Settings::plain(4 * FRAME_BYTES as u32 + 1000);
