@@ -1,4 +1,5 @@
 mod fault;
+mod rate;
 mod report;
 mod servers;
 
@@ -15,6 +16,7 @@ use serde::{Serialize, Serializer};
 
 use self::fault::Fault;
 pub use self::fault::lease_after;
+use self::rate::Rate;
 use self::report::{Report, Step, Sustained};
 use self::servers::Servers;
 use crate::exit::Exit;
@@ -64,11 +66,12 @@ pub struct Bench {
     /// In a closed loop, the records that each writer keeps in flight. From 1024 on, it awaits only the oldest
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = units::count)]
     inflight: usize,
-    /// MB/s in an open loop with Poisson arrivals; 0 is a closed loop; A,B,C climbs a ladder
-    #[arg(long, value_name = "MB/S", default_value = "0", value_delimiter = ',', value_parser = units::amount)]
+    /// MB/s in an open loop with Poisson arrivals; 0 is a closed loop; A,B,C climbs a ladder. A step written
+    /// as A:SECONDS runs once for that long, and ends the climb if its p99 misses
+    #[arg(long, value_name = "MB/S", default_value = "0", value_delimiter = ',', value_parser = Rate::parse)]
     #[arg(action = clap::ArgAction::Set)]
     #[serde(serialize_with = "with_commas")]
-    rate: Vec<f64>,
+    rate: Vec<Rate>,
     /// The p99 that a step of the ladder must meet; two misses in a row end the climb
     #[arg(long, value_name = "MS", default_value_t = 50.0, value_parser = units::amount)]
     slo_ms: f64,
@@ -205,11 +208,14 @@ impl Bench {
             self.stagger(rig, servers).await?;
         }
         for &rate in &self.rate {
-            let warmup = if steps.is_empty() || self.is_sustained() { self.warmup } else { STEP_WARMUP };
+            let is_timed = rate.length.is_some();
+            let settles = self.is_sustained() && !is_timed;
+            let warmup = if steps.is_empty() || settles { self.warmup } else { STEP_WARMUP };
             let mut step = self.step(rig, rate, warmup).await?;
             for _ in 1..STEP_TRIES_MAX {
                 // A rate that misses while work is being put off would miss afterwards too.
-                if step.is_steady() || step.figures.cut_short || rate > 0.0 && !step.is_prompt(self.slo_ms) {
+                let is_late = rate.mb_s > 0.0 && !step.is_prompt(self.slo_ms);
+                if !settles || step.is_steady() || step.figures.cut_short || is_late {
                     break;
                 }
                 step = self.step(rig, rate, STEP_WARMUP).await?;
@@ -218,7 +224,11 @@ impl Bench {
                 rig.progress.suspend(|| say!("{} appends failed, such as: {error}", step.figures.errors));
             }
             let missed = |step: &Step| !step.meets(self.slo_ms);
-            let last = step.figures.cut_short || (missed(&step) && steps.last().is_some_and(missed));
+            let last = if is_timed {
+                !step.is_prompt(self.slo_ms)
+            } else {
+                step.figures.cut_short || (missed(&step) && steps.last().is_some_and(missed))
+            };
             steps.push(step);
             if last {
                 break;
@@ -247,10 +257,11 @@ impl Bench {
         }
     }
 
-    async fn step(&self, rig: &Rig, rate: f64, warmup: Duration) -> Result<Step> {
+    async fn step(&self, rig: &Rig, rate: Rate, warmup: Duration) -> Result<Step> {
+        let Rate { mb_s, length } = rate;
         let offer =
-            if rate > 0.0 { Offer::Open { mb_s: rate } } else { Offer::Closed { in_flight: self.inflight } };
-        let window = Arc::new(Window::starting_now(warmup, self.seconds));
+            if mb_s > 0.0 { Offer::Open { mb_s } } else { Offer::Closed { in_flight: self.inflight } };
+        let window = Arc::new(Window::starting_now(warmup, length.unwrap_or(self.seconds)));
         rig.followers.as_ref().map(Followers::take_longest_lag);
         let loading = async {
             rig.crowd.run(offer, &window).await;
@@ -273,7 +284,7 @@ impl Bench {
             let is_steady = cost.log_bytes as f64 <= growth_bytes_max;
             Sustained { is_steady, follower_lag: followers.take_longest_lag() }
         });
-        Ok(Step { offered_mb_s: (rate > 0.0).then_some(rate), figures, cost, sustained })
+        Ok(Step { offered_mb_s: (mb_s > 0.0).then_some(mb_s), figures, cost, sustained })
     }
 
     /// Keeps the disk limit and the progress line until the window ends, and gives what the window cost.
@@ -316,8 +327,8 @@ fn in_seconds<S: Serializer>(time: &Duration, serializer: S) -> Result<S::Ok, S:
     serializer.serialize_f64(time.as_secs_f64())
 }
 
-fn with_commas<S: Serializer>(rates: &[f64], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(&rates.iter().map(f64::to_string).collect::<Vec<_>>().join(","))
+fn with_commas<S: Serializer>(rates: &[Rate], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&rates.iter().map(Rate::to_string).collect::<Vec<_>>().join(","))
 }
 
 /// Nobody wants these files back, and the trash would keep their space for a day.
