@@ -53,6 +53,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Limiting the catalog](limiting-the-catalog.md): paths after a move, and quotas on names and leases.
 - [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
+- [The peers' first figures](peers-first-figures.md): Kafka, BookKeeper and HDFS, in bursts.
+- [Performance while 0.2.0 was being built](performance-during-0.2.0.md): the first sustained rates, lines of text and Kafka's own tools.
 - [Performance until 0.1.0](performance-until-0.1.0.md): that release's report, with the comparison with BookKeeper and Kafka.
 - [The steady state](steady-state.md): spinning disks drain from memory, and flash is written once.
 - [One log for each disk](one-log.md): the log holds only bytes, and lies over the replicas' files until it is drained.
@@ -144,6 +146,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [One checker](one-checker.md) of what clients see, for the simulator, the lab and `bench`, and where each old rule went.
 - [The limits that followed a failure](admitted-limits.md): which were bugs, which promises had no test, and which statements were false.
 - Hunts for new bugs, with what was run and what was only read: [the store's log](hunt-store-log.md), [repair](hunt-repair.md), [readers](hunt-readers.md), [the coordinators](hunt-coordinators.md), [the transport](hunt-transport.md), and [the gateway and Python](hunt-gateway-and-python.md).
+- [The runs at scale](runs-at-scale.md) and [on many machines](runs-on-many-machines.md): every run behind the performance report, and what should give way first.
 - [The runs at scale, after the fixes](last-runs-at-scale.md): 47 million chunks, 1,000 servers, spinning disks and storms of retries.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
 - [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the three bugs that were found.

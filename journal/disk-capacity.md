@@ -83,7 +83,7 @@ For *VMs* the rules were applied to the medians of earlier runs. Those recorded 
 - On two cores, it gave 1,109 at a load of 307, and 1,123 at the 871 that was reached.
 - The lab's disks of 20, 40 and 80 MiB/s are estimated as before: 20, 40 and 79 to 81. With nine servers of 40 on two cores, all gave 39, before and after.
 
-**In its one run on 56 VMs it did not bring the estimates down**: they were 253 to 783 MB/s, with a median of 470. Why is not known. A replay had promised more. Over each machine's samples from four of [the runs on 56](../docs/many-machines.md), which do about 250 MB/s each:
+**In its one run on 56 VMs it did not bring the estimates down**: they were 253 to 783 MB/s, with a median of 470. Why is not known. A replay had promised more. Over each machine's samples from four of [the runs on 56](runs-on-many-machines.md), which do about 250 MB/s each:
 
 | Run | Reported by the disks: lowest, median, highest | The processors' limit, replayed |
 |---|---|---|

@@ -7,7 +7,7 @@ when placement finds it slow. [protocol.md](../docs/protocol.md#failover) has th
 ## The problem
 
 Each rule that fenced a slow replica had needed another to excuse it under overload, and a third to limit the failovers that got through. On 56 real machines a cold start still
-brought failovers with no machine down, mostly because [one client's ping was late](../docs/many-machines.md). A failover stores records twice, and adds to the load that caused it.
+brought failovers with no machine down, mostly because [one client's ping was late](runs-on-many-machines.md). A failover stores records twice, and adds to the load that caused it.
 
 ## What there was, and what became of it
 

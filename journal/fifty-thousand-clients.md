@@ -11,7 +11,7 @@ The plan is a rehearsal at an eighth of the size, to learn what one VM carries, 
 
 ## The answer
 
-**The rate was sustained, the latencies missed their targets by far, and 50,000 separate clients couldn't be tried.** [many-machines.md](../docs/many-machines.md#50000-writers-at-3-gbs) has the figures of both runs.
+**The rate was sustained, the latencies missed their targets by far, and 50,000 separate clients couldn't be tried.** [runs-on-many-machines.md](runs-on-many-machines.md#50000-writers-at-3-gbs) has the figures of both runs.
 
 The VMs allow a process 20,000 open files, and refused to raise that. A leader then takes about 13,100 clients. So the 50,000 writers shared 12,500 clients. The chunkservers saw nearly as many connections
 as separate clients would make, since a client's four writers mostly have different primaries. The leader saw a quarter.

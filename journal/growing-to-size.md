@@ -1,7 +1,7 @@
 # What grew badly at 4,000 servers and 47 million chunks
 
 `tallyfs-lab scale` took the figures here. Until [the quiet machine](#misses-that-were-the-machines), that was on a 32-core VM that other work kept at a load average of 35 to 165.
-[docs/scale.md](../docs/scale.md) has the final ones. Befores and afters are from different moments, so trust the CPU costs more than the times.
+[runs-at-scale.md](runs-at-scale.md) has the final ones. Befores and afters are from different moments, so trust the CPU costs more than the times.
 
 ## A quorum round for every heartbeat
 
@@ -140,4 +140,4 @@ The next thing to try is the whole scenario on a quiet machine, with the disk's 
 - A server could be declared missing in the instant between its registration being applied and its being greeted. With 4,000 registering at once, a few were.
 - The first trial of snapshots made 250,000 chunks a second to bring one on, and so measured only that flood.
 - A leader stuck at exactly one core looked like a lock. Its threads were in fact waiting for a core 85% of the time, so the trials now print that wait.
-  `nice -10` made little difference, and no figure in docs/scale.md used it.
+  `nice -10` made little difference, and no figure in runs-at-scale.md used it.

@@ -36,7 +36,7 @@ The design said that Kafka's producers store no duplicates, and that readers the
 
 ## Speed
 
-[The figures](../docs/performance.md#kafkas-own-tools) come from one set of three rounds. The VM's CPUs waited 2 to 6 s for their host in each run of the first round, and 300 to 650 s in the others. By the first round:
+[The figures](performance-during-0.2.0.md#kafkas-own-tools) come from one set of three rounds. The VM's CPUs waited 2 to 6 s for their host in each run of the first round, and 300 to 650 s in the others. By the first round:
 
 | Goal | Outcome |
 |---|---|

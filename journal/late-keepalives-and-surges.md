@@ -5,7 +5,7 @@ Nothing was changed for tails, which fall behind on a starved machine and don't 
 
 ## The problem
 
-On [56 VMs](../docs/many-machines.md), half of the cold starts had 20 to 92 failovers, p99 after a reshuffle was up to 260 ms, and tails seemed to lose records. With 2% loss everywhere, one run in three had a storm.
+On [56 VMs](runs-on-many-machines.md), half of the cold starts had 20 to 92 failovers, p99 after a reshuffle was up to 260 ms, and tails seemed to lose records. With 2% loss everywhere, one run in three had a storm.
 
 ## How it was traced
 

@@ -8,7 +8,7 @@ This was the performance report of 0.1.0, so "the present code" is that release'
   **It met its targets for large records flat out, and missed the others**: narrowly for the load within 50 ms and for CPU, and widely for small records. A lone append became 20% slower.
 - The later sections, with every run of BookKeeper and Kafka, are of the write path before that log.
 
-[many-machines.md](../docs/many-machines.md) has throughput on a real cluster, also from before the latest fixes. The workloads, such as `orchard`, `small` and `lone`, are described by `scripts/bench --help`.
+[runs-on-many-machines.md](runs-on-many-machines.md) has throughput on a real cluster, also from before the latest fixes. The workloads, such as `orchard`, `small` and `lone`, are described by `scripts/bench --help`.
 
 ## What the fixes since `be4587b` cost
 

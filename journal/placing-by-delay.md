@@ -17,7 +17,7 @@ claims are left out of the mean rate.
 
 ## The problem
 
-The earlier policy divided rates by an estimated capacity. On [56 VMs](../docs/many-machines.md) the estimate was twice too high, so hot files were widened seconds too late. Nothing moved a lease off a machine that was
+The earlier policy divided rates by an estimated capacity. On [56 VMs](runs-on-many-machines.md) the estimate was twice too high, so hot files were widened seconds too late. Nothing moved a lease off a machine that was
 starved but answering. Each correction of the estimate had needed another.
 
 A prototype of this design met a p99 of 50 ms on VMs in four runs of five. But it churned, it twice got stuck, it ignored links, and it never split a lease whose own limit was under 8 MB/s.
@@ -184,7 +184,7 @@ The older scenarios were run once each at `108bb70`, on a busy machine at a high
 Four more runs passed, as did four of the earlier code, which found such sectors as late. `swamped-disk`, both floods and `hand-overs` passed. In `wide/`, `cold-start` had a p99 of 34, and one file flat out took 553 MB/s against 570 for a hundred.
 `reshuffle` missed its 50 ms, as it did before. The earlier code had 809 failovers in `all-disks-slow`, and stored 45% twice.
 
-On [56 VMs](../docs/many-machines.md#placement-by-delay-on-56-vms), p99 at 2,000 MB/s was 43, 54, 45, 39 and 46.
+On [56 VMs](runs-on-many-machines.md#placement-by-delay-on-56-vms), p99 at 2,000 MB/s was 43, 54, 45, 39 and 46.
 
 ## What is still weak
 

@@ -132,7 +132,7 @@ the busy part we also had 16 other VMs at work, which may have shared hosts with
 
 ## The bad machines of a larger cluster
 
-Soon afterwards, 56 VMs of four cores had [seven runs of the full load](../docs/many-machines.md#wide-files-on-56-vms), about two minutes apart. The probe didn't run, but each machine counted its stolen time. The median machine lost 2 to 5%.
+Soon afterwards, 56 VMs of four cores had [seven runs of the full load](runs-on-many-machines.md#wide-files-on-56-vms), about two minutes apart. The probe didn't run, but each machine counted its stolen time. The median machine lost 2 to 5%.
 These are all that lost 25% or more in some run:
 
 | Run 1 | 2 | 3 | 4 | 5 | 6 | 7 |

@@ -50,7 +50,7 @@ So the store pauses its own work and reads one block twice, and only a slow firs
 
 ## What it gained, and what it didn't
 
-[The performance report](../docs/performance.md) has the runs. The changes were timed together, and with recycled segments, so only the prototype's figures above are of each alone.
+[The performance report](performance-during-0.2.0.md) has the runs. The changes were timed together, and with recycled segments, so only the prototype's figures above are of each alone.
 
 - At 100 MB/s the p99 fell from a median of 106 ms to 10, but the log hadn't levelled off in 150 s, so that is no sustained rate. In an overloaded run the logs reached 70 GB before the store cleaned anything, which suggests that the bytes were still live.
   Our guess is that the first phase, which runs flat out, makes files wide, and that retention then waits for their leases. With chunks of 4 MiB, one window of 4 s was level at 256 MB/s, with 3.06 bytes written for each.

@@ -44,7 +44,7 @@ A read now has the kernel fetch all of its extents in a segment at once. `disk/c
 
 ## Runs with chunks of 4 MiB
 
-[Three ladders](../docs/performance.md#a-continuous-load) on a further VM all held 160 MB/s with level logs, and missed at 220. Beside them, another process made a durable write of 4 KiB every 10 ms.
+[Three ladders](performance-during-0.2.0.md#a-continuous-load) on a further VM all held 160 MB/s with level logs, and missed at 220. Beside them, another process made a durable write of 4 KiB every 10 ms.
 Its writes that took over 20 ms added up to at most 54 ms in any 10 s at 160 MB/s, and to as much as 358 ms at 220, when the disk was taking 740 MB/s. So the disk itself stalls at that rate, though we haven't shown that this is all of the p99.
 The p99 of 12 to 14 ms at 110 MB/s suggests that the runs above had slower VMs, but the larger chunks may be the cause instead. BookKeeper's three runs in this sitting were cut off by our own time limit, and gave no figures.
 

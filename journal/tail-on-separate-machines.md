@@ -7,7 +7,7 @@ At 2 GB/s on 108 VMs the p99 was 59 to 112 ms, where we wanted 50, and it hardly
 ## What was measured
 
 Only 8 and then 12 storage machines could be had, so each got the load that it would have had among 108. During each run of 8 s, every one of them also timed a plain sync and a plain TCP
-exchange, and counted its stolen CPU time. [many-machines.md](../docs/many-machines.md#the-slowest-machine-makes-the-tail) has the plot.
+exchange, and counted its stolen CPU time. [runs-on-many-machines.md](runs-on-many-machines.md#the-slowest-machine-makes-the-tail) has the plot.
 
 | Suspect | What was seen | Verdict |
 |---|---|---|

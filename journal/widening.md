@@ -72,7 +72,7 @@ In ten reshuffles on a machine with other work, the hottest file was then always
 
 ## A backlog on disks that have room
 
-One lease's lasting backlog used to be taken for the most that any lease of its file could do, and all were split to fit. [On 56 VMs](../docs/many-machines.md#what-the-runs-showed) a file of 311 MB/s went 64 wide, probably for one slow machine.
+One lease's lasting backlog used to be taken for the most that any lease of its file could do, and all were split to fit. [On 56 VMs](runs-on-many-machines.md#what-the-runs-showed) a file of 311 MB/s went 64 wide, probably for one slow machine.
 Now the lease is moved first, since a slow machine or a passing stall stays behind, and a limit of processors or links follows it. Only a lease that is held up again is split, and never its siblings.
 The limit is remembered, but only to put off merges. The price is that a true limit takes 5 s to find, not 2. A cold start (p99 29 ms from 8 s) and flat out (549 MB/s, no lease ending) are much as before, in one run each.
 The slow machine and the stall are tested only by tables, and this hasn't been run on VMs.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-3,000 clients started at once on [56 virtual machines](../../docs/many-machines.md). In two runs of four, four servers fell silent to their peers, which caused 92 and 95 failovers within 1.2 s. Nothing was lost.
+3,000 clients started at once on [56 virtual machines](../runs-on-many-machines.md). In two runs of four, four servers fell silent to their peers, which caused 92 and 95 failovers within 1.2 s. Nothing was lost.
 
 The simulator shows the same symptom. 100 new clients each append a record to 12 files, and one of six servers is short of CPU. These are the failovers in six seeds.
 

@@ -43,7 +43,7 @@ enum Cli {
     Follow(FollowArgs),
     /// Merges the histories that `load` wrote, reads the cluster back, and judges both
     Check(CheckArgs),
-    /// Takes the figures of docs/scale.md. It judges nothing
+    /// Takes the figures for scale in docs/performance.md. It judges nothing
     Scale {
         #[command(flatten)]
         machine: Machine,

@@ -1,4 +1,4 @@
-//! `tallyfs-lab scale`: the figures of `docs/scale.md` that a scenario can't give.
+//! `tallyfs-lab scale`: the figures for scale in `docs/performance.md` that a scenario can't give.
 
 mod background_load;
 mod full_table;

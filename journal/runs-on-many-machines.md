@@ -1,8 +1,10 @@
-# On separate machines
+# The runs on many machines
 
-What was measured on up to 214 VMs. [scale.md](scale.md) has what was measured on one machine.
+This is the record of every run. [The performance report](../docs/performance.md#many-machines) has the current figures.
 
-The first section has the newest figures. [Those of the second](#one-log-for-each-disk-on-56-and-14-vms) are from before [the fixes since `be4587b`](../journal/performance-until-0.1.0.md#what-the-fixes-since-be4587b-cost) and weren't taken again. The two after it are from before the store had its log. The rest is from two earlier campaigns, and every byte was read back and compared in every run of both. A run is 6 to 10 seconds unless it says otherwise.
+What was measured on up to 214 VMs. [runs-at-scale.md](runs-at-scale.md) has what was measured on one machine.
+
+The first section has the newest figures. [Those of the second](#one-log-for-each-disk-on-56-and-14-vms) are from before [the fixes since `be4587b`](performance-until-0.1.0.md#what-the-fixes-since-be4587b-cost) and weren't taken again. The two after it are from before the store had its log. The rest is from two earlier campaigns, and every byte was read back and compared in every run of both. A run is 6 to 10 seconds unless it says otherwise.
 
 | | Commit | Storage machines | Runs |
 |---|---|---|---|
@@ -34,7 +36,7 @@ Traffic went through tunnels that use the VMs' cores, and processors differ by u
 The longest appends were as long with no fault, so these runs don't show what a failover costs. In the first, the leader's link was saturated, and the 20,000 other files had a p99 of 28 s. Their 642,274 records checked clean.
 
 That run's readers fell behind retention, so under a quarter of the busy files' records were judged. The checker also reported 7,092 records as lost, and 690 as taken by a second primary. Chunks and leases that were dropped before
-the readers had listed them would look just like that, but this wasn't proved. [The journal](../journal/fifty-thousand-clients.md) has the evidence.
+the readers had listed them would look just like that, but this wasn't proved. [The journal](fifty-thousand-clients.md) has the evidence.
 
 ```
 tallyfs-lab load testing/lab/scenarios/large/50000-clients.toml --share $I/40 --out $I.history --start-at $T
@@ -107,12 +109,12 @@ A machine counts as starved if over 15% of its CPU was stolen. Traffic went thro
 | 8 | A minute, in which a rack and then the leader die | 9 | 55 | 68 | 0.72 s | 0, 175 | | 7 | 33% |
 
 - **The start** should take no append over 1 s, or 2 s with TLS, and cause no failover. It took over 1 s in three of the seven runs without TLS, and half of all runs had failovers. In runs 2 and 4, whose logs were read, two and five servers
-  fell silent to their peers within the first two seconds, while 3,000 clients were connecting. The likely cause, [keepalives that queue on congested links](../journal/late-keepalives-and-surges.md), has since been removed.
+  fell silent to their peers within the first two seconds, while 3,000 clients were connecting. The likely cause, [keepalives that queue on congested links](late-keepalives-and-surges.md), has since been removed.
   Twelve later starts on other VMs, six of them with the old rule, had no failover. Their longest appends took 0.76 to 1.58 s, and under 1 s in three.
 - **In the 3 s after each reshuffle**, p99 was 260, 222 and 118 ms, where the goal is 200. A file's rate then leaps to 310 MB/s on one lease, and what that lease has taken must drain through one link.
-  One later run gave 2,560, 997 and 636 ms, because the file was first split too narrowly. That is [mended](../journal/late-keepalives-and-surges.md#why-a-reshuffle-was-slow), but was measured again only on 28 VMs.
+  One later run gave 2,560, 997 and 636 ms, because the file was first split too narrowly. That is [mended](late-keepalives-and-surges.md#why-a-reshuffle-was-slow), but was measured again only on 28 VMs.
 - **Tails** kept up in every run without a reshuffle. In run 5 over 1% of their records had not reached them when they left a file, though no rule was broken. In later runs that happened only to tails that were
-  [over a second behind, and still reading](../journal/late-keepalives-and-surges.md#tails).
+  [over a second behind, and still reading](late-keepalives-and-surges.md#tails).
 - **In run 8** the eight servers of one rack were frozen at 20 s, killed at 30 s and restarted at 60 s. The leader was killed at 35 s. The longest append took 0.9 s, and p99 was 260 ms in the 5 s after the rack froze, and 61 after the leader died.
 
 ```
@@ -121,7 +123,7 @@ tallyfs-lab gather $I.history --share $J/68 --out $J.evidence
 tallyfs-lab check *.history --evidence *.evidence --skew-ms 200
 ```
 
-Nine shorter runs came first, on other VMs that were more starved, to [compare variants of the policy](../journal/placing-by-delay.md#the-first-versions-options). They had the policy of `26d16b1` with early hand-overs, and a reshuffle at 26 s. Each is one run, and their histories were clean too.
+Nine shorter runs came first, on other VMs that were more starved, to [compare variants of the policy](placing-by-delay.md#the-first-versions-options). They had the policy of `26d16b1` with early hand-overs, and a reshuffle at 26 s. Each is one run, and their histories were clean too.
 
 | Variant | p99 from 5 to 26 s, ms | p99 in the 3 s after the reshuffle | Longest append in the first 5 s | Leases moved | Starved servers |
 |---|---|---|---|---|---|
@@ -134,7 +136,7 @@ Nine shorter runs came first, on other VMs that were more starved, to [compare v
 | The median, and slowness falls more slowly | 77 | 305 | 1.1 s | 379 | 10 |
 | The median, and leases are split at 0.3 of the mean disk's rate | 79 | 286 | 1.2 s | 395 | 10 |
 
-In six of those runs the tails [fell behind](../journal/tails-that-fall-behind.md). A follower has since been made to read from the least busy replica.
+In six of those runs the tails [fell behind](tails-that-fall-behind.md). A follower has since been made to read from the least busy replica.
 
 ## Wide files on 56 VMs
 
@@ -189,13 +191,13 @@ Reading back 90 GB and its three replicas took under 45 s from the end of the lo
 
 - **The estimated capacity is about twice the true one.** A machine carries about 250 MB/s of replicas, and its processors and link are the limit. The estimate does fall with a machine's stolen time
   (a correlation of −0.2 to −0.75), so the worst machines get less. Fixing it at the true figure evened the loads, and didn't help the p99.
-  Servers have since begun to [limit it by their CPU time](../journal/disk-capacity.md#the-processors), which has not been run here.
+  Servers have since begun to [limit it by their CPU time](disk-capacity.md#the-processors), which has not been run here.
 - **A file can be widened too late.** In run 6 the second file, of 160 MB/s, stayed on one lease for 11 s. Against the estimate it was hardly busy enough to split. It failed over six times meanwhile, each time to one successor,
   and a new lease's backlog is timed afresh.
 - **A file can be widened far too much.** In run 7 the hottest went from 9 leases to 26 after 30 s of steady load, and in run 6 a file of 32 MB/s was split in 16. By their estimates those leases were nowhere near busy. So we infer that
-  one slow machine's backlog was taken for the most that any lease of that file can do. Such a lease [is now moved first](../journal/widening.md#a-backlog-on-disks-that-have-room), which has not been run here.
+  one slow machine's backlog was taken for the most that any lease of that file can do. Such a lease [is now moved first](widening.md#a-backlog-on-disks-that-have-room), which has not been run here.
 - **The start costs 2.8 s or more, with or without wide files**, and brings failovers with no machine down. In runs 1, 3 and 6 most were because "a client couldn't reach the primary".
-- **Every run had three to eight starved machines**, and they kept leases. [How long they stay so](../journal/slow-spells.md) is measured separately.
+- **Every run had three to eight starved machines**, and they kept leases. [How long they stay so](slow-spells.md) is measured separately.
 
 Four short runs on 9 storage VMs came first, at `1c4ce44`, with at most 600 clients:
 
@@ -273,7 +275,7 @@ write and sync of 46 KB, and a plain TCP exchange of as much.
 An append waits for all three replicas, so one machine in twelve touches a quarter of them. In seven runs of the nine, the slowest machine was the one whose host
 took the most CPU time away, 19 to 52% of it. Which machine that was changed from run to run. The rest is the network, where the plain exchange had a p99 of 8 to 17 ms, and an append makes two.
 
-In these runs a lease moved off a replica that held the others up for 700 ms, and one that added 50 ms stayed. Leases have since been [placed by delay](../journal/placing-by-delay.md). [The journal](../journal/tail-on-separate-machines.md) has more.
+In these runs a lease moved off a replica that held the others up for 700 ms, and one that added 50 ms stayed. Leases have since been [placed by delay](placing-by-delay.md). [The journal](tail-on-separate-machines.md) has more.
 
 ## Losing a rack, and then the leader
 
@@ -303,7 +305,7 @@ The small campaign had the lab's checker judge the same faults, with tailing, sc
 | 12 | 33 ms | 126 ms | 31 ms | 42 ms | 55 ms | None |
 | 8 in six racks, at `09ad427` | 39 ms | 98 ms | 28 ms | 83 ms | 263 ms, when a machine turned slow and lost its leases | None |
 
-In the first two, the rack held only open chunks, which were back at three copies within 3 s. So these say little about a long repair, which [repair.md](guide/repair.md) measures.
+In the first two, the rack held only open chunks, which were back at three copies within 3 s. So these say little about a long repair, which [repair.md](../docs/guide/repair.md) measures.
 
 ![A rack dies at 8 s and the leader at 26 s, on 12 machines](many-machines-faults.svg)
 
@@ -311,4 +313,4 @@ In the first two, the rack held only open chunks, which were back at three copie
 
 500 writers on one client machine reached 128 MB/s, which is about one disk's speed. With the data in memory it was 171 to 181 MB/s
 in three runs: the primary sends that twice, so about 80% of what four plain connections carry.
-[A chain](../journal/fan-out-or-chain.md) did worse. In the small campaign, runs of 3 s gave 148 to 169 MB/s on disks, and 112 to 241 in memory.
+[A chain](fan-out-or-chain.md) did worse. In the small campaign, runs of 3 s gave 148 to 169 MB/s on disks, and 112 to 241 in memory.

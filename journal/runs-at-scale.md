@@ -1,7 +1,9 @@
-# Scale
+# The runs at scale
+
+This is the record of every run. [The performance report](../docs/performance.md#scale) has the current figures.
 
 Tallyfs is meant for 4,000 servers holding 47 million chunks, and taking 2 GB/s. This is what has been measured of that, on
-what, and what should give way first. [journal/growing-to-size.md](../journal/growing-to-size.md) has what was changed on the way.
+what, and what should give way first. [journal/growing-to-size.md](growing-to-size.md) has what was changed on the way.
 
 The first two parts ran on **one quiet 32-core VM** with 125 GB and one disk, over loopback and without TLS. A range covers all the
 runs that were made there, and the number of those is in brackets. [The third part](#with-wide-files) repeats the second with wide files.
@@ -48,7 +50,7 @@ replicas. The median append took 3.1 ms, the p99 24 ms and the worst 133 ms. The
 
 ## 47 million chunks
 
-Five real coordinators hold 47 million chunks and 141 million replicas. Those are on 4,000 [fake chunkservers](internals/lab.md#synthetic-chunks), which
+Five real coordinators hold 47 million chunks and 141 million replicas. Those are on 4,000 [fake chunkservers](../docs/internals/lab.md#synthetic-chunks), which
 speak the real protocol on their own connections, but have no bytes. Six real servers take appends while members are killed. A
 lease can't mix the two kinds, so leases, seals and look-ups are timed on the fake servers, and include no chunkserver's sync.
 
@@ -150,7 +152,7 @@ The checker found no violation in any of these 16 runs. Two missed a limit. Wher
 | **`speed/flood-slow-disks`** | In memory | Acknowledged | At least 200 MB/s | 216, with nothing stored twice |
 | | | The quiet file's p99 | 250 ms | **252** |
 
-The floods' misses weren't traced. `flood` ran straight after three other scenarios had written to the same disk, and [on a rested one](../journal/performance-until-0.1.0.md#the-scenarios-as-they-are-committed)
+The floods' misses weren't traced. `flood` ran straight after three other scenarios had written to the same disk, and [on a rested one](performance-until-0.1.0.md#the-scenarios-as-they-are-committed)
 an earlier commit took 440 MB/s, with a quiet file's p99 of 111 to 212 ms. In `flood-slow-disks`, the lab reported that its generator was a limit.
 `speed/long-overload` and the 1,000 real chunkservers weren't run again.
 
@@ -158,7 +160,7 @@ an earlier commit took 440 MB/s, with a quiet file's p99 of 111 to 212 ms. In `f
 
 With every node on one disk, two later runs of three of `large/47-million-chunks` stalled all appends once the coordinators had restarted together. That is **neither reproduced nor explained**. With a log on each disk, and 400 fake
 chunkservers in place of 4,000, two runs on a busy machine passed. Their longest stalls were 1,372 and 350 ms, and the cluster was without a leader for 6.3 and 5.4 s of the 10 that a lease lasts.
-[The journal](../journal/growing-to-size.md#a-stall-that-didnt-come-back) has what was seen. It didn't recur in [the one run after the latest fixes](../journal/last-runs-at-scale.md) either, which had its data in memory.
+[The journal](growing-to-size.md#a-stall-that-didnt-come-back) has what was seen. It didn't recur in [the one run after the latest fixes](last-runs-at-scale.md) either, which had its data in memory.
 
 ## 300 million chunks
 
@@ -176,7 +178,7 @@ One real coordinator held 300 million synthetic chunks and 20,000 idle leases, o
 
 ## Separate machines
 
-[many-machines.md](many-machines.md) has the runs on 8 to 144 storage machines.
+[runs-on-many-machines.md](runs-on-many-machines.md) has the runs on 8 to 144 storage machines.
 
 ## What gives way first
 
@@ -185,7 +187,7 @@ This part is arithmetic from the figures above and the default settings. None of
 ### At 4,000 servers and 3 PB
 
 1. **The hottest file.** A lease has one primary, which sends every byte twice. If 300 files share 2 GB/s by Zipf's law, the first gets
-   320 MB/s: more than one hard disk writes, and half of a 10 Gbit/s link. Such a file is [widened](concepts.md#wide-files), and so gives up order between its writers.
+   320 MB/s: more than one hard disk writes, and half of a 10 Gbit/s link. Such a file is [widened](../docs/concepts.md#wide-files), and so gives up order between its writers.
 2. **The time to repair.** A rack is 94 TB, which takes 78 minutes at the default budget of 20 GB/s. One server's 2.3 TB come from the
    16 or so that share its copysets, at 100 MB/s each, and so take 25 minutes. `tallyfs repair limit` trades this against appends.
 3. **The leader's connections.** One from each server and client, and up to three to each server, come to 19,000. The systemd units
