@@ -21,6 +21,7 @@ mod node;
 mod promises;
 mod security;
 mod settings;
+mod story;
 pub mod sweep;
 mod wire_state;
 mod wiretap;
@@ -39,6 +40,7 @@ pub use crate::nemesis::{FIRST_CODED_SEED, Fault, Victim};
 pub use crate::node::{Node, Stop};
 pub use crate::security::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
+pub use crate::story::Story;
 pub use crate::workload::ScriptedReader;
 
 /// What a run that kept every promise did.

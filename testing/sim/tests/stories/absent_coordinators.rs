@@ -8,38 +8,41 @@ use protocol::messages::admin::Status;
 use protocol::messages::members::FindLeader;
 use runtime::sleep;
 use sim_runtime::Hang;
-use tallyfs_sim::{Cluster, Node, Settings};
+use tallyfs_sim::{Cluster, Node, Settings, Story};
 
-use crate::rolled_back_coordinators::{
-    SECOND, accept_loss, append_one, has_lost_history, roll_back, tell, tell_on,
-};
+use crate::rolled_back_coordinators::{SECOND, accept_loss, append_one, has_lost_history, roll_back, usual};
 use crate::witnesses::{cut_power, restart};
 
 #[test]
 fn a_majority_serves_soon_after_a_power_cut_with_no_operator() {
     for (coordinators, dead) in [(5, 1), (5, 2), (3, 1)] {
-        tell_on(Settings { coordinators, ..Settings::plain(1 << 20) }, async move |cluster, client| {
-            sleep(3 * SECOND).await;
-            client.make_directory("/kept").await.unwrap();
-            let mut members = cluster.coordinators.clone();
-            members.sort_by_key(|member| member.addr != cluster.leader().addr);
-            cut_power(&cluster.servers);
-            cut_power(&members);
-            restart(&cluster.servers[1..]);
-            restart(&members[dead..]);
-            let booted = runtime::now();
-            while client.stat("/kept").await.is_err() {
-                assert!(booted.elapsed() < 60 * SECOND, "{dead} of {coordinators} have stopped the cluster");
-            }
-            append_one(&client).await;
-            assert!(booted.elapsed() < 40 * SECOND, "the cluster served after {:?}", booted.elapsed());
-        });
+        Story::on(Settings { coordinators, ..Settings::plain(1 << 20) }).tell(
+            async move |cluster, client| {
+                sleep(3 * SECOND).await;
+                client.make_directory("/kept").await.unwrap();
+                let mut members = cluster.coordinators.clone();
+                members.sort_by_key(|member| member.addr != cluster.leader().addr);
+                cut_power(&cluster.servers);
+                cut_power(&members);
+                restart(&cluster.servers[1..]);
+                restart(&members[dead..]);
+                let booted = runtime::now();
+                while client.stat("/kept").await.is_err() {
+                    assert!(
+                        booted.elapsed() < 60 * SECOND,
+                        "{dead} of {coordinators} have stopped the cluster"
+                    );
+                }
+                append_one(&client).await;
+                assert!(booted.elapsed() < 40 * SECOND, "the cluster served after {:?}", booted.elapsed());
+            },
+        );
     }
 }
 
 #[test]
 fn a_writer_that_starts_at_the_boot_outlasts_the_wait_for_a_dead_member() {
-    tell(async |cluster, _| {
+    usual().tell(async |cluster, _| {
         sleep(3 * SECOND).await;
         cut_power(&cluster.servers);
         cut_power(&cluster.coordinators);
@@ -66,7 +69,7 @@ async fn elect_without_one(cluster: &Cluster, client: &Client) -> bool {
 fn a_majority_goes_on_only_once_the_upgrade_that_brings_witnesses_is_finalized() {
     let mut settings = Settings::plain(1 << 20);
     settings.cluster.level = Level::OLDEST.into();
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).tell(async |cluster, client| {
         assert!(!elect_without_one(cluster, &client).await);
         cluster.finalize().await.unwrap();
         assert!(elect_without_one(cluster, &client).await);
@@ -76,7 +79,7 @@ fn a_majority_goes_on_only_once_the_upgrade_that_brings_witnesses_is_finalized()
 /// The positions that the servers report are then far ahead of Raft's indices.
 #[test]
 fn a_majority_goes_on_after_a_loss_has_been_accepted() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         roll_back(cluster, false, async { client.make_directory("/lost").await.unwrap() }).await;
         accept_loss(&client).await;
@@ -87,7 +90,7 @@ fn a_majority_goes_on_after_a_loss_has_been_accepted() {
 /// The other two have heard of its log, and so vote for none that is older, until they give up on it.
 #[test]
 fn a_majority_goes_on_if_the_member_with_the_newest_log_dies_just_after_the_boot() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (leader, others) = stop_with_an_entry_on_the_leader_alone(cluster, &client).await;
         restart(&leader);
         sleep(SECOND).await;
@@ -107,7 +110,7 @@ fn a_majority_that_lacks_a_witnessed_change_waits_for_the_member_that_has_it() {
     for (coordinators, old_images_tolerated) in [(3, 2), (5, 2), (5, 1)] {
         let mut settings = Settings { coordinators, ..Settings::plain(1 << 20) };
         settings.coordinator.consensus.old_images_tolerated = old_images_tolerated;
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings).tell(async move |cluster, client| {
             let holder = hide_a_change(cluster, &client).await;
             restart(&cluster.servers);
             sleep(120 * SECOND).await;
@@ -139,7 +142,7 @@ async fn hide_a_change(cluster: &Cluster, client: &Client) -> Rc<Node> {
 
 #[test]
 fn a_witness_that_returns_after_such_a_majority_has_gone_on_raises_the_alarm() {
-    tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async |cluster, client| {
+    Story::on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }).tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         cut_power(&cluster.servers[..1]);
         hide_a_change(cluster, &client).await;
@@ -156,7 +159,7 @@ fn a_witness_that_returns_after_such_a_majority_has_gone_on_raises_the_alarm() {
 /// lets the other go on missed the change too, and the witnesses return just after the election.
 #[test]
 fn a_member_that_never_restarted_checks_the_history_if_an_old_image_elects_it() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         let mut members = cluster.coordinators.clone();
         members.sort_by_key(|member| member.addr != cluster.leader().addr);
@@ -187,7 +190,7 @@ fn a_member_that_never_restarted_checks_the_history_if_an_old_image_elects_it() 
 /// The leader has an entry that it couldn't commit, and returns only after the others have gone on without it.
 #[test]
 fn a_copy_of_entries_that_were_never_confirmed_is_only_a_notice() {
-    tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async |cluster, client| {
+    Story::on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }).tell(async |cluster, client| {
         let (leader, others) = stop_with_an_entry_on_the_leader_alone(cluster, &client).await;
         restart(&others);
         sleep(40 * SECOND).await;
@@ -222,7 +225,7 @@ async fn hide_an_unconfirmed_change(cluster: &Cluster, client: &Client) -> Rc<No
 
 #[test]
 fn one_old_image_loses_no_entry_if_the_other_holder_is_away_for_twenty_seconds() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let holder = hide_an_unconfirmed_change(cluster, &client).await;
         sleep(20 * SECOND).await;
         holder.restart();
@@ -234,7 +237,7 @@ fn one_old_image_loses_no_entry_if_the_other_holder_is_away_for_twenty_seconds()
 
 #[test]
 fn a_late_holder_of_committed_entries_that_were_never_confirmed_keeps_a_copy_and_rejoins() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let holder = hide_an_unconfirmed_change(cluster, &client).await;
         sleep(50 * SECOND).await;
         client.make_directory("/new").await.unwrap();
@@ -255,7 +258,7 @@ fn a_late_holder_of_committed_entries_that_were_never_confirmed_keeps_a_copy_and
 /// The holder meets a leader whose history has passed the check, since the witnesses return a little after it.
 #[test]
 fn a_late_holder_of_a_confirmed_change_leaves_its_directory_as_it_was() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         cut_power(&cluster.servers[..1]);
         let holder = hide_a_change(cluster, &client).await;

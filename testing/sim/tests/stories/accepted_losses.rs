@@ -7,10 +7,10 @@ use protocol::messages::admin::Status;
 use protocol::messages::recovery::{Resume, Suspended};
 use protocol::messages::tokens::RevokeToken;
 use runtime::sleep;
-use tallyfs_sim::Settings;
+use tallyfs_sim::{Settings, Story};
 
 use crate::rolled_back_coordinators::{
-    PATH, SECOND, accept_loss, append_one, count_records, roll_back, tell, tell_on,
+    PATH, SECOND, accept_loss, append_one, count_records, roll_back, usual,
 };
 use crate::witnesses::{cut_power, restart, set_retention};
 
@@ -27,7 +27,7 @@ async fn resume(operator: &Client, what: Suspended) {
 #[test]
 fn an_old_retention_rule_drops_nothing_until_it_is_resumed_or_set_again() {
     for is_set_again in [false, true] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             append_one(&client).await;
             set_retention(&client, PATH, Some(300)).await;
             roll_back(cluster, false, set_retention(&client, PATH, None)).await;
@@ -54,7 +54,7 @@ fn an_old_retention_rule_drops_nothing_until_it_is_resumed_or_set_again() {
 fn the_old_trash_is_kept_until_it_is_resumed_and_later_entries_expire() {
     let mut settings = Settings::plain(1 << 20);
     settings.cluster.trash_retention = 60 * SECOND;
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).tell(async |cluster, client| {
         let make_and_remove = async |path| {
             client.make_directory(path).await.unwrap();
             client.remove(path, true).await.unwrap();
@@ -77,7 +77,7 @@ fn the_old_trash_is_kept_until_it_is_resumed_and_later_entries_expire() {
 
 #[test]
 fn old_tokens_are_refused_until_they_are_resumed_and_new_ones_work() {
-    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, client| {
+    Story::on(Settings { secured: true, ..Settings::plain(1 << 20) }).tell(async |cluster, client| {
         let (operator, token) = (cluster.operator_client(), cluster.create_token(Rights::ADMIN, "/").await);
         let (revoked, revoke) = (cluster.client_of(token), RevokeToken { id: token.id });
         sleep(3 * SECOND).await;
@@ -99,7 +99,7 @@ fn old_tokens_are_refused_until_they_are_resumed_and_new_ones_work() {
 
 #[test]
 fn a_late_request_to_resume_does_not_end_the_next_suspension() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         set_retention(&client, PATH, Some(300)).await;
         let seen = client.revision(None).await.unwrap();
         sleep(3 * SECOND).await;

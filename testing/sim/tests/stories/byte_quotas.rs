@@ -7,18 +7,15 @@ use protocol::Rights;
 use protocol::level::Added;
 use protocol::messages::quotas::{ByteLimit, SetByteQuota};
 use protocol::messages::width::WidthLimits;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 const QUOTA_RECORDS: usize = 200;
 
 /// `path` has the quota, or else each token does. The flood must stop within `limit` of reaching it.
 fn flood(path: Option<&'static str>, width: u32, at_quota: fn(&Cluster, protocol::FileId), limit: Duration) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, Settings { secured: true, ..Settings::plain(1 << 20) }).await;
-        runtime::sleep(3 * SECOND).await;
-        let operator = cluster.operator.clone();
-        let story = async move {
+    Story::on(Settings { secured: true, ..Settings::plain(1 << 20) }).after(3 * SECOND).run(
+        async move |cluster| {
             let (admin, path) = (cluster.operator_client(), path.map(|it| it.parse().unwrap()));
             let greedy = cluster.client_of(cluster.create_token(Rights::APPEND, "/greedy").await);
             let modest = cluster.client_of(cluster.create_token(Rights::APPEND, "/modest").await);
@@ -70,9 +67,8 @@ fn flood(path: Option<&'static str>, width: u32, at_quota: fn(&Cluster, protocol
             assert_eq!(read, acknowledged);
             admin.change(&SetByteQuota { limit: None, ..quota }).await.unwrap();
             greedy.appender("/greedy/file").await.unwrap().append("more").await.unwrap().await.unwrap();
-        };
-        operator.run(story).await;
-    });
+        },
+    );
 }
 
 #[test]

@@ -4,44 +4,39 @@ use std::time::Duration;
 
 use protocol::messages::admin::Status;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Settings, Stop, Story};
 
-use crate::hidden_losses::story::{ALPHABET, append, read, tell};
+use crate::hidden_losses::story::{ALPHABET, append, read, usual};
 use crate::shared_addresses::disks_at;
 
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A server counts as missing after 3 s. With `is_known`, the clone has been refused before the pause begins.
 fn pause_the_original_for(pause: Duration, is_known: bool) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            let client = cluster.client();
-            sleep(3 * SECOND).await;
-            let (original, clone) = (&cluster.servers[0], &cluster.servers[1]);
-            clone.stop(Stop::PowerCut);
-            clone.restore(&original.images());
-            let expect_the_clone_refused = async || {
-                sleep(10 * SECOND).await;
-                let alarms = client.call(&Status).await.unwrap().alarms;
-                let refusal = format!("{} can't join", clone.addr);
-                assert!(alarms.iter().any(|alarm| alarm.contains(&refusal)), "{alarms:?}");
-            };
-            if is_known {
-                clone.restart();
-                expect_the_clone_refused().await;
-            }
-
-            original.machine.pause();
-            if !is_known {
-                clone.restart();
-            }
-            sleep(pause).await;
-            original.machine.resume();
-            expect_the_clone_refused().await;
+    Story::on(Settings::plain(1 << 20)).run(async move |cluster| {
+        let client = cluster.client();
+        sleep(3 * SECOND).await;
+        let (original, clone) = (&cluster.servers[0], &cluster.servers[1]);
+        clone.stop(Stop::PowerCut);
+        clone.restore(&original.images());
+        let expect_the_clone_refused = async || {
+            sleep(10 * SECOND).await;
+            let alarms = client.call(&Status).await.unwrap().alarms;
+            let refusal = format!("{} can't join", clone.addr);
+            assert!(alarms.iter().any(|alarm| alarm.contains(&refusal)), "{alarms:?}");
         };
-        operator.run(telling).await;
+        if is_known {
+            clone.restart();
+            expect_the_clone_refused().await;
+        }
+
+        original.machine.pause();
+        if !is_known {
+            clone.restart();
+        }
+        sleep(pause).await;
+        original.machine.resume();
+        expect_the_clone_refused().await;
     });
 }
 
@@ -73,34 +68,29 @@ fn a_clone_that_first_starts_in_a_long_outage_does_not_take_over_the_disk() {
 
 #[test]
 fn a_clone_that_has_been_refused_stays_refused_by_a_new_leader_while_the_original_is_away() {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            sleep(3 * SECOND).await;
-            let (original, clone) = (&cluster.servers[0], &cluster.servers[1]);
-            clone.stop(Stop::PowerCut);
-            clone.restore(&original.images());
-            clone.restart();
-            sleep(10 * SECOND).await;
+    Story::on(Settings::plain(1 << 20)).run(async move |cluster| {
+        sleep(3 * SECOND).await;
+        let (original, clone) = (&cluster.servers[0], &cluster.servers[1]);
+        clone.stop(Stop::PowerCut);
+        clone.restore(&original.images());
+        clone.restart();
+        sleep(10 * SECOND).await;
 
-            original.machine.pause();
-            cluster.coordinators.iter().for_each(|it| it.stop(Stop::PowerCut));
-            cluster.coordinators.iter().for_each(|it| it.restart());
-            sleep(60 * SECOND).await;
-            original.machine.resume();
-            sleep(10 * SECOND).await;
-            let alarms = cluster.client().call(&Status).await.unwrap().alarms;
-            let refusal = format!("{} can't join", clone.addr);
-            assert!(alarms.iter().any(|alarm| alarm.contains(&refusal)), "{alarms:?}");
-        };
-        operator.run(telling).await;
+        original.machine.pause();
+        cluster.coordinators.iter().for_each(|it| it.stop(Stop::PowerCut));
+        cluster.coordinators.iter().for_each(|it| it.restart());
+        sleep(60 * SECOND).await;
+        original.machine.resume();
+        sleep(10 * SECOND).await;
+        let alarms = cluster.client().call(&Status).await.unwrap().alarms;
+        let refusal = format!("{} can't join", clone.addr);
+        assert!(alarms.iter().any(|alarm| alarm.contains(&refusal)), "{alarms:?}");
     });
 }
 
 #[test]
 fn nothing_that_was_appended_before_or_while_a_clone_had_the_disk_is_lost() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, &ALPHABET[..5]).await;
         let original = &replicas[0];
         let clone =
@@ -124,7 +114,7 @@ fn nothing_that_was_appended_before_or_while_a_clone_had_the_disk_is_lost() {
 
 #[test]
 fn a_volume_that_was_moved_while_its_server_was_cut_off_stays_with_its_new_server() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         let (old, new) = (&cluster.servers[0], &cluster.servers[1]);
         let moved = disks_at(&client, &old.addr).await.unwrap()[0];

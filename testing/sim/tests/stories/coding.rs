@@ -13,7 +13,7 @@ use protocol::messages::kafka_batches::ListBatches;
 use protocol::messages::recovery::BeginBackup;
 use protocol::{Chunk, Handle, Holder, Nonce, Offset, RecordNumber};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredPiece};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredPiece, Story};
 
 use crate::hidden_losses::story::*;
 use crate::rolled_back_coordinators::accept_loss;
@@ -24,14 +24,6 @@ const LETTERS: &str = "abcdefghij";
 
 fn twelve_servers() -> Settings {
     Settings { disks_by_server: vec![1; 12], racks: 4, ..Settings::plain(CHUNK_BYTES) }
-}
-
-/// Unlike [`tell`], this leaves the checkers watching each discard.
-fn tell_checked(settings: Settings, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        cluster.operator.clone().run(async move { story(&cluster, cluster.client()).await }).await;
-    });
 }
 
 /// Looks often enough to come between two steps of a conversion.
@@ -101,44 +93,46 @@ async fn first_letter(client: &Client, from: Start) -> char {
 
 #[test]
 fn a_coded_file_is_read_in_every_way_without_three_servers_and_refused_without_four() {
-    tell_on(Settings { secured: true, ..twelve_servers() }, async |cluster, client| {
-        append(cluster, &client, &LETTERS[..2]).await;
-        sleep(SECOND).await;
-        let between = runtime::wall_time();
-        sleep(SECOND).await;
-        let holders = holders_of(cluster, append_and_code(cluster, &client, &LETTERS[2..]).await);
-        assert_eq!(read(&client).await, (LETTERS.to_owned(), None));
-        assert!(!cluster.world.coverage().contains_key("a piece is decoded"));
-        // The open chunk's lease lapses, and that chunk is coded too.
-        sleep(90 * SECOND).await;
-        assert!(client.locate(PATH).await.unwrap().iter().all(|chunk| chunk.pieces.is_some()));
+    Story::on(Settings { secured: true, ..twelve_servers() }).damaging_disks().tell(
+        async |cluster, client| {
+            append(cluster, &client, &LETTERS[..2]).await;
+            sleep(SECOND).await;
+            let between = runtime::wall_time();
+            sleep(SECOND).await;
+            let holders = holders_of(cluster, append_and_code(cluster, &client, &LETTERS[2..]).await);
+            assert_eq!(read(&client).await, (LETTERS.to_owned(), None));
+            assert!(!cluster.world.coverage().contains_key("a piece is decoded"));
+            // The open chunk's lease lapses, and that chunk is coded too.
+            sleep(90 * SECOND).await;
+            assert!(client.locate(PATH).await.unwrap().iter().all(|chunk| chunk.pieces.is_some()));
 
-        for server in &holders[..3] {
-            server.stop(Stop::PowerCut);
-            server.disks[0].1.wipe();
-        }
-        assert_eq!(read(&client).await, (LETTERS.to_owned(), None));
-        assert_eq!(first_letter(&client, Start::Number(RecordNumber(3))).await, 'd');
-        assert_eq!(first_letter(&client, Start::Time(between)).await, 'c');
-        assert_eq!(first_letter(&client, Start::Last(9)).await, 'b');
+            for server in &holders[..3] {
+                server.stop(Stop::PowerCut);
+                server.disks[0].1.wipe();
+            }
+            assert_eq!(read(&client).await, (LETTERS.to_owned(), None));
+            assert_eq!(first_letter(&client, Start::Number(RecordNumber(3))).await, 'd');
+            assert_eq!(first_letter(&client, Start::Time(between)).await, 'c');
+            assert_eq!(first_letter(&client, Start::Last(9)).await, 'b');
 
-        holders[3].stop(Stop::PowerCut);
-        let (letters, error) = read(&client).await;
-        let is_clear = |it: &String| it.contains("only 5 of its 9 pieces can be read, and it takes 6");
-        assert!(letters.is_empty() && error.as_ref().is_some_and(is_clear), "{letters}, {error:?}");
+            holders[3].stop(Stop::PowerCut);
+            let (letters, error) = read(&client).await;
+            let is_clear = |it: &String| it.contains("only 5 of its 9 pieces can be read, and it takes 6");
+            assert!(letters.is_empty() && error.as_ref().is_some_and(is_clear), "{letters}, {error:?}");
 
-        holders[3].restart();
-        sleep(10 * SECOND).await;
-        forget(&cluster.operator_client(), &holders[..3]).await;
-        expect_a_healthy_file(&client, LETTERS).await;
-        holders[3..6].iter().for_each(|server| server.stop(Stop::Crash));
-        assert_eq!(read(&client).await, (LETTERS.to_owned(), None));
-    });
+            holders[3].restart();
+            sleep(10 * SECOND).await;
+            forget(&cluster.operator_client(), &holders[..3]).await;
+            expect_a_healthy_file(&client, LETTERS).await;
+            holders[3..6].iter().for_each(|server| server.stop(Stop::Crash));
+            assert_eq!(read(&client).await, (LETTERS.to_owned(), None));
+        },
+    );
 }
 
 #[test]
 fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
-    tell_checked(twelve_servers(), async |cluster, client| {
+    Story::on(twelve_servers()).tell(async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
         // The lease lapses, so that the reader doesn't wait for a primary that happens to be one of these.
         sleep(90 * SECOND).await;
@@ -153,7 +147,7 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
 
 #[test]
 fn reads_that_wait_for_four_silent_holders_do_not_hold_up_the_decoding_of_another_chunk() {
-    tell_on(twelve_servers(), async |cluster, client| {
+    Story::on(twelve_servers()).damaging_disks().tell(async |cluster, client| {
         let lost = append_and_code(cluster, &client, ALPHABET).await;
         let holders = holders_of(cluster, lost);
         let is_among =
@@ -189,7 +183,7 @@ fn reads_that_wait_for_four_silent_holders_do_not_hold_up_the_decoding_of_anothe
 fn a_reader_goes_on_while_its_chunks_are_coded_and_go_back_to_replicas() {
     let mut settings = twelve_servers();
     (settings.client.reads_ahead, settings.client.read_bytes) = (1, 1000);
-    tell_checked(settings, async |cluster, client| {
+    Story::on(settings).tell(async |cluster, client| {
         append(cluster, &client, ALPHABET).await;
         let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
         for (nth, letter) in ALPHABET.bytes().enumerate() {
@@ -206,7 +200,7 @@ fn a_reader_goes_on_while_its_chunks_are_coded_and_go_back_to_replicas() {
 /// Codes one chunk and brings it back, again and again. Each time the whole site loses power a few syncs later, and
 /// again as the first of the old replicas or pieces is discarded. Coding takes about 48 syncs, and going back half as many.
 fn cut_power_at_each_sync_of_converting(counts: impl Iterator<Item = u64> + Send + 'static) {
-    tell_checked(twelve_servers(), async |cluster, client| {
+    Story::on(twelve_servers()).tell(async |cluster, client| {
         let (lease, _) = append(cluster, &client, "abcde").await;
         let handle = lease.id.handle(lease.first);
         let nodes = Vec::from_iter(cluster.nodes().cloned());
@@ -260,7 +254,7 @@ fn nothing_is_lost_to_a_power_cut_late_in_a_conversion() {
 
 #[test]
 fn five_pieces_with_rot_in_different_blocks_are_read_around_named_and_rebuilt() {
-    tell_on(twelve_servers(), async |cluster, client| {
+    Story::on(twelve_servers()).damaging_disks().tell(async |cluster, client| {
         let handle = append_and_code(cluster, &client, "abcde").await;
         let pieces = pieces_of(cluster, handle);
         let sound = Vec::from_iter(pieces.iter().map(|(_, piece)| piece.disk.read(&piece.path)));
@@ -284,7 +278,7 @@ fn five_pieces_with_rot_in_different_blocks_are_read_around_named_and_rebuilt() 
 /// The page cache still has the good bytes, and the loss budget isn't told of the damage.
 #[test]
 fn replicas_are_kept_while_their_new_pieces_do_not_read_back() {
-    tell_checked(twelve_servers(), async |cluster, client| {
+    Story::on(twelve_servers()).tell(async |cluster, client| {
         let (lease, _) = append(cluster, &client, "abcde").await;
         set_rule(&client, ON).await;
         let mut unharmed = Vec::from_iter(PieceNumber::all().skip(6));
@@ -305,7 +299,7 @@ fn replicas_are_kept_while_their_new_pieces_do_not_read_back() {
 fn rot_that_nobody_has_noticed_in_two_replicas_gets_into_no_piece() {
     let mut settings = twelve_servers();
     settings.chunkserver.store.cache_bytes = 0;
-    tell_checked(settings, async |cluster, client| {
+    Story::on(settings).tell(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcde").await;
         let handle = lease.id.handle(lease.first);
         set_rule(&client, ON).await;
@@ -322,7 +316,7 @@ fn rot_that_nobody_has_noticed_in_two_replicas_gets_into_no_piece() {
 
 #[test]
 fn servers_on_images_from_before_and_from_after_the_coding_serve_nothing_wrong() {
-    tell_checked(twelve_servers(), async |cluster, client| {
+    Story::on(twelve_servers()).tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, &ALPHABET[..2]).await;
         let images = || Vec::from_iter(replicas[..2].iter().map(|server| (server, server.images())));
         let with_short_replicas = images();
@@ -340,7 +334,7 @@ fn servers_on_images_from_before_and_from_after_the_coding_serve_nothing_wrong()
 
 #[test]
 fn a_snapshot_of_half_a_chunk_is_read_from_its_pieces_and_keeps_them_until_it_is_removed() {
-    tell_on(twelve_servers(), async |cluster, client| {
+    Story::on(twelve_servers()).damaging_disks().tell(async |cluster, client| {
         append(cluster, &client, &LETTERS[..2]).await;
         client.create_snapshot(PATH, "early").await.unwrap();
         let handle = append_and_code(cluster, &client, &LETTERS[2..]).await;
@@ -367,7 +361,7 @@ fn a_snapshot_of_half_a_chunk_is_read_from_its_pieces_and_keeps_them_until_it_is
 #[test]
 fn a_lease_that_was_open_in_a_backup_keeps_the_chunks_that_have_been_coded_since() {
     for is_last_chunk_coded in [false, true] {
-        tell_on(twelve_servers(), async move |cluster, client| {
+        Story::on(twelve_servers()).damaging_disks().tell(async move |cluster, client| {
             append(cluster, &client, &LETTERS[..2]).await;
             client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
             let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));

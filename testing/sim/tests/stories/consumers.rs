@@ -10,17 +10,9 @@ use protocol::level::Added;
 use protocol::messages::admin::{FailOver, Status};
 use protocol::messages::consumers::{CLAIM_TIMEOUT, ChangeConsumer, CommitRange, ConsumerChange};
 use protocol::{ChunkIndex, Nonce, RecordNumber};
-use tallyfs_sim::{Cluster, QueueFile, Settings};
+use tallyfs_sim::{Cluster, QueueFile, Settings, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
-
-fn tell(seed: u64, settings: fn() -> Settings, story: impl AsyncFnOnce(Rc<Cluster>) + Send + 'static) {
-    sim_runtime::run(seed, move |world| async move {
-        let cluster = Cluster::start(&world, settings()).await;
-        runtime::sleep(3 * SECOND).await;
-        cluster.operator.clone().run(async move { story(cluster).await }).await;
-    });
-}
 
 fn plain() -> Settings {
     Settings::plain(16 << 10)
@@ -57,74 +49,67 @@ async fn count_to_the_end(mut consumer: Consumer) -> Result<u64, Error> {
 #[test]
 fn consumers_and_workers_that_are_killed_200_times_miss_nothing_while_a_wide_files_servers_and_the_leader_fail()
  {
-    tell(
-        1,
-        || Settings { clients: 6, ..plain() },
-        async |cluster| {
-            let (client, file, random) =
-                (cluster.operator_client(), cluster.files().remove(0), cluster.random());
-            client.set_width_limits(&file.path, Some(WidthLimits { min: 3, max: 4 })).await.unwrap();
-            let start = |nth: usize| {
-                let (cluster, file) = (cluster.clone(), file.clone());
-                drop(cluster.clone().clients[nth].machine.spawn(async move {
-                    loop {
-                        cluster.consume_for_a_while(&cluster.client(), &file, nth >= 2).await;
-                        runtime::sleep(SECOND).await;
-                    }
-                }));
-            };
-            let is_over = Cell::new(false);
-            let write = async |_| {
-                let appender = cluster.client().appender(&file.path).await.unwrap();
-                while !is_over.get() {
-                    cluster.append(&appender, vec![7; 200].into()).await.unwrap().await.unwrap();
-                    runtime::sleep(SECOND / 5).await;
+    Story::on(Settings { clients: 6, ..plain() }).seed(1).after(3 * SECOND).run(async |cluster| {
+        let (client, file, random) = (cluster.operator_client(), cluster.files().remove(0), cluster.random());
+        client.set_width_limits(&file.path, Some(WidthLimits { min: 3, max: 4 })).await.unwrap();
+        let start = |nth: usize| {
+            let (cluster, file) = (cluster.clone(), file.clone());
+            drop(cluster.clone().clients[nth].machine.spawn(async move {
+                loop {
+                    cluster.consume_for_a_while(&cluster.client(), &file, nth >= 2).await;
+                    runtime::sleep(SECOND).await;
                 }
-            };
-            let kill = async {
-                (0..6).for_each(start);
-                for round in 0..10 {
-                    let server =
-                        cluster.lease(file.id).map(|lease| cluster.replicas(&lease)[round % 3].clone());
-                    let victim =
-                        server.filter(|_| round % 2 == 1).unwrap_or_else(|| cluster.leader().clone());
-                    victim.stop(tallyfs_sim::Stop::PowerCut);
-                    for nth_kill in 0..20 {
-                        runtime::sleep(SECOND * 2 / 5).await;
-                        let nth = random.below(6);
-                        cluster.clients[nth].machine.crash();
-                        start(nth);
-                        if nth_kill == 10 {
-                            victim.restart();
-                        }
+            }));
+        };
+        let is_over = Cell::new(false);
+        let write = async |_| {
+            let appender = cluster.client().appender(&file.path).await.unwrap();
+            while !is_over.get() {
+                cluster.append(&appender, vec![7; 200].into()).await.unwrap().await.unwrap();
+                runtime::sleep(SECOND / 5).await;
+            }
+        };
+        let kill = async {
+            (0..6).for_each(start);
+            for round in 0..10 {
+                let server = cluster.lease(file.id).map(|lease| cluster.replicas(&lease)[round % 3].clone());
+                let victim = server.filter(|_| round % 2 == 1).unwrap_or_else(|| cluster.leader().clone());
+                victim.stop(tallyfs_sim::Stop::PowerCut);
+                for nth_kill in 0..20 {
+                    runtime::sleep(SECOND * 2 / 5).await;
+                    let nth = random.below(6);
+                    cluster.clients[nth].machine.crash();
+                    start(nth);
+                    if nth_kill == 10 {
+                        victim.restart();
                     }
                 }
-                is_over.set(true);
-            };
-            join(join_all((0..4).map(write)), kill).await;
-            cluster.clients.iter().for_each(|node| node.machine.crash());
-            let records = client.stat(&file.path).await.unwrap().file.unwrap().records;
-            for consumer in client.list_consumers("/").await.unwrap() {
-                assert!(
-                    consumer.lag_records < records / 2,
-                    "{consumer:?} did little of {records} under the faults"
-                );
             }
-            cluster.run_liveness_phase().await;
-            for mark in [
-                "a consumer is fenced",
-                "a lapsed claim goes to another worker",
-                "a lapsed claim's commit is refused",
-            ] {
-                assert!(cluster.world.coverage().contains_key(mark), "{mark}");
-            }
-        },
-    );
+            is_over.set(true);
+        };
+        join(join_all((0..4).map(write)), kill).await;
+        cluster.clients.iter().for_each(|node| node.machine.crash());
+        let records = client.stat(&file.path).await.unwrap().file.unwrap().records;
+        for consumer in client.list_consumers("/").await.unwrap() {
+            assert!(
+                consumer.lag_records < records / 2,
+                "{consumer:?} did little of {records} under the faults"
+            );
+        }
+        cluster.run_liveness_phase().await;
+        for mark in [
+            "a consumer is fenced",
+            "a lapsed claim goes to another worker",
+            "a lapsed claim's commit is refused",
+        ] {
+            assert!(cluster.world.coverage().contains_key(mark), "{mark}");
+        }
+    });
 }
 
 #[test]
 fn a_slow_worker_keeps_its_batch_through_an_election_and_a_dropped_batch_comes_again_with_the_same_bounds() {
-    tell(1, plain, async |cluster| {
+    Story::on(plain()).seed(1).after(3 * SECOND).run(async |cluster| {
         let client = cluster.client();
         append(&client, "/q", 10).await;
         let (mut slow, mut other) = (open(&client, "/q", true).await, open(&client, "/q", true).await);
@@ -147,7 +132,7 @@ fn a_slow_worker_keeps_its_batch_through_an_election_and_a_dropped_batch_comes_a
 
 #[test]
 fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_is_told_of_the_trim() {
-    tell(1, plain, async |cluster| {
+    Story::on(plain()).seed(1).after(3 * SECOND).run(async |cluster| {
         let client = cluster.operator_client();
         for (path, shared) in [("/single", false), ("/pool", true)] {
             let file = QueueFile { path: path.to_owned(), id: client.open(path, true).await.unwrap().file };
@@ -201,7 +186,7 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
 
 #[test]
 fn lag_in_time_is_the_age_of_the_first_uncommitted_record_even_in_an_open_chunk() {
-    tell(1, plain, async |cluster| {
+    Story::on(plain()).seed(1).after(3 * SECOND).run(async |cluster| {
         let client = cluster.client();
         for _ in 0..3 {
             append(&client, "/q", 4).await;
@@ -278,7 +263,7 @@ async fn seals_beside_commits(cluster: &Cluster, count: u64) -> (Vec<Duration>, 
 #[test]
 #[ignore = "a measurement, in simulated time"]
 fn measure_seals_beside_10000_consumers() {
-    tell(1, plain, async |cluster| {
+    Story::on(plain()).seed(1).after(3 * SECOND).run(async |cluster| {
         for count in [0, 10_000] {
             let began = runtime::now();
             let (seals, entries, commits) = seals_beside_commits(&cluster, count).await;

@@ -10,7 +10,7 @@ use client::Client;
 use futures::future::join_all;
 use protocol::messages::housekeeping::GetRepairInfo;
 use runtime::{now, sleep};
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SCALE: usize = 64;
@@ -30,21 +30,16 @@ fn scaled_settings(files: usize) -> Settings {
 
 /// Tells a story from the moment when each file has an open chunk that its disks would have to read.
 fn tell_with_open_chunks(settings: Settings, story: impl AsyncFnOnce(&Cluster, Client) + Send + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            let client = cluster.client();
-            let fill = async |path: String| {
-                let appender = client.appender(&path).await.unwrap();
-                cluster.append(&appender, vec![b'a'; CHUNK_BYTES].into()).await.unwrap().await.unwrap();
-            };
-            join_all(cluster.files().into_iter().map(|file| fill(file.path))).await;
-            // A seal trusts what was appended in the last 30 s, and an idle lease is given back after 60.
-            sleep(35 * SECOND).await;
-            story(&cluster, client).await;
+    Story::on(settings).run(async move |cluster| {
+        let client = cluster.client();
+        let fill = async |path: String| {
+            let appender = client.appender(&path).await.unwrap();
+            cluster.append(&appender, vec![b'a'; CHUNK_BYTES].into()).await.unwrap().await.unwrap();
         };
-        operator.run(telling).await;
+        join_all(cluster.files().into_iter().map(|file| fill(file.path))).await;
+        // A seal trusts what was appended in the last 30 s, and an idle lease is given back after 60.
+        sleep(35 * SECOND).await;
+        story(&cluster, client).await;
     });
 }
 

@@ -1,33 +1,19 @@
 //! A disk that dies needs no operator, and what it can still give is saved.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Client, ReadOptions};
 use futures::future::join_all;
+use protocol::Holder;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::Forget;
-use protocol::{Holder, Offset};
 use runtime::sleep;
 use sim_runtime::{Conditions, DiskLatency, Volume};
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Settings, Stop, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
-
-fn tell_on(settings: Settings, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            // These stories judge for themselves what has been lost.
-            cluster.release(&cluster.files()[0], Offset(u64::MAX));
-            story(&cluster, cluster.operator_client()).await;
-        };
-        operator.run(telling).await;
-    });
-}
 
 /// How many records a reader gets, and the error that stops it, if any does.
 async fn count_records(client: &Client) -> (usize, Option<String>) {
@@ -60,7 +46,7 @@ fn expect_a_burst_to_be_readable(
         network: Conditions { latency: 2 * MILLISECOND..=4 * MILLISECOND, ..Conditions::default() },
         ..Settings::plain(64 << 20)
     };
-    tell_on(settings, async move |cluster, client| {
+    Story::on(settings).as_operator().judging_losses().tell(async move |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
         let lease = cluster.lease(cluster.files()[0].id).unwrap();
@@ -114,7 +100,7 @@ fn a_disk_that_dies_in_a_burst_costs_nothing_once_it_is_forgotten() {
 fn the_alarm_names_a_dead_disk_that_is_the_only_holder_of_a_sealed_chunk() {
     let mut settings = Settings::plain(1 << 20);
     settings.chunkserver.store.cache_bytes = 0;
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).as_operator().judging_losses().tell(async |cluster, client| {
         let (appender, network) = (client.appender(PATH).await.unwrap(), cluster.world.network());
         cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
         let lease = cluster.lease(cluster.files()[0].id).unwrap();
@@ -140,7 +126,7 @@ fn the_alarm_names_a_dead_disk_that_is_the_only_holder_of_a_sealed_chunk() {
 
 /// Some of a lease's disks go read-only together. They serve reads for twenty minutes more, and then their servers die.
 fn expect_read_only_disks_to_be_copied(read_only_count: usize) {
-    tell_on(Settings::plain(4096), async move |cluster, client| {
+    Story::on(Settings::plain(4096)).as_operator().judging_losses().tell(async move |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
         let servers = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
@@ -166,7 +152,7 @@ fn a_chunk_is_copied_when_all_of_its_disks_go_read_only() {
 
 #[test]
 fn a_sealed_chunk_is_copied_when_all_of_its_disks_go_read_only() {
-    tell_on(Settings::plain(4096), async move |cluster, client| {
+    Story::on(Settings::plain(4096)).as_operator().judging_losses().tell(async move |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
         let servers = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
@@ -184,7 +170,7 @@ fn a_sealed_chunk_is_copied_when_all_of_its_disks_go_read_only() {
 /// Disks notice at different moments, so the other servers are down until all three have, and no copy can begin earlier.
 #[test]
 fn a_sealed_chunk_is_copied_after_all_of_its_disks_are_known_to_be_read_only() {
-    tell_on(Settings::plain(4096), async move |cluster, client| {
+    Story::on(Settings::plain(4096)).as_operator().judging_losses().tell(async move |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
         let servers = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());

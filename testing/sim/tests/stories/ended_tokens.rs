@@ -2,7 +2,6 @@
 //!
 //! docs/security.md: the coordinator refuses an ended token at once, and a chunkserver from its next heartbeat.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -15,23 +14,19 @@ use protocol::messages::tokens::{CreateToken, GetFileToken, ListTokens, RevokeTo
 use protocol::wire::{Envelope, Hello};
 use protocol::{Addr, Authorization, Request, Rights, Role, Secret, Sequence, TokenId, TokenKey, WriterId};
 use runtime::net::Stream;
-use tallyfs_sim::{Cluster, Settings};
+use tallyfs_sim::{Cluster, Settings, Story};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const SECOND: Duration = Duration::from_secs(1);
 const FILE: &str = "/logs/web";
 const SPARE: TokenId = TokenId(7);
 
-fn story(tell: impl AsyncFnOnce(Rc<Cluster>) + 'static) {
-    story_on(Settings::plain(1 << 20), tell);
+fn usual() -> Story {
+    secured(Settings::plain(1 << 20))
 }
 
-fn story_on(settings: Settings, tell: impl AsyncFnOnce(Rc<Cluster>) + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, Settings { secured: true, ..settings }).await;
-        runtime::sleep(3 * SECOND).await;
-        cluster.operator.clone().run(async move { tell(cluster).await }).await;
-    });
+fn secured(settings: Settings) -> Story {
+    Story::on(Settings { secured: true, ..settings }).after(3 * SECOND)
 }
 
 /// A connection with no certificate, in the simulator's stand-in for TLS.
@@ -83,7 +78,7 @@ async fn makes_a_token_late(cluster: &Cluster, token: TokenKey, meanwhile: impl 
 
 #[test]
 fn a_revoked_token_makes_no_token_by_withholding_a_payload() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let token = cluster.create_token(Rights::ADMIN, "/").await;
         let acted = makes_a_token_late(&cluster, token, revoke(&cluster, token)).await;
         assert!(!acted, "a token made an admin token 8 s after it was revoked");
@@ -92,7 +87,7 @@ fn a_revoked_token_makes_no_token_by_withholding_a_payload() {
 
 #[test]
 fn an_expired_token_makes_no_token_by_withholding_a_payload() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let token = TokenKey { id: TokenId(1), secret: Secret::draw(runtime::random) };
         let request = admin_token(token.id, token.secret, "/", Some(2 * SECOND));
         cluster.operator_client().change(&request).await.unwrap();
@@ -105,7 +100,7 @@ fn an_expired_token_makes_no_token_by_withholding_a_payload() {
 /// reply that is read slowly.
 #[test]
 fn a_revoked_token_makes_no_token_by_reading_an_earlier_reply_slowly() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let (operator, long_path) = (cluster.operator_client(), format!("/{}", "d".repeat(255)).repeat(4));
         for hundreds in 1..=90_u64 {
             let create = async |nth: u64| {
@@ -159,20 +154,20 @@ async fn appends_late(cluster: &Cluster, is_revoked: bool) -> bool {
 
 #[test]
 fn a_revoked_token_appends_nothing_by_withholding_its_records() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         assert!(!appends_late(&cluster, true).await, "a token appended 8 heartbeats after it was revoked");
     });
 }
 
 #[test]
 fn a_good_token_may_be_slow_to_send_its_records() {
-    story(async |cluster| assert!(appends_late(&cluster, false).await));
+    usual().run(async |cluster| assert!(appends_late(&cluster, false).await));
 }
 
 /// The second request arrives while the revocation is being committed, so only their order in the log can decide.
 #[test]
 fn a_change_that_is_behind_its_tokens_revocation_in_the_log_is_refused() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         for gap in 1..=20 {
             let token = cluster.create_token(Rights::ADMIN, "/").await;
             let (by, mut bytes) = (Authorization::Token(token), BytesMut::new());
@@ -196,7 +191,7 @@ fn a_change_that_is_behind_its_tokens_revocation_in_the_log_is_refused() {
 
 #[test]
 fn a_long_poll_tells_nothing_to_a_token_that_was_revoked_while_it_waited() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let token = cluster.create_token(Rights::READ, "/").await;
         let (operator, client) = (cluster.operator_client(), cluster.client_of(token));
         let file = operator.appender(FILE).await.unwrap().file();
@@ -220,7 +215,7 @@ fn with_short_entries() -> Settings {
 
 #[test]
 fn a_trim_that_a_revocation_cuts_short_is_not_reported_as_refused() {
-    story_on(with_short_entries(), async |cluster| {
+    secured(with_short_entries()).run(async |cluster| {
         let (operator, token) = (cluster.operator_client(), cluster.create_token(Rights::ADMIN, "/").await);
         let file = &cluster.files()[0];
         let (appender, mut last) = (operator.appender(&file.path).await.unwrap(), protocol::Offset(0));
@@ -243,7 +238,7 @@ fn a_trim_that_a_revocation_cuts_short_is_not_reported_as_refused() {
 
 #[test]
 fn a_purge_that_a_revocation_cuts_short_is_not_reported_as_refused() {
-    story_on(with_short_entries(), async |cluster| {
+    secured(with_short_entries()).run(async |cluster| {
         let (operator, token) = (cluster.operator_client(), cluster.create_token(Rights::ADMIN, "/").await);
         for path in (0..100).map(|nth| format!("/logs/{nth}")) {
             operator.appender(&path).await.unwrap();
@@ -263,7 +258,7 @@ fn a_purge_that_a_revocation_cuts_short_is_not_reported_as_refused() {
 
 #[test]
 fn one_token_leaves_room_on_the_disks_for_another() {
-    story_on(Settings::plain(16 << 10), async |cluster| {
+    secured(Settings::plain(16 << 10)).run(async |cluster| {
         cluster.servers.iter().flat_map(|it| it.volumes()).for_each(|disk| disk.set_capacity(Some(1 << 20)));
         runtime::sleep(10 * SECOND).await;
         let appender_in = async |directory: &str| {

@@ -1,6 +1,5 @@
 //! How many leases a client can end by saying that it can't reach their primaries, and what is relayed instead.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Client, Error, ReadOptions};
@@ -8,20 +7,12 @@ use protocol::messages::admin::{FailOver, Status};
 use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FileId, Lease, Principal, Rights, Role, Version};
-use tallyfs_sim::{Cluster, Settings};
+use tallyfs_sim::{Settings, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
-    story_with(Settings { secured: true, ..Settings::plain(1 << 20) }, tell);
-}
-
-fn story_with(settings: Settings, tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        runtime::sleep(3 * SECOND).await;
-        cluster.operator.clone().run(async move { tell(cluster).await }).await;
-    });
+fn usual() -> Story {
+    Story::on(Settings { secured: true, ..Settings::plain(1 << 20) }).after(3 * SECOND)
 }
 
 /// For 30 s, keeps giving the files leases as `owner`, and reporting each primary as unreachable as `reporter`. Gives
@@ -49,7 +40,7 @@ async fn report_unreachable(owner: &Client, reporter: &Client, file_count: usize
 
 #[test]
 fn a_read_token_ends_no_lease() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let reader = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
         assert_eq!(report_unreachable(&cluster.operator_client(), &reader, 3).await, 0);
     });
@@ -57,7 +48,7 @@ fn a_read_token_ends_no_lease() {
 
 #[test]
 fn an_append_token_ends_only_so_many_leases_however_many_files_it_has() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let writer = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
         let moves = report_unreachable(&cluster.operator_client(), &writer, 60).await;
         assert!((100..=165).contains(&moves), "{moves}");
@@ -70,7 +61,7 @@ fn an_append_token_ends_only_so_many_leases_however_many_files_it_has() {
 
 #[test]
 fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_and_disturbs_nothing() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let token = cluster.create_token(Rights::READ, "/logs").await;
         let owner = cluster.operator_client();
         let appender = owner.appender("/logs/web").await.unwrap();
@@ -98,7 +89,7 @@ fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_a
 
 #[test]
 fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
-    story(async |cluster| {
+    usual().run(async |cluster| {
         let client = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
         let as_follower = Hop::ToLeader { principal: Principal::Role(Role::Operator) };
         for hop in [Hop::ToFollower { leader: cluster.leader().addr.clone() }, as_follower] {
@@ -110,7 +101,7 @@ fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
 
 #[test]
 fn an_address_in_an_open_cluster_ends_only_so_many_leases_and_an_operator_any_number() {
-    story_with(Settings::plain(1 << 20), async |cluster| {
+    Story::on(Settings::plain(1 << 20)).after(3 * SECOND).run(async |cluster| {
         let report_from = async |machine, file_count| {
             let there = cluster.clone();
             let reporting = async move {
@@ -146,7 +137,7 @@ async fn fail_over(operator: &Client, file: FileId) -> Lease {
 
 #[test]
 fn a_lease_that_returns_to_a_server_after_a_partition_does_not_wait_for_tcps_back_off() {
-    story_with(Settings::plain(1 << 20), async |cluster| {
+    Story::on(Settings::plain(1 << 20)).after(3 * SECOND).run(async |cluster| {
         let (operator, network) = (cluster.operator_client(), cluster.world.network());
         let appender = operator.appender("/queue").await.unwrap();
         let append = async || appender.append("record").await.unwrap().await.unwrap();

@@ -17,21 +17,14 @@ use protocol::{
 };
 use rpc::{CallError, Connection, Identity};
 use runtime::{now, sleep};
-use tallyfs_sim::{Cluster, Node, Settings};
+use tallyfs_sim::{Cluster, Node, Settings, Story};
 
 const PATH: &str = "/queues/0";
 const KIB: usize = 1 << 10;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Tells a story on a cluster with 1 MiB chunks, several times over, with the tasks in a different order each time.
-fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
-    for seed in 0..5 {
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
-            let operator = cluster.operator.clone();
-            operator.run(async move { story(&cluster, cluster.client()).await }).await;
-        });
-    }
+fn usual() -> Story {
+    Story::on(Settings::plain(1 << 20))
 }
 
 fn lease(cluster: &Cluster) -> Lease {
@@ -73,7 +66,7 @@ async fn read(client: &Client, frames: bool) -> String {
 
 #[test]
 fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..5, async |cluster, client| {
         let appenders = join_all((0..500).map(async |_| client.appender(PATH).await.unwrap())).await;
         let all_append = async |text: &'static str| {
             join_all(
@@ -148,7 +141,7 @@ async fn overtake_an_acknowledgement(cluster: &Rc<Cluster>, client: &Client, bac
 fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() {
     // The acknowledgement is held for 0.1 to 0.95 s after the hand-over, and the primary exits after one second.
     for back_off in [Duration::ZERO, SECOND * 4 / 10, SECOND * 85 / 100] {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..5, async move |cluster, client| {
             overtake_an_acknowledgement(cluster, &client, back_off).await;
             assert_eq!(read(&client, true).await, "a b pad");
             cluster.run_liveness_phase().await;
@@ -158,7 +151,7 @@ fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() 
 
 #[test]
 fn an_acknowledgement_that_its_primary_exits_before_delivering_costs_only_a_marked_duplicate() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..5, async |cluster, client| {
         overtake_an_acknowledgement(cluster, &client, 2 * SECOND).await;
         assert_eq!(read(&client, true).await, "a b pad (b)");
         assert_eq!(read(&client, false).await, "a b");
@@ -169,7 +162,7 @@ fn an_acknowledgement_that_its_primary_exits_before_delivering_costs_only_a_mark
 #[test]
 fn a_writer_waits_for_a_former_primary_that_answers_pings_however_late_its_acknowledgement_is() {
     for back_off in [2 * SECOND, 6 * SECOND] {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..5, async move |cluster, client| {
             let appender = client.appender(PATH).await.unwrap();
             cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
             let (old, network) = (lease(cluster), cluster.world.network());
@@ -194,7 +187,7 @@ fn a_writer_waits_for_a_former_primary_that_answers_pings_however_late_its_ackno
 
 #[test]
 fn an_append_to_an_idle_lease_waits_no_longer_for_a_paused_server() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..5, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         let append = async || cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
         append().await;
@@ -214,7 +207,7 @@ fn an_append_to_an_idle_lease_waits_no_longer_for_a_paused_server() {
 
 #[test]
 fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..5, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
         let lease = lease(cluster);
@@ -263,7 +256,7 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
 
 #[test]
 fn a_partial_append_leaves_padding_and_a_duplicate_that_readers_skip() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..5, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         let append =
             async |letter| cluster.append(&appender, Bytes::from(vec![letter; 256 * KIB])).await.unwrap();
@@ -302,7 +295,7 @@ fn a_partial_append_leaves_padding_and_a_duplicate_that_readers_skip() {
 
 #[test]
 fn coordinators_that_all_go_back_in_time_stop_and_raise_the_alarm() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..5, async |cluster, client| {
         // The coordinators are backed up. Then a file gets a lease, and a record.
         let images = || cluster.coordinators.iter().map(|node| node.images()).collect::<Vec<_>>();
         let backups = images();

@@ -1,6 +1,5 @@
 //! A disk that stops answering costs only what is on it, and needs no operator.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
@@ -10,21 +9,14 @@ use protocol::messages::housekeeping::{Forget, ListServers};
 use protocol::messages::members::{Condition, ListMembers};
 use runtime::{now, sleep};
 use sim_runtime::{DiskLatency, Hang, Volume};
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HANGS: [Hang; 2] = [Hang::Syncs, Hang::AllCalls];
 
-/// Runs a story on three servers with two disks each, so that no lease can do without the server whose disk hangs.
-fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
-    for seed in 0..2 {
-        sim_runtime::run(seed, move |world| async move {
-            let settings = Settings { disks_by_server: vec![2; 3], files: 4, ..Settings::plain(1 << 20) };
-            let cluster = Cluster::start(&world, settings).await;
-            let operator = cluster.operator.clone();
-            operator.run(async move { story(&cluster, cluster.client()).await }).await;
-        });
-    }
+/// Three servers with two disks each, so that no lease can do without the server whose disk hangs.
+fn usual() -> Story {
+    Story::on(Settings { disks_by_server: vec![2; 3], files: 4, ..Settings::plain(1 << 20) })
 }
 
 /// Appends to every file, twice a second, and gives the longest that any append took.
@@ -63,7 +55,7 @@ fn names_first_disk(status: &ClusterStatus, cause: &str) -> bool {
 #[test]
 fn appends_leave_a_hung_disk_within_a_second_and_its_chunks_are_copied() {
     for hang in HANGS {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             let (server, disk) = (&cluster.servers[0], &cluster.servers[0].disks[0].1);
             // A restart seals every lease, so that the disk has chunks to lose.
             append_for(cluster, &client, SECOND).await;
@@ -96,7 +88,7 @@ fn appends_leave_a_hung_disk_within_a_second_and_its_chunks_are_copied() {
 #[test]
 fn an_idle_disk_that_hangs_is_named() {
     for hang in HANGS {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             sleep(10 * SECOND).await;
             cluster.servers[0].disks[0].1.hang(hang);
             status_within(&client, 15 * SECOND, |it| names_first_disk(it, "hung")).await;
@@ -108,7 +100,7 @@ fn an_idle_disk_that_hangs_is_named() {
 fn a_server_starts_without_a_disk_that_hangs_or_fails_and_takes_it_in_later() {
     for (hang, cause) in [(Some(Hang::Syncs), "hung"), (Some(Hang::AllCalls), "hung"), (None, "Input/output")]
     {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             let (server, disk) = (&cluster.servers[0], &cluster.servers[0].disks[0].1);
             append_for(cluster, &client, SECOND).await;
             server.stop(Stop::Crash);
@@ -128,7 +120,7 @@ fn a_server_starts_without_a_disk_that_hangs_or_fails_and_takes_it_in_later() {
 }
 
 fn add_a_disk_while_the_old_one_does_not_open(keep_closed: fn(&Volume)) {
-    tell(async move |cluster, client| {
+    usual().tell_each(0..2, async move |cluster, client| {
         sleep(2 * SECOND).await;
         // Each server is brought down to one disk, so that the other is an addition.
         for server in &cluster.servers {
@@ -173,7 +165,7 @@ fn a_disk_that_fails_to_open_is_not_taken_for_replaced_by_a_new_one() {
 
 #[test]
 fn a_new_disk_serves_beside_a_hung_one_and_replaces_the_old_once_both_have_opened() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..2, async |cluster, client| {
         append_for(cluster, &client, SECOND).await;
         let (server, other) = (&cluster.servers[0], &cluster.servers[0].disks[0].1);
         server.stop(Stop::Crash);
@@ -189,7 +181,7 @@ fn a_new_disk_serves_beside_a_hung_one_and_replaces_the_old_once_both_have_opene
 
 #[test]
 fn a_live_replica_with_a_hung_disk_reports_from_memory() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..2, async |cluster, client| {
         append_for(cluster, &client, SECOND).await;
         cluster.servers[0].volumes().for_each(|disk| disk.hang(Hang::AllCalls));
         let appender = client.appender("/queues/0").await.unwrap();
@@ -206,7 +198,7 @@ fn a_live_replica_with_a_hung_disk_reports_from_memory() {
 
 #[test]
 fn a_slow_disk_and_a_paused_server_are_not_taken_for_hung() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..2, async |cluster, client| {
         let server = &cluster.servers[0];
         server.volumes().for_each(|disk| {
             disk.set_latency(DiskLatency { sync: SECOND..=3 * SECOND, ..DiskLatency::default() })
@@ -225,7 +217,7 @@ fn a_slow_disk_and_a_paused_server_are_not_taken_for_hung() {
 #[test]
 fn a_leader_whose_disk_hangs_does_not_stop_the_cluster() {
     for hang in HANGS {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             append_for(cluster, &client, SECOND).await;
             let hung = cluster.leader().clone();
             hung.volumes().for_each(|disk| disk.hang(hang));

@@ -10,9 +10,9 @@ use kafka_protocol::messages::{GroupId, JoinGroupRequest, OffsetCommitRequest, S
 use kafka_protocol::protocol::{Request, StrBytes};
 use runtime::sleep;
 use sim_runtime::Machine;
-use tallyfs_sim::{Cluster, KafkaConnection, Settings};
+use tallyfs_sim::{Cluster, KafkaConnection, Settings, Story};
 
-use crate::hidden_losses::story::{self, CHUNK_BYTES, PATH, SECOND};
+use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND};
 use crate::kafka_produce::{batch, tell};
 use crate::kafka_topics::{STRIDE, write_each};
 
@@ -89,8 +89,7 @@ fn a_commit_of_an_offset_in_a_replaced_topic_passes_none_of_the_new_one() {
 #[test]
 fn a_gateway_that_was_paused_takes_no_commit_from_the_members_that_it_had() {
     for has_committed in [false, true] {
-        story::tell_on(
-            Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) },
+        Story::on(Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) }).damaging_disks().tell(
             async move |cluster, client| {
                 cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
                 let appender = client.appender(PATH).await.unwrap();

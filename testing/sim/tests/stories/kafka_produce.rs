@@ -10,17 +10,19 @@ use protocol::RecordNumber;
 use protocol::frame::crc;
 use protocol::messages::width::WidthLimits;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Node, Produced, Settings, Stop};
+use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Node, Produced, Settings, Stop, Story};
 
-use crate::hidden_losses::story::{self, CHUNK_BYTES, PATH, SECOND, forget, read, while_down};
+use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, forget, read, while_down};
 use crate::numbered_reads::expect_by_number;
 
 pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
-    story::tell_on(Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) }, async |cluster, client| {
-        cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
-        sleep(2 * SECOND).await;
-        story(cluster, client, [Gateway::open(cluster, 0).await, Gateway::open(cluster, 1).await]).await;
-    });
+    Story::on(Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) }).damaging_disks().tell(
+        async |cluster, client| {
+            cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
+            sleep(2 * SECOND).await;
+            story(cluster, client, [Gateway::open(cluster, 0).await, Gateway::open(cluster, 1).await]).await;
+        },
+    );
 }
 
 pub struct Gateway(pub KafkaConnection);

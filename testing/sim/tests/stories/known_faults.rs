@@ -11,7 +11,7 @@ use protocol::messages::recovery::BeginBackup;
 use protocol::{Lease, Nonce};
 use runtime::disk::BLOCK_BYTES;
 use runtime::{now, sleep};
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -19,17 +19,6 @@ const FRAME_BYTES: usize = 1024;
 const RECORD_BYTES: usize = FRAME_BYTES - protocol::frame::HEADER_BYTES;
 /// A chunk of this size holds three records and a pad.
 const SMALL_CHUNK_BYTES: u32 = 4096;
-
-fn tell_on(settings: Settings, seeds: u64, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
-    for seed in 0..seeds {
-        let settings = settings.clone();
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, settings).await;
-            let operator = cluster.operator.clone();
-            operator.run(async move { story(&cluster, cluster.client()).await }).await;
-        });
-    }
-}
 
 /// Appends a record for each letter, one at a time, so that each has a commit group of its own.
 async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
@@ -57,7 +46,7 @@ async fn read(client: &Client) -> (String, Result<(), Error>) {
 /// Cuts the power under "abcde", and makes one sector of one disk's segment unreadable. That sector was never written, and
 /// nor were the two blocks between the last commit group and it. The other two disks are sound.
 fn make_unused_sector_bad(bytes_into_block: usize) {
-    tell_on(Settings::plain(1 << 20), 5, async move |cluster, client| {
+    Story::on(Settings::plain(1 << 20)).tell_each(0..5, async move |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcde").await;
         replicas.iter().for_each(|server| server.stop(Stop::PowerCut));
         let replica = replicas[0].stored_replica(lease.id.handle(lease.first)).unwrap();
@@ -86,7 +75,7 @@ fn a_bad_sector_at_the_start_of_an_unused_block_needs_no_operator() {
 
 /// Two of a small chunk's three holders die. Nothing else needs repair, so only the scrubber has spent from the budget.
 fn rescue_a_last_copy_under(bytes_per_second: u64) {
-    tell_on(Settings::plain(SMALL_CHUNK_BYTES), 5, async move |cluster, client| {
+    Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell_each(0..5, async move |cluster, client| {
         append(cluster, &client, "abcd").await;
         let limits = Limits { cluster: Some(bytes_per_second), ..Limits::default() };
         client.change(&SetLimits(limits)).await.unwrap();
@@ -124,7 +113,7 @@ fn scrubbing_every(interval: Duration) -> Settings {
 /// One of a disk's 30 replicas rots, and nobody reads it.
 fn find_rot_within_the_interval(does_restart: bool) {
     const INTERVAL: Duration = Duration::from_secs(120);
-    tell_on(scrubbing_every(INTERVAL), 20, async move |cluster, client| {
+    Story::on(scrubbing_every(INTERVAL)).tell_each(0..20, async move |cluster, client| {
         let (lease, [server, ..]) = append(cluster, &client, &"abc".repeat(30)).await;
         sleep(INTERVAL).await;
         let chunks = client.locate(PATH).await.unwrap();
@@ -158,7 +147,7 @@ fn every_replica_is_scrubbed_within_the_interval_though_its_server_restarts() {
 fn a_restart_after_the_end_of_a_scrubbers_pass_does_not_end_it_again() {
     let mut settings = scrubbing_every(1_000_000 * SECOND);
     settings.coordinator.repair.tick_interval = 60 * SECOND;
-    tell_on(settings, 3, async |cluster, client| {
+    Story::on(settings).tell_each(0..3, async |cluster, client| {
         let (lease, [server, ..]) = append(cluster, &client, &"abc".repeat(30)).await;
         let finish_pass = async || {
             let (request, mut count) = (Scrub { disk: lease.replicas[0].disk, bytes: 1 }, 1);
@@ -181,7 +170,7 @@ fn a_restart_after_the_end_of_a_scrubbers_pass_does_not_end_it_again() {
 fn the_scrubbers_late_requests_do_not_add_up_to_a_late_pass() {
     const INTERVAL: Duration = Duration::from_secs(18);
     const PASSES: u32 = 10;
-    tell_on(scrubbing_every(INTERVAL), 1, async |cluster, client| {
+    Story::on(scrubbing_every(INTERVAL)).tell(async |cluster, client| {
         append(cluster, &client, &"abc".repeat(30)).await;
         let scrubbed = async || {
             client.call(&GetRepairInfo).await.unwrap().totals.scrubbed_bytes
@@ -197,7 +186,7 @@ fn the_scrubbers_late_requests_do_not_add_up_to_a_late_pass() {
 
 /// Every coordinator restarts, perhaps on an image from before the file's only record. A reader comes at once.
 fn read_as_the_coordinators_restart(is_on_old_images: bool) {
-    tell_on(Settings::plain(1 << 20), 5, async move |cluster, client| {
+    Story::on(Settings::plain(1 << 20)).tell_each(0..5, async move |cluster, client| {
         sleep(2 * SECOND).await;
         let images = || cluster.coordinators.iter().map(|node| node.images()).collect::<Vec<_>>();
         let old_images = images();
@@ -224,7 +213,7 @@ fn coordinators_that_all_go_back_in_time_give_no_false_end_of_file() {
 
 /// The record's three servers stop `delay` after it, and stay down. The others may lose their power too, and return.
 fn read_from_old_images_with_its_servers_down(delay: Duration, do_others_restart: bool) {
-    tell_on(Settings::plain(1 << 20), 1, async move |cluster, client| {
+    Story::on(Settings::plain(1 << 20)).tell(async move |cluster, client| {
         sleep(2 * SECOND).await;
         let old_images: Vec<_> = cluster.coordinators.iter().map(|node| node.images()).collect();
         let (_, replicas) = append(cluster, &client, "a").await;
@@ -258,7 +247,7 @@ fn coordinators_that_all_go_back_in_time_give_no_false_end_of_file_though_only_i
 /// A lease's primary is cut off from the coordinators as soon as a record is acknowledged, and a backup is begun at once.
 #[test]
 fn a_backup_knows_of_a_record_whose_primary_is_out_of_touch() {
-    tell_on(Settings::plain(1 << 20), 5, async move |cluster, client| {
+    Story::on(Settings::plain(1 << 20)).tell_each(0..5, async move |cluster, client| {
         let (_, replicas) = append(cluster, &client, "a").await;
         let machines = |nodes: &[Rc<Node>]| Vec::from_iter(nodes.iter().map(|node| node.machine.clone()));
         cluster.world.network().partition(&machines(&replicas[..1]), &machines(&cluster.coordinators));
@@ -301,7 +290,7 @@ async fn expect_whole(client: &Client, letters: &str) {
 #[test]
 fn a_seal_takes_a_frame_from_a_copy_of_its_lease_if_no_disk_of_its_own_has_it() {
     for (letters, rotten) in [("abc", 2), ("abc", 1), ("abcdefg", 6)] {
-        tell_on(Settings::plain(SMALL_CHUNK_BYTES), 3, async move |cluster, client| {
+        Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell_each(0..3, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, letters).await;
             have_lease_copied(cluster, &replicas).await;
             replicas.iter().for_each(|replica| restart_with_rot(replica, &lease, rotten));
@@ -319,7 +308,7 @@ fn a_provisional_seal_takes_a_frame_from_a_copy_of_its_lease() {
     {
         let mut settings = Settings::plain(SMALL_CHUNK_BYTES);
         settings.coordinator.repair.finalize_delay = SECOND;
-        tell_on(settings, 2, async move |cluster, client| {
+        Story::on(settings).tell_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, letters).await;
             have_lease_copied(cluster, &replicas).await;
             let began = now();
@@ -346,7 +335,7 @@ fn a_provisional_seal_takes_a_frame_from_a_copy_of_its_lease() {
 fn a_damaged_replica_is_mended_by_one_copy() {
     let mut settings = Settings::plain(SMALL_CHUNK_BYTES);
     settings.coordinator.repair.scrub_interval = 10 * SECOND;
-    tell_on(settings, 3, async move |cluster, client| {
+    Story::on(settings).tell_each(0..3, async move |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcd").await;
         sleep(10 * SECOND).await;
         // Repair may have moved the chunk to a third rack by now.
@@ -394,7 +383,7 @@ async fn be_refused_a_give_up<'a>(
 }
 
 fn refuse_to_give_up_a_frame(silence: fn(&Cluster, &Rc<Node>), revive: fn(&Cluster, &Rc<Node>)) {
-    tell_on(Settings::plain(SMALL_CHUNK_BYTES), 3, async move |cluster, client| {
+    Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell_each(0..3, async move |cluster, client| {
         let (_, others) = be_refused_a_give_up(cluster, &client, false, silence).await;
         others.iter().for_each(|server| revive(cluster, server));
         expect_whole(&client, "abc").await;
@@ -403,7 +392,7 @@ fn refuse_to_give_up_a_frame(silence: fn(&Cluster, &Rc<Node>), revive: fn(&Clust
 
 #[test]
 fn no_frame_is_given_up_just_after_one_of_two_silent_copies_is_forgotten() {
-    tell_on(Settings::plain(SMALL_CHUNK_BYTES), 3, async move |cluster, client| {
+    Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell_each(0..3, async move |cluster, client| {
         let (give_up, others) =
             be_refused_a_give_up(cluster, &client, true, |_, server| server.stop(Stop::PowerCut)).await;
         client.change(&Forget { addr: others[0].addr.clone(), disk: None }).await.unwrap();
@@ -416,7 +405,7 @@ fn no_frame_is_given_up_just_after_one_of_two_silent_copies_is_forgotten() {
 /// A seal names the frames of later chunks before it gets to them (H107).
 #[test]
 fn no_frame_of_a_later_chunk_is_given_up_while_a_copy_of_its_lease_is_silent() {
-    tell_on(Settings::plain(SMALL_CHUNK_BYTES), 3, async move |cluster, client| {
+    Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell_each(0..3, async move |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcdefgh").await;
         have_lease_copied(cluster, &replicas).await;
         let others = servers_besides(cluster, &replicas);

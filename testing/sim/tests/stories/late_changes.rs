@@ -10,7 +10,7 @@ use protocol::messages::housekeeping::{GetRetention, Retention, SetRetention};
 use protocol::messages::namespace::{Creation, MakeDirectory, Open, Remove, Rename};
 use protocol::{FileId, FilePath, Nonce};
 use runtime::{random_below, sleep};
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const DIRECTORY: &str = "/changes";
 
@@ -126,9 +126,6 @@ fn late_and_repeated_changes_act_once_through_snapshots_elections_and_power_cuts
     for seed in 0..5 {
         let mut settings = Settings::plain(1 << 20);
         settings.coordinator.consensus.snapshot_after_bytes = 500;
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, settings).await;
-            cluster.operator.clone().run(async move { send_late_and_again(&cluster).await }).await;
-        });
+        Story::on(settings).seed(seed).run(async move |cluster| send_late_and_again(&cluster).await);
     }
 }

@@ -11,14 +11,14 @@ use protocol::messages::numbers::{AwaitNumbered, AwaitRuns, ListRuns};
 use protocol::messages::width::{Bucket, WidthLimits};
 use protocol::{RecordNumber, Version};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
-use crate::hidden_losses::story::{self, *};
+use crate::hidden_losses::story::*;
 use crate::numbered_reads::{expect_by_number, numbered, read_numbered};
 use crate::rolled_back_coordinators::{accept_loss, roll_back};
 
 fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    story::tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         cluster.keep_checking_numbers();
         story(cluster, client).await;
     });
@@ -206,7 +206,7 @@ fn a_wide_file_is_followed_while_somebody_waits_for_its_numbers() {
 fn old_records_are_numbered_when_the_upgrade_is_finalized() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.cluster.level = Level(0).into();
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         cluster.keep_checking_numbers();
         append(cluster, &client, "abcde").await;
         sleep(60 * SECOND).await;
@@ -225,7 +225,7 @@ fn a_writer_learns_a_narrow_files_numbers_at_once_and_a_wide_files_within_a_hear
     for width in [1, 2] {
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.client.pack_bytes = 1 << 10;
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings).damaging_disks().tell(async move |cluster, client| {
             client.set_width_limits(PATH, Some(WidthLimits { min: width, max: width })).await.unwrap();
             let appender = client.appender(PATH).await.unwrap();
             let (mut numbers, mut waits) = (Vec::new(), Vec::new());

@@ -12,7 +12,7 @@ use protocol::messages::data::Append;
 use protocol::messages::housekeeping::ListServers;
 use protocol::{Rights, Sequence, WriterId};
 use rpc::{Connection, Identity};
-use tallyfs_sim::{Cluster, Settings};
+use tallyfs_sim::{Cluster, Settings, Story};
 
 #[test]
 fn a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended() {
@@ -66,29 +66,24 @@ fn an_idle_file_is_not_handed_from_lease_to_lease_for_ever() {
 fn appends_that_store_nothing_are_no_demand() {
     // A record that leaves a gap is refused, and one that the primary has taken already is only answered.
     for (sequence, is_refused) in [(5, true), (0, false)] {
-        sim_runtime::run(0, move |world| async move {
-            let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
-            let operator = cluster.operator.clone();
-            let telling = async move {
-                let (client, file) = (cluster.client(), cluster.files()[0].id);
-                let appender = client.appender("/queues/0").await.unwrap();
-                cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
-                let lease = cluster.lease(file).unwrap();
-                let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
-                let (writer, record) = (WriterId(1), Bytes::from(vec![1; 10_000]));
-                cluster.note_append(file, writer, Sequence(0), record.clone());
-                let request = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
-                let header = Header::record(writer, Sequence(sequence), &record).encode();
-                let frame = [Bytes::copy_from_slice(&header), record];
-                for _ in 0..100 {
-                    assert_eq!(primary.send(&request, &frame).await.is_err(), is_refused);
-                    runtime::sleep(Duration::from_millis(100)).await;
-                }
-                for disk in client.call(&ListServers).await.unwrap().iter().flat_map(|server| &server.disks) {
-                    assert!(disk.load_bytes_per_second < 10_000, "{disk:?}");
-                }
-            };
-            operator.run(telling).await;
+        Story::on(Settings::plain(1 << 20)).run(async move |cluster| {
+            let (client, file) = (cluster.client(), cluster.files()[0].id);
+            let appender = client.appender("/queues/0").await.unwrap();
+            cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
+            let lease = cluster.lease(file).unwrap();
+            let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
+            let (writer, record) = (WriterId(1), Bytes::from(vec![1; 10_000]));
+            cluster.note_append(file, writer, Sequence(0), record.clone());
+            let request = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+            let header = Header::record(writer, Sequence(sequence), &record).encode();
+            let frame = [Bytes::copy_from_slice(&header), record];
+            for _ in 0..100 {
+                assert_eq!(primary.send(&request, &frame).await.is_err(), is_refused);
+                runtime::sleep(Duration::from_millis(100)).await;
+            }
+            for disk in client.call(&ListServers).await.unwrap().iter().flat_map(|server| &server.disks) {
+                assert!(disk.load_bytes_per_second < 10_000, "{disk:?}");
+            }
         });
     }
 }

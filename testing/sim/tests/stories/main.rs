@@ -28,6 +28,7 @@ mod network_faults;
 mod numbered_batches;
 mod numbered_reads;
 mod operators;
+mod packs;
 mod permanent_faults_and_attacks;
 mod readers;
 mod repair_beside_appends;

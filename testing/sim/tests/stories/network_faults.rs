@@ -6,23 +6,18 @@ use std::time::Duration;
 use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::members::{Condition, ListMembers, Role};
 use runtime::{now, sleep};
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 fn tell(settings: Settings, story: impl AsyncFn(&Rc<Cluster>) + Copy + 'static) {
     for seed in 0..4 {
         let settings = settings.clone();
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, settings).await;
-            let operator = cluster.operator.clone();
-            let telling = async move {
-                append(&cluster, 1).await;
-                story(&cluster).await;
-                cluster.world.network().heal();
-                cluster.run_liveness_phase().await;
-            };
-            operator.run(telling).await;
+        Story::on(settings).seed(seed).run(async move |cluster| {
+            append(&cluster, 1).await;
+            story(&cluster).await;
+            cluster.world.network().heal();
+            cluster.run_liveness_phase().await;
         });
     }
 }

@@ -46,7 +46,7 @@ pub async fn expect_by_number(client: &Client, letters: &str) {
 
 #[test]
 fn a_numbered_follower_of_a_narrow_file_needs_no_heartbeat() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "a").await;
         let mut follower = client.reader(PATH, ReadOptions { follow: true, ..numbered() }).await.unwrap();
         assert_eq!(follower.next().await.unwrap().unwrap().number, Some(RecordNumber(0)));
@@ -66,7 +66,7 @@ fn a_numbered_follower_of_a_narrow_file_needs_no_heartbeat() {
 
 #[test]
 fn every_reader_of_a_wide_file_gets_the_order_that_its_follower_did() {
-    tell(async |_, client| {
+    usual().tell(async |_, client| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
         let mut follower = client.reader(PATH, ReadOptions { follow: true, ..numbered() }).await.unwrap();
         let writing = async {
@@ -94,7 +94,7 @@ fn every_reader_of_a_wide_file_gets_the_order_that_its_follower_did() {
 
 #[test]
 fn a_reader_whose_next_number_is_trimmed_is_told_where_the_file_is_whole() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         append(cluster, &client, "abcdefghij").await;
         sleep(3 * SECOND).await;
         let mut early = client.reader(PATH, numbered()).await.unwrap();
@@ -121,7 +121,7 @@ fn a_reader_whose_next_number_is_trimmed_is_told_where_the_file_is_whole() {
 
 #[test]
 fn a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
         let mut leases = std::collections::BTreeMap::new();
         for name in 0..16 {

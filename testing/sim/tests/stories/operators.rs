@@ -10,10 +10,10 @@ use protocol::messages::housekeeping::{
     Forget, GetRetention, ListServers, Mode, PreviewDrop, Retention, SetMode, SetRetention, Undelete,
 };
 use protocol::messages::layout::Locate;
-use protocol::{Addr, ChunkIndex, FilePath, Lease, LogIndex, Nonce, Offset};
+use protocol::{Addr, ChunkIndex, FilePath, Lease, LogIndex, Nonce};
 use runtime::{now, sleep};
 use sim_runtime::{Hang, Volume};
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -21,21 +21,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const FRAME_BYTES: usize = 1000;
 const CHUNK_BYTES: u32 = 4096;
 
-fn tell_on(settings: Settings, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            // These stories judge for themselves what has been lost.
-            cluster.release(&cluster.files()[0], Offset(u64::MAX));
-            story(&cluster, cluster.operator_client()).await;
-        };
-        operator.run(telling).await;
-    });
-}
-
-fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    tell_on(Settings::plain(CHUNK_BYTES), story);
+fn usual() -> Story {
+    Story::on(Settings::plain(CHUNK_BYTES)).as_operator().judging_losses()
 }
 
 /// Appends a record for each letter, one at a time.
@@ -82,7 +69,7 @@ async fn retire(client: &Client, server: &Node) {
 
 /// Two of a lease's servers die for good. The third is drained, and is retired only if it is said to be drained.
 fn expect_a_drain_to_lose_nothing(does_the_third_restart: bool) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (_, [survivor, dead @ ..]) = append(cluster, &client, "abc").await;
         sleep(3 * SECOND).await;
         dead.iter().for_each(|server| server.stop(Stop::PowerCut));
@@ -117,7 +104,7 @@ fn a_server_with_the_last_replica_of_an_unsealed_lease_is_not_drained() {
 /// S13 keeps a provisional chunk's stale replicas, since they hold every acknowledged record too.
 #[test]
 fn a_server_with_the_last_stale_replica_of_a_provisional_chunk_is_not_drained() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, [primary, near, stale]) = append(cluster, &client, "abc").await;
         sleep(3 * SECOND).await;
 
@@ -165,7 +152,7 @@ async fn set_retention(cluster: &Cluster, retention: Retention, meanwhile: impl 
 }
 
 fn expect_the_last_retention_rule_to_stand(is_first_try_held_up: bool) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         append(cluster, &client, "abcdefghij").await;
         sleep(3 * SECOND).await;
         let (network, leader) = (cluster.world.network(), &cluster.leader().machine);
@@ -200,7 +187,7 @@ fn a_late_copy_of_a_request_does_not_bring_back_a_retention_rule() {
 
 /// A file with an age rule is in the trash for longer than that age. Does what `tallyfs undelete` does to bring it back.
 fn expect_undelete_to_warn(removed: &'static str) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         append(cluster, &client, "abcdefghij").await;
         set_retention(cluster, Retention { age: Some(300 * SECOND), bytes: None }, || {}).await;
         client.remove(removed, true).await.unwrap();
@@ -237,7 +224,7 @@ fn undelete_asks_before_a_rule_within_a_directory_drops_records() {
 /// One holder's disk hangs and is forgotten, and works again after the other two have been lost.
 fn expect_a_forgotten_disk_to_be_taken_back(disks_per_server: usize) {
     let settings = Settings { disks_by_server: vec![disks_per_server; 6], ..Settings::plain(CHUNK_BYTES) };
-    tell_on(settings, async move |cluster, client| {
+    Story::on(settings).as_operator().judging_losses().tell(async move |cluster, client| {
         let (lease, _) = append(cluster, &client, "abc").await;
         sleep(120 * SECOND).await;
         let locate = Locate { file: lease.id.file, from: ChunkIndex(0), limit: 1 };
@@ -269,7 +256,7 @@ fn a_forgotten_disk_that_works_again_is_taken_back_if_its_server_has_another() {
 /// A server's last two disks hang and are forgotten, and one of them works again.
 fn expect_a_hung_disk_to_stay_forgotten(disks_per_server: usize) {
     let settings = Settings { disks_by_server: vec![disks_per_server; 6], ..Settings::plain(CHUNK_BYTES) };
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).as_operator().judging_losses().tell(async |cluster, client| {
         let server = &cluster.servers[0];
         let listed = async || {
             let servers = client.call(&ListServers).await.unwrap();
@@ -328,7 +315,7 @@ async fn copy_disk((from, source): &(PathBuf, Volume), server: &Node, (to, targe
 /// A dead server's disk is moved into a server that holds another replica of the same chunk.
 fn expect_three_servers_after_a_disk_has_moved(racks: usize) {
     let settings = Settings { disks_by_server: vec![2; 6], racks, ..Settings::plain(CHUNK_BYTES) };
-    tell_on(settings, async move |cluster, client| {
+    Story::on(settings).as_operator().judging_losses().tell(async move |cluster, client| {
         let (lease, _) = append(cluster, &client, "abc").await;
         sleep(120 * SECOND).await;
         let locate = Locate { file: lease.id.file, from: ChunkIndex(0), limit: 1 };

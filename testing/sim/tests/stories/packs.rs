@@ -1,29 +1,26 @@
 //! When a writer closes a pack, and what becomes of packed records when things fail.
 
-use std::rc::Rc;
 use std::time::Duration;
 
-use client::{AppendError, AppendOptions, Appender, Bucket, Bytes, Client, Error, NewRecord, Offset, ReadOptions};
+use client::{
+    AppendError, AppendOptions, Appender, Bucket, Bytes, Client, Error, NewRecord, Offset, ReadOptions,
+};
 use futures::future::join_all;
 use protocol::Fingerprint;
 use protocol::level::Level;
 use runtime::{now, sleep};
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
 const LINGER: Duration = AppendOptions::DEFAULT_LINGER;
 
-fn tell(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let mut settings = Settings::plain(4 << 20);
-        settings.cluster.level = level.into();
-        settings.client = client::Config::default();
-        settings.disk.sync = SECOND / 1000..=SECOND / 1000;
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        operator.run(async move { story(&cluster, cluster.operator_client()).await }).await
-    })
+fn at_level(level: Level) -> Story {
+    let mut settings = Settings::plain(4 << 20);
+    settings.cluster.level = level.into();
+    settings.client = client::Config::default();
+    settings.disk.sync = SECOND / 1000..=SECOND / 1000;
+    Story::on(settings).as_operator()
 }
 
 /// Queues all of the records before it awaits any.
@@ -44,7 +41,9 @@ async fn read(client: &Client) -> Vec<(Offset, Bytes)> {
 }
 
 fn lines(count: usize) -> Vec<Bytes> {
-    (0..count).map(|nth| format!("GET /products/{nth} HTTP/1.1 200 Mozilla/5.0 (X11; Linux x86_64)").into()).collect()
+    (0..count)
+        .map(|nth| format!("GET /products/{nth} HTTP/1.1 200 Mozilla/5.0 (X11; Linux x86_64)").into())
+        .collect()
 }
 
 fn noise(bytes: usize) -> Bytes {
@@ -57,7 +56,7 @@ fn are_in_one_pack(offsets: &[Offset]) -> bool {
 
 #[test]
 fn a_record_waits_for_others_only_while_nobody_waits_for_it() {
-    tell(Level::NEWEST, async |cluster, client| {
+    at_level(Level::NEWEST).tell(async |cluster, client| {
         let options = AppendOptions { max_outstanding_bytes: 1000, ..AppendOptions::default() };
         let appender = client.appender_with(PATH, options).await.unwrap();
         append_all(cluster, &appender, &lines(1)).await;
@@ -80,7 +79,7 @@ fn a_record_waits_for_others_only_while_nobody_waits_for_it() {
 
 #[test]
 fn a_writer_that_stops_awaiting_each_record_packs_again_from_its_second() {
-    tell(Level::NEWEST, async |cluster, client| {
+    at_level(Level::NEWEST).tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         for line in lines(20).chunks(1) {
             append_all(cluster, &appender, line).await;
@@ -94,11 +93,12 @@ fn a_writer_that_stops_awaiting_each_record_packs_again_from_its_second() {
 
 #[test]
 fn records_that_are_awaited_share_packs_once_they_would_have_to_queue() {
-    tell(Level::NEWEST, async |cluster, client| {
+    at_level(Level::NEWEST).tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         append_all(cluster, &appender, &lines(1)).await;
         let began = now();
-        let offsets = join_all(lines(100).chunks(1).map(|line| append_all(cluster, &appender, line))).await.concat();
+        let offsets =
+            join_all(lines(100).chunks(1).map(|line| append_all(cluster, &appender, line))).await.concat();
         assert!(began.elapsed() < LINGER);
         assert!(are_in_one_pack(&offsets[client.config().eager_requests..]));
     });
@@ -106,10 +106,12 @@ fn records_that_are_awaited_share_packs_once_they_would_have_to_queue() {
 
 #[test]
 fn filling_a_pack_stops_at_a_bad_record_and_at_the_limit_of_the_queue() {
-    tell(Level::NEWEST, async |_, client| {
+    at_level(Level::NEWEST).tell(async |_, client| {
         let options = AppendOptions { max_outstanding_bytes: 200, ..AppendOptions::default() };
         let appender = client.appender_with(PATH, options).await.unwrap();
-        let fill = |values: &[&'static str]| appender.fill_pack(values.iter().map(|it| NewRecord::of(it.as_bytes())), None);
+        let fill = |values: &[&'static str]| {
+            appender.fill_pack(values.iter().map(|it| NewRecord::of(it.as_bytes())), None)
+        };
         for _ in 0..2 {
             assert!(fill(&["lost"]).is_none(), "no pack is open");
             let first = appender.append("open").await.unwrap();
@@ -126,8 +128,9 @@ fn filling_a_pack_stops_at_a_bad_record_and_at_the_limit_of_the_queue() {
 
 #[test]
 fn an_explicit_linger_holds_a_pack_until_it_is_due_or_flushed_or_its_appender_is_dropped() {
-    tell(Level::NEWEST, async |cluster, client| {
-        let options = AppendOptions { linger: Some(5 * SECOND), give_up_after: 2 * SECOND, ..AppendOptions::default() };
+    at_level(Level::NEWEST).tell(async |cluster, client| {
+        let options =
+            AppendOptions { linger: Some(5 * SECOND), give_up_after: 2 * SECOND, ..AppendOptions::default() };
         let (appender, began) = (client.appender_with(PATH, options).await.unwrap(), now());
         append_all(cluster, &appender, &lines(2)).await;
         assert!(began.elapsed() >= 5 * SECOND);
@@ -143,8 +146,9 @@ fn an_explicit_linger_holds_a_pack_until_it_is_due_or_flushed_or_its_appender_is
 
 #[test]
 fn a_pack_that_is_open_when_its_appender_fails_is_refused_and_never_sent() {
-    tell(Level::NEWEST, async |cluster, client| {
-        let options = AppendOptions { linger: Some(20 * SECOND), give_up_after: SECOND, ..AppendOptions::default() };
+    at_level(Level::NEWEST).tell(async |cluster, client| {
+        let options =
+            AppendOptions { linger: Some(20 * SECOND), give_up_after: SECOND, ..AppendOptions::default() };
         let appender = client.appender_with(PATH, options).await.unwrap();
         cluster.servers.iter().for_each(|server| server.stop(Stop::Crash));
         let sent = appender.append(noise(100_000)).await.unwrap();
@@ -160,14 +164,14 @@ fn a_pack_that_is_open_when_its_appender_fails_is_refused_and_never_sent() {
 
 #[test]
 fn packs_and_the_largest_records_are_read_once_and_in_order_through_crashes() {
-    tell(Level::NEWEST, async |cluster, client| {
+    at_level(Level::NEWEST).tell(async |cluster, client| {
         let (appender, mut sent) = (client.appender(PATH).await.unwrap(), lines(1));
         append_all(cluster, &appender, &sent).await;
         let refusal = appender.append(noise((1 << 20) + 1)).await.unwrap_err();
         assert_eq!(refusal, Error::RecordTooLarge { bytes: (1 << 20) + 1, limit: 1 << 20 });
         for delay_us in [300, 900, 2700] {
             let records = [lines(1500), vec![noise(1 << 20), vec![7; 1 << 20].into()]].concat();
-            let primary = cluster.replicas(&cluster.recent_lease(appender.file()).unwrap())[0].clone();
+            let primary = cluster.replicas(&cluster.lease(appender.file()).unwrap())[0].clone();
             let crash = async {
                 sleep(Duration::from_micros(delay_us)).await;
                 primary.stop(Stop::Crash);
@@ -183,7 +187,7 @@ fn packs_and_the_largest_records_are_read_once_and_in_order_through_crashes() {
 
 #[test]
 fn a_running_writer_begins_to_pack_once_the_upgrade_is_finalized() {
-    tell(Level::OLDEST, async |cluster, client| {
+    at_level(Level::OLDEST).tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         let (large, keyed) = (noise(300_000), NewRecord { key: Some(b"k"), ..NewRecord::of(b"v") });
         for record in [keyed, NewRecord::of(&large)] {
@@ -207,12 +211,15 @@ fn a_running_writer_begins_to_pack_once_the_upgrade_is_finalized() {
 
 #[test]
 fn a_numbered_batch_keeps_its_frames_and_its_limit_through_the_finalizing() {
-    tell(Level::OLDEST, async |cluster, client| {
+    at_level(Level::OLDEST).tell(async |cluster, client| {
         let records = [lines(3), vec![noise(300_000)], lines(2000)].concat();
         let post = async |number: u8| {
             let options = AppendOptions { bucket: Some(Bucket::of(b"p")), ..AppendOptions::default() };
             let appender = cluster.operator_client().appender_with(PATH, options).await.unwrap();
-            appender.append_numbered(b"p", None, Fingerprint::of(&[number]), &records, now() + 20 * SECOND).await.unwrap()
+            appender
+                .append_numbered(b"p", None, Fingerprint::of(&[number]), &records, now() + 20 * SECOND)
+                .await
+                .unwrap()
         };
         let plain = post(0).await;
         cluster.finalize().await.unwrap();
@@ -224,6 +231,11 @@ fn a_numbered_batch_keeps_its_frames_and_its_limit_through_the_finalizing() {
             assert_eq!(again.record_bytes_max, first.record_bytes_max);
         }
         let stored = [lines(3), lines(2000), records].concat();
-        assert!(read(&client).await.into_iter().eq([plain.offsets, packed.offsets].concat().into_iter().zip(stored)));
+        assert!(
+            read(&client)
+                .await
+                .into_iter()
+                .eq([plain.offsets, packed.offsets].concat().into_iter().zip(stored))
+        );
     });
 }

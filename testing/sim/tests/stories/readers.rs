@@ -12,20 +12,15 @@ use protocol::messages::width::WidthLimits;
 use protocol::{Lease, Offset};
 use runtime::{now, sleep};
 use sim_runtime::Conditions;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
 
 fn tell(settings: Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            sleep(2 * SECOND).await;
-            story(&cluster, cluster.client()).await
-        };
-        operator.run(telling).await;
+    Story::on(settings).run(async move |cluster| {
+        sleep(2 * SECOND).await;
+        story(&cluster, cluster.client()).await
     });
 }
 

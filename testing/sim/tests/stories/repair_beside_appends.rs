@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use protocol::messages::housekeeping::GetRepairInfo;
 use runtime::{Instant, now, sleep};
 use sim_runtime::DiskLatency;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SCALE: usize = 8;
@@ -177,10 +177,7 @@ fn beside_appends<T: Send + 'static>(
     scenario: Scenario,
     work: impl AsyncFnOnce(&Cluster, &Latencies) -> T + Send + 'static,
 ) -> T {
-    sim_runtime::run(seed, move |world| async move {
-        let cluster = Cluster::start(&world, settings(scenario.servers)).await;
-        let operator = cluster.operator.clone();
-        let measuring = async move {
+    Story::on(settings(scenario.servers)).seed(seed).run(async move |cluster| {
             let client = cluster.client();
             for file in &cluster.files()[..COLD_FILES] {
                 let (appender, mut acks) = (client.appender(&file.path).await.unwrap(), Vec::new());
@@ -202,9 +199,7 @@ fn beside_appends<T: Send + 'static>(
                 measured = work(&cluster, &latencies) => measured,
                 () = append_steadily(&cluster, scenario.append_bytes_per_second, &latencies) => unreachable!("the appends never end"),
             }
-        };
-        operator.run(measuring).await
-    })
+})
 }
 
 #[test]

@@ -12,7 +12,7 @@ use protocol::messages::housekeeping::GetRepairInfo;
 use runtime::disk::BLOCK_BYTES;
 use runtime::{now, sleep};
 use sim_runtime::Volume;
-use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredReplica};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredReplica, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -20,18 +20,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const FRAME_BYTES: usize = 1024;
 const RECORD_BYTES: usize = FRAME_BYTES - protocol::frame::HEADER_BYTES;
 
-fn tell_on(settings: fn() -> Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
-    for seed in 0..2 {
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, settings()).await;
-            let operator = cluster.operator.clone();
-            operator.run(async move { story(&cluster, cluster.client()).await }).await;
-        });
-    }
-}
-
-fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
-    tell_on(|| Settings::plain(1 << 20), story);
+fn usual() -> Story {
+    Story::on(Settings::plain(1 << 20))
 }
 
 /// Does as the alarm says, for the one frame that a seal is waiting for.
@@ -129,7 +119,7 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
         settings
     };
     for is_drained in [true, false] {
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings()).tell_each(0..2, async move |cluster, client| {
             // On flash these extents would stay in the log, so the disks seek until they have been drained.
             let set_seek_time = |time| cluster.servers.iter().for_each(|it| disk(it).set_seek_time(time));
             if is_drained {
@@ -174,7 +164,7 @@ fn replicas_that_lack_only_their_last_frame_keep_the_others() {
         settings.chunkserver.store.idle_timeout = 60 * SECOND;
         settings
     };
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings()).tell_each(0..2, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         // In the log's last group, filler in a sector and in its parity is a torn write.
         while_down(&servers, || {
@@ -223,7 +213,7 @@ fn restart_slowly(cluster: &Cluster) {
 #[test]
 fn rereading_after_a_restart_queues_one_piece_at_a_time() {
     for is_drained in [true, false] {
-        tell_on(small_pieces, async move |cluster, client| {
+        Story::on(small_pieces()).tell_each(0..2, async move |cluster, client| {
             fill(cluster, &client, 30, 10).await;
             if is_drained {
                 wait_for_drain().await;
@@ -250,7 +240,7 @@ fn rereading_after_a_restart_queues_one_piece_at_a_time() {
 
 #[test]
 fn the_scrubber_leaves_a_disk_to_its_seals() {
-    tell_on(small_pieces, async |cluster, client| {
+    Story::on(small_pieces()).tell_each(0..2, async |cluster, client| {
         fill(cluster, &client, 30, 2).await;
         while_down(&cluster.servers, || {});
         assert!(is_sealed_within(&client, 20 * SECOND).await);
@@ -270,7 +260,7 @@ fn the_scrubber_leaves_a_disk_to_its_seals() {
 #[test]
 fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
     for is_drained in [true, false] {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
             if is_drained {
                 wait_for_drain().await;
@@ -286,7 +276,7 @@ fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
 #[test]
 fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
     for (restart_all, is_drained) in [(true, true), (false, true), (true, false), (false, false)] {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
             if is_drained {
                 wait_for_drain().await;
@@ -306,7 +296,7 @@ fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
 fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
     // The others are old images, or rotten in that frame, or gone.
     for loss in 0..3 {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             wait_for_drain().await;
             let images = [replicas[1].images(), replicas[2].images()];
@@ -348,7 +338,7 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
         settings
     };
     for first_down in [0, 1] {
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings()).tell_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
             wait_for_drain().await;
             replicas[1..].iter().for_each(|replica| replica.machine.pause());
@@ -401,7 +391,7 @@ async fn restart_with_two_old_images(
 
 #[test]
 fn a_seal_waits_for_one_unreadable_frame_after_another() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..2, async |cluster, client| {
         let damage = |server: &Node, lease: &Lease| make_frame_unreadable(server, lease, 2);
         let (lease, server) = restart_with_two_old_images(cluster, &client, true, damage).await;
         assert!(!is_sealed_within(&client, 15 * SECOND).await);
@@ -418,7 +408,7 @@ fn a_seal_waits_for_one_unreadable_frame_after_another() {
 #[test]
 fn a_read_error_in_the_log_that_passes_loses_nothing() {
     for (first_frame, restarts_again) in [(2, false), (2, true), (5, false), (5, true)] {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             let damage = |server: &Node, lease: &Lease| make_tables_unreadable(server, lease, first_frame);
             let (_, server) = restart_with_two_old_images(cluster, &client, false, damage).await;
             assert!(!is_sealed_within(&client, 60 * SECOND).await);
@@ -436,7 +426,7 @@ fn a_read_error_in_the_log_that_passes_loses_nothing() {
 
 #[test]
 fn a_drain_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..2, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
         wait_for_drain().await;
@@ -458,7 +448,7 @@ fn a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening() {
     // Three disks, so that no append can do without the one that has the bad sector.
     let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..Settings::plain(1 << 20) };
     for frame in [1, 3] {
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings()).tell_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
             while_down(&replicas, || make_tables_unreadable(&replicas[0], &lease, frame));
             let restarted = now();
@@ -479,7 +469,7 @@ fn a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening() {
 
 #[test]
 fn a_bad_sector_where_the_log_is_drained_does_not_keep_a_disk_from_opening() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..2, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
         wait_for_drain().await;
@@ -493,7 +483,7 @@ fn a_bad_sector_where_the_log_is_drained_does_not_keep_a_disk_from_opening() {
 
 #[test]
 fn a_replica_that_lost_part_of_its_log_never_decides_the_end_alone() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..2, async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcde").await;
         while_down(&replicas, || {
             make_tables_unreadable(&replicas[0], &lease, 3);
@@ -509,7 +499,7 @@ fn a_replica_that_lost_part_of_its_log_never_decides_the_end_alone() {
 #[test]
 fn a_bad_sector_in_the_identity_file_is_rewritten() {
     for (position, restarts) in [(0, true), (0, false), (4096, true)] {
-        tell(async move |cluster, client| {
+        usual().tell_each(0..2, async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             wait_for_drain().await;
             let identity = store::identity_path(&replicas[0].disks[0].0);

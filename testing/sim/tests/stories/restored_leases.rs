@@ -10,7 +10,7 @@ use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, Mode, SetMode};
 use protocol::messages::recovery::{BeginBackup, ForgetUnknown};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::rolled_back_coordinators::accept_loss;
 
@@ -37,56 +37,45 @@ fn restore_after_a_drain_to(
     story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[Rc<Node>]) + Copy + 'static,
 ) {
     for seed in 0..3 {
-        sim_runtime::run(seed, move |world| async move {
-            let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) };
-            let cluster = Cluster::start(&world, settings).await;
-            let operator = cluster.operator.clone();
-            let telling = async move {
-                let client = cluster.client();
-                let joining = if others_are == Others::New { &cluster.servers[3..] } else { &[] };
-                for server in joining {
-                    sleep(SECOND).await;
-                    server.stop(Stop::PowerCut);
-                    sleep(10 * SECOND).await;
-                    client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
-                    server.disks[0].1.wipe();
-                }
-                let appender = client.appender(PATH).await.unwrap();
-                for letter in LETTERS.bytes() {
-                    appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
-                }
-                let lease = cluster.lease(cluster.files()[0].id).unwrap();
-                let drained = cluster.replicas(&lease);
-                let mut others = cluster.servers.clone();
-                others.retain(|server| !drained.iter().any(|it| Rc::ptr_eq(it, server)));
-                let machines = |nodes: &[Rc<Node>]| Vec::from_iter(nodes.iter().map(|it| it.machine.clone()));
-                cluster.world.network().partition(&machines(&drained), &machines(&cluster.coordinators));
-                client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
-                let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
-                cluster.world.network().heal();
-                for server in joining {
-                    server.restart();
-                    sleep(SECOND).await;
-                }
-                for server in &drained {
-                    client
-                        .change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining })
-                        .await
-                        .unwrap();
-                }
-                sleep(120 * SECOND).await;
-                assert!(drained.iter().all(|it| it.stored_replica(lease.id.handle(lease.first)).is_none()));
-
-                cluster.restore_coordinators(&backup);
+        let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) };
+        Story::on(settings).seed(seed).run(async move |cluster| {
+            let client = cluster.client();
+            let joining = if others_are == Others::New { &cluster.servers[3..] } else { &[] };
+            for server in joining {
+                sleep(SECOND).await;
+                server.stop(Stop::PowerCut);
                 sleep(10 * SECOND).await;
-                story(&cluster, &client, &drained, &others).await;
-                sleep(60 * SECOND).await;
-                assert_eq!(
-                    (read(&client).await, alarms(&client).await),
-                    (Ok(LETTERS.to_owned()), Vec::new())
-                );
-            };
-            operator.run(telling).await;
+                client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+                server.disks[0].1.wipe();
+            }
+            let appender = client.appender(PATH).await.unwrap();
+            for letter in LETTERS.bytes() {
+                appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
+            }
+            let lease = cluster.lease(cluster.files()[0].id).unwrap();
+            let drained = cluster.replicas(&lease);
+            let mut others = cluster.servers.clone();
+            others.retain(|server| !drained.iter().any(|it| Rc::ptr_eq(it, server)));
+            let machines = |nodes: &[Rc<Node>]| Vec::from_iter(nodes.iter().map(|it| it.machine.clone()));
+            cluster.world.network().partition(&machines(&drained), &machines(&cluster.coordinators));
+            client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
+            let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+            cluster.world.network().heal();
+            for server in joining {
+                server.restart();
+                sleep(SECOND).await;
+            }
+            for server in &drained {
+                client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+            }
+            sleep(120 * SECOND).await;
+            assert!(drained.iter().all(|it| it.stored_replica(lease.id.handle(lease.first)).is_none()));
+
+            cluster.restore_coordinators(&backup);
+            sleep(10 * SECOND).await;
+            story(&cluster, &client, &drained, &others).await;
+            sleep(60 * SECOND).await;
+            assert_eq!((read(&client).await, alarms(&client).await), (Ok(LETTERS.to_owned()), Vec::new()));
         });
     }
 }
@@ -196,49 +185,44 @@ fn the_seal_goes_on_once_the_unknown_servers_are_forgotten() {
 
 #[test]
 fn readers_from_before_an_accepted_loss_are_told_of_it_once() {
-    sim_runtime::run(0, |world| async move {
-        let cluster = Cluster::start(&world, Settings::plain(4096)).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            let client = cluster.client();
-            let append =
-                async |record| client.appender(PATH).await?.append(record).await?.await.map_err(Error::from);
-            // The loss budget of `saved_on_three` doesn't know of accepted losses.
-            cluster.release(&cluster.files()[0], protocol::Offset(u64::MAX));
-            let following = ReadOptions { follow: true, ..ReadOptions::default() };
-            let mut follower = client.reader(PATH, following).await.unwrap();
-            append("kept").await.unwrap();
-            assert_eq!(follower.next().await.unwrap().unwrap().data, "kept");
-            let splits = client.splits(PATH, 1).await.unwrap();
-            sleep(1800 * SECOND).await;
-            client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
-            let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
-            let lost = append("lost").await.unwrap();
-            sleep(10 * SECOND).await;
-            cluster.restore_coordinators(&backup);
-            sleep(10 * SECOND).await;
-            accept_loss(&client).await;
-            append("new").await.unwrap();
+    Story::on(Settings::plain(4096)).run(async move |cluster| {
+        let client = cluster.client();
+        let append =
+            async |record| client.appender(PATH).await?.append(record).await?.await.map_err(Error::from);
+        // The loss budget of `saved_on_three` doesn't know of accepted losses.
+        cluster.release(&cluster.files()[0], protocol::Offset(u64::MAX));
+        let following = ReadOptions { follow: true, ..ReadOptions::default() };
+        let mut follower = client.reader(PATH, following).await.unwrap();
+        append("kept").await.unwrap();
+        assert_eq!(follower.next().await.unwrap().unwrap().data, "kept");
+        let splits = client.splits(PATH, 1).await.unwrap();
+        sleep(1800 * SECOND).await;
+        client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
+        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        let lost = append("lost").await.unwrap();
+        sleep(10 * SECOND).await;
+        cluster.restore_coordinators(&backup);
+        sleep(10 * SECOND).await;
+        accept_loss(&client).await;
+        append("new").await.unwrap();
 
-            let resume = async |cursor, allow_repeats| {
-                let options =
-                    ReadOptions { from: Start::Cursor(cursor), allow_repeats, ..ReadOptions::default() };
-                client.reader(PATH, options).await.unwrap()
-            };
-            let (mut resumed, mut split) =
-                (resume(follower.cursor(), false).await, client.read_split(&splits[0]).await.unwrap());
-            for reader in [&mut follower, &mut resumed, &mut split] {
-                let error = reader.next().await;
-                assert!(
-                    matches!(error, Err(Error::Lost { from, to }) if (from..to).contains(&lost)),
-                    "{error:?}"
-                );
-            }
-            let mut allowing = resume(follower.cursor(), true).await;
-            assert_eq!(allowing.next().await.unwrap().unwrap().data, "new");
-            assert_eq!(resume(allowing.cursor(), false).await.next().await, Ok(None));
-            assert_eq!(read(&client).await.unwrap(), "kn");
+        let resume = async |cursor, allow_repeats| {
+            let options =
+                ReadOptions { from: Start::Cursor(cursor), allow_repeats, ..ReadOptions::default() };
+            client.reader(PATH, options).await.unwrap()
         };
-        operator.run(telling).await;
+        let (mut resumed, mut split) =
+            (resume(follower.cursor(), false).await, client.read_split(&splits[0]).await.unwrap());
+        for reader in [&mut follower, &mut resumed, &mut split] {
+            let error = reader.next().await;
+            assert!(
+                matches!(error, Err(Error::Lost { from, to }) if (from..to).contains(&lost)),
+                "{error:?}"
+            );
+        }
+        let mut allowing = resume(follower.cursor(), true).await;
+        assert_eq!(allowing.next().await.unwrap().unwrap().data, "new");
+        assert_eq!(resume(allowing.cursor(), false).await.next().await, Ok(None));
+        assert_eq!(read(&client).await.unwrap(), "kn");
     });
 }

@@ -1,7 +1,6 @@
 //! Coordinators that all go back to old images either raise the alarm or carry on, while the chunkservers keep running (S19).
 
 use std::path::PathBuf;
-use std::rc::Rc;
 use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, ErrorKind, ReadOptions};
@@ -12,21 +11,13 @@ use protocol::messages::members::{ListMembers, RemoveMember};
 use protocol::messages::recovery::{AcceptLoss, GetLoss};
 use protocol::messages::tokens::{GetFileToken, RevokeToken};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 pub(super) const PATH: &str = "/queues/0";
 pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-pub(super) fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
-    tell_on(Settings::plain(1 << 20), story);
-}
-
-pub(super) fn tell_on(settings: Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        operator.run(async move { story(&cluster, cluster.client()).await }).await;
-    });
+pub(super) fn usual() -> Story {
+    Story::on(Settings::plain(1 << 20))
 }
 
 pub(super) async fn roll_back(
@@ -66,7 +57,7 @@ pub(super) async fn count_records(client: &Client) -> Result<usize, Error> {
 
 /// No server acts on the lost entries. Those of an idle cluster, one every 30 s, do as well as these.
 fn append_after_losing_only_directories(restarts_servers: bool) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         sleep(3 * SECOND).await;
         let making_directories = async {
             for number in 0..200 {
@@ -96,7 +87,7 @@ fn restarted_servers_take_leases_from_coordinators_that_lost_nothing_that_was_ac
 
 /// The lost entries recorded two finished chunks, which the lease's three servers have therefore forgotten.
 fn read_after_losing_only_progress(restarts_servers: bool) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         appender.append("a").await.unwrap().await.unwrap();
         sleep(3 * SECOND).await;
@@ -127,7 +118,7 @@ fn a_lease_whose_recorded_progress_was_lost_is_sealed_from_restarted_servers() {
 /// The operator gives up on `accept-loss`, and finds the newer directories. Its request arrives during a second rollback.
 #[test]
 fn a_late_acceptance_of_one_loss_does_not_accept_another() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let images = || Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
         let append = async |path| {
             let appender = client.appender(path).await.unwrap();
@@ -163,7 +154,7 @@ pub(super) async fn append_one(client: &Client) {
 /// The operator stops the servers to protect them, and takes a while to find the newer directories.
 #[test]
 fn the_alarm_outlasts_the_servers_that_raised_it() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         drop(client.appender(PATH).await.unwrap());
         sleep(3 * SECOND).await;
         roll_back(cluster, false, append_one(&client)).await;
@@ -177,7 +168,7 @@ fn the_alarm_outlasts_the_servers_that_raised_it() {
 
 #[test]
 fn one_stray_report_does_not_stop_the_cluster_for_good() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let others = &cluster.servers[1..];
         sleep(3 * SECOND).await;
         let old = Vec::from_iter(others.iter().map(|server| server.images()));
@@ -197,7 +188,7 @@ fn one_stray_report_does_not_stop_the_cluster_for_good() {
 #[test]
 fn readers_are_told_nothing_until_some_server_has_reported() {
     for are_images_old in [true, false] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let images = || Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
             drop(client.appender(PATH).await.unwrap());
             sleep(3 * SECOND).await;
@@ -237,7 +228,7 @@ pub(super) fn expect_it_waited<T>(outcome: Result<T, Error>) {
 
 #[test]
 fn no_change_is_taken_on_old_images_until_some_server_has_reported() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         roll_back_unseen(cluster, append_one(&client)).await;
         expect_it_waited(client.make_directory("/new").await);
         expect_it_waited(client.appender("/new").await);
@@ -251,7 +242,7 @@ fn no_change_is_taken_on_old_images_until_some_server_has_reported() {
 
 #[test]
 fn no_token_is_taken_on_old_images_until_some_server_has_reported() {
-    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, client| {
+    Story::on(Settings { secured: true, ..Settings::plain(1 << 20) }).tell(async |cluster, client| {
         let (operator, token) = (cluster.operator_client(), cluster.create_token(Rights::ADMIN, "/").await);
         let revoke = RevokeToken { id: token.id };
         roll_back_unseen(cluster, async {
@@ -279,7 +270,7 @@ fn no_token_is_taken_on_old_images_until_some_server_has_reported() {
 
 #[test]
 fn a_leader_with_the_alarm_for_lost_history_takes_no_revoked_token() {
-    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, client| {
+    Story::on(Settings { secured: true, ..Settings::plain(1 << 20) }).tell(async |cluster, client| {
         let token = cluster.create_token(Rights::READ, "/").await;
         roll_back_unseen(cluster, async {
             cluster.operator_client().change(&RevokeToken { id: token.id }).await.unwrap();
@@ -304,7 +295,7 @@ fn a_leader_with_the_alarm_for_lost_history_takes_no_revoked_token() {
 /// A whole site is started again, and its chunkservers take longer than its coordinators and clients.
 #[test]
 fn clients_wait_for_chunkservers_that_start_late() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         append_one(&client).await;
         let options = ReadOptions { follow: true, ..ReadOptions::default() };
         let mut follower = client.reader(PATH, options).await.unwrap();
@@ -323,7 +314,7 @@ fn clients_wait_for_chunkservers_that_start_late() {
 
 #[test]
 fn names_can_be_listed_once_every_lost_chunkserver_is_forgotten() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         append_one(&client).await;
         cluster.servers.iter().chain(&cluster.coordinators).for_each(|node| node.stop(Stop::PowerCut));
@@ -346,7 +337,7 @@ fn names_can_be_listed_once_every_lost_chunkserver_is_forgotten() {
 /// The request reaches a new leader before any server has.
 #[test]
 fn an_acceptance_of_loss_that_meets_an_election_does_not_succeed_without_effect() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         roll_back(cluster, false, append_one(&client)).await;
         let alarm = client.call(&GetLoss).await.unwrap().expect("history is lost").alarm;
@@ -369,7 +360,7 @@ fn an_acceptance_of_loss_that_meets_an_election_does_not_succeed_without_effect(
 /// The follower's disk doesn't say that the change was committed, so it follows the stale leader (S17).
 #[test]
 fn a_copy_of_a_change_that_was_replaced_is_an_alarm_until_it_is_removed() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         // Members save their commit index once a second.
         sleep(3 * SECOND + SECOND / 2).await;
         let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));

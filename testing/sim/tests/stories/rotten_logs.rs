@@ -9,26 +9,14 @@ use protocol::{Handle, Lease, Offset};
 use runtime::disk::BLOCK_BYTES;
 use runtime::sleep;
 use sim_runtime::Volume;
-use tallyfs_sim::{Cluster, Node, Place, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Place, Settings, Stop, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
 const FRAME_BYTES: usize = 1024;
 
-fn tell_on(settings: fn() -> Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
-    for seed in 0..3 {
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, settings()).await;
-            // These stories damage the disks by hand, which the loss budget of `saved_on_three` doesn't know of.
-            cluster.release(&cluster.files()[0], Offset(u64::MAX));
-            let operator = cluster.operator.clone();
-            operator.run(async move { story(&cluster, cluster.client()).await }).await;
-        });
-    }
-}
-
-fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
-    tell_on(|| Settings::plain(1 << 20), story);
+fn usual() -> Story {
+    Story::on(Settings::plain(1 << 20)).judging_losses()
 }
 
 /// Appends a record for each letter, one at a time, so that each has a commit group of its own.
@@ -93,7 +81,7 @@ fn while_down(servers: &[Rc<Node>], damage: impl FnOnce()) {
 
 #[test]
 fn the_only_disk_left_keeps_its_records_through_a_rotten_bit_in_an_earlier_table() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         while_down(&servers, || {
             servers[1..].iter().for_each(|server| disk(server).wipe());
@@ -105,7 +93,7 @@ fn the_only_disk_left_keeps_its_records_through_a_rotten_bit_in_an_earlier_table
 
 #[test]
 fn the_only_disk_left_keeps_its_records_through_a_rotten_bit_in_its_last_table() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         while_down(&servers, || {
             servers[1..].iter().for_each(|server| disk(server).wipe());
@@ -117,7 +105,7 @@ fn the_only_disk_left_keeps_its_records_through_a_rotten_bit_in_its_last_table()
 
 #[test]
 fn a_record_whose_frame_is_intact_on_three_disks_survives_a_rotten_bit_in_their_last_tables() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         while_down(&servers, || servers.iter().for_each(|server| rot_table(server, &lease, 5)));
         expect_after_a_while(&client, "abcdef").await;
@@ -126,7 +114,7 @@ fn a_record_whose_frame_is_intact_on_three_disks_survives_a_rotten_bit_in_their_
 
 #[test]
 fn the_only_disk_left_keeps_its_records_though_a_block_of_its_last_group_turns_to_zeros() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         while_down(&servers, || {
             servers[1..].iter().for_each(|server| disk(server).wipe());
@@ -144,7 +132,7 @@ fn the_only_disk_left_keeps_its_records_though_a_block_of_its_last_group_turns_t
 /// The commit mark has been reported, so the lease can't be sealed without the last record.
 #[test]
 fn a_lease_is_sealed_though_a_reported_record_is_under_a_rotten_last_table() {
-    tell(async |cluster, client| {
+    usual().tell_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         sleep(2 * SECOND).await;
         while_down(&servers, || {
@@ -162,7 +150,7 @@ fn rot_a_finished_chunk(frame_on_first_disk: usize) {
         settings.chunkserver.store.idle_timeout = 20 * SECOND;
         settings
     };
-    tell_on(settings, async move |cluster, client| {
+    Story::on(settings()).judging_losses().tell_each(0..3, async move |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcde").await;
         // The first chunk reaches the table.
         sleep(3 * SECOND).await;
@@ -197,7 +185,7 @@ fn start_between_two_copies(is_drained: bool) {
         settings.chunkserver.store.idle_timeout = 60 * SECOND;
         settings
     };
-    tell_on(settings, async move |cluster, client| {
+    Story::on(settings()).judging_losses().tell_each(0..3, async move |cluster, client| {
         let (lease, [primary, ..]) = append(cluster, &client, "ab").await;
         let (appender, handle) = (client.appender(PATH).await.unwrap(), first_chunk(&lease));
         let record = |letter| vec![letter; FRAME_BYTES - protocol::frame::HEADER_BYTES].into();

@@ -14,7 +14,7 @@ use protocol::{Addr, DiskId, Incarnation};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Stop};
 
-use crate::hidden_losses::story::{ALPHABET, SECOND, append, read, tell};
+use crate::hidden_losses::story::{ALPHABET, SECOND, append, read, usual};
 
 /// The disks that the catalog has at an address, if its server is up.
 pub async fn disks_at(client: &Client, addr: &Addr) -> Option<Vec<DiskId>> {
@@ -42,7 +42,7 @@ async fn append_slowly(cluster: &Rc<Cluster>, client: &Client, letters: &str) {
 #[test]
 fn servers_that_advertise_a_running_ones_address_are_refused_with_an_alarm_and_no_failover() {
     for has_copied_disks in [false, true] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (_, [original, ..]) = append(cluster, &client, &ALPHABET[..1]).await;
             let twins =
                 ["twin0", "twin1", "twin2"].map(|name| cluster.start_twin(name, &original, has_copied_disks));
@@ -61,7 +61,7 @@ fn servers_that_advertise_a_running_ones_address_are_refused_with_an_alarm_and_n
 #[test]
 fn a_refused_twin_stays_out_while_the_original_and_the_coordinators_restart() {
     for has_copied_disks in [false, true] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (_, [original, ..]) = append(cluster, &client, "a").await;
             let disks = disks_at(&client, &original.addr).await;
             cluster.start_twin("twin", &original, has_copied_disks);
@@ -83,7 +83,7 @@ fn a_refused_twin_stays_out_while_the_original_and_the_coordinators_restart() {
 /// The old process outlives its volumes, and still answers when the new machine starts.
 #[test]
 fn volumes_that_have_moved_with_their_address_join_once_the_old_process_has_stopped() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, [old, ..]) = append(cluster, &client, "a").await;
         let disks = disks_at(&client, &old.addr).await;
         old.volumes().for_each(|disk| disk.hang(sim_runtime::Hang::AllCalls));
@@ -103,7 +103,7 @@ fn volumes_that_have_moved_with_their_address_join_once_the_old_process_has_stop
 #[test]
 fn a_restart_does_not_wait_for_the_old_process_to_be_missed() {
     for how in [Stop::Crash, Stop::PowerCut] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (_, [server, ..]) = append(cluster, &client, "a").await;
             let disks = disks_at(&client, &server.addr).await;
             server.stop(how);
@@ -122,7 +122,7 @@ fn a_restart_does_not_wait_for_the_old_process_to_be_missed() {
 /// Two machines have one IP address, which leads to whichever of them last spoke.
 #[test]
 fn an_address_that_leads_to_each_in_turn_goes_back_to_the_first_and_stays_there() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let answering = Arc::new(AtomicU64::new(0));
         let mut router = rpc::Router::default();
         router.call(&answering, |it, Ping| async move { Ok(Incarnation(it.load(Ordering::Relaxed))) });

@@ -13,7 +13,7 @@ use protocol::messages::layout::Locate;
 use protocol::{ChunkIndex, Offset};
 use runtime::{now, sleep};
 use sim_runtime::{CpuQuota, DiskLatency, Hang};
-use tallyfs_sim::{Cluster, QueueFile, Settings, Stop};
+use tallyfs_sim::{Cluster, QueueFile, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 const RECORDS: usize = 10;
@@ -70,34 +70,29 @@ fn a_copy_that_outlasts_every_timeout_keeps_its_progress() {
 
 #[test]
 fn a_copy_is_dropped_once_nobody_asks_about_it() {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, Settings::plain(4 << 20)).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            let (client, file) = (cluster.client(), cluster.files().remove(0));
-            let appender = client.appender(&file.path).await.unwrap();
-            for _ in 0..RECORDS {
-                cluster.append(&appender, vec![b'a'; 250_000].into()).await.unwrap().await.unwrap();
-            }
-            sleep(120 * SECOND).await;
-            let chunk = client
-                .call(&Locate { file: file.id, from: ChunkIndex(0), limit: 1 })
-                .await
-                .unwrap()
-                .chunks
-                .remove(0);
-            let (target, mut request) = cluster.fourth_copy(&chunk).await;
-            // The copy is paced, and so would end long after its only request.
-            request.spread_over = 300 * SECOND;
-            let reply = client.call_server(&target, &request, 10 * SECOND).await;
-            assert_eq!(reply.unwrap(), CopyState::UnderWay);
-            let files = || cluster.node(&target).unwrap().disks[0].1.files().into_iter();
-            let is_copying = || files().any(|(path, _)| path.to_string_lossy().contains(store::INCOMING));
-            assert!(is_copying());
-            sleep(90 * SECOND).await;
-            assert!(!is_copying() && cluster.node(&target).unwrap().stored_replica(chunk.handle).is_none());
-        };
-        operator.run(telling).await;
+    Story::on(Settings::plain(4 << 20)).run(async move |cluster| {
+        let (client, file) = (cluster.client(), cluster.files().remove(0));
+        let appender = client.appender(&file.path).await.unwrap();
+        for _ in 0..RECORDS {
+            cluster.append(&appender, vec![b'a'; 250_000].into()).await.unwrap().await.unwrap();
+        }
+        sleep(120 * SECOND).await;
+        let chunk = client
+            .call(&Locate { file: file.id, from: ChunkIndex(0), limit: 1 })
+            .await
+            .unwrap()
+            .chunks
+            .remove(0);
+        let (target, mut request) = cluster.fourth_copy(&chunk).await;
+        // The copy is paced, and so would end long after its only request.
+        request.spread_over = 300 * SECOND;
+        let reply = client.call_server(&target, &request, 10 * SECOND).await;
+        assert_eq!(reply.unwrap(), CopyState::UnderWay);
+        let files = || cluster.node(&target).unwrap().disks[0].1.files().into_iter();
+        let is_copying = || files().any(|(path, _)| path.to_string_lossy().contains(store::INCOMING));
+        assert!(is_copying());
+        sleep(90 * SECOND).await;
+        assert!(!is_copying() && cluster.node(&target).unwrap().stored_replica(chunk.handle).is_none());
     });
 }
 
@@ -137,21 +132,16 @@ fn tell_with_records(
     (records, record_bytes): (usize, usize),
     story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static,
 ) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            let (client, file) = (cluster.operator_client(), cluster.files().remove(0));
-            // These stories judge for themselves what has been lost.
-            cluster.release(&file, Offset(u64::MAX));
-            let appender = client.appender(&file.path).await.unwrap();
-            for _ in 0..records {
-                cluster.append(&appender, vec![b'a'; record_bytes].into()).await.unwrap().await.unwrap();
-            }
-            sleep(120 * SECOND).await;
-            story(&cluster, client).await;
-        };
-        operator.run(telling).await;
+    Story::on(settings).run(async move |cluster| {
+        let (client, file) = (cluster.operator_client(), cluster.files().remove(0));
+        // These stories judge for themselves what has been lost.
+        cluster.release(&file, Offset(u64::MAX));
+        let appender = client.appender(&file.path).await.unwrap();
+        for _ in 0..records {
+            cluster.append(&appender, vec![b'a'; record_bytes].into()).await.unwrap().await.unwrap();
+        }
+        sleep(120 * SECOND).await;
+        story(&cluster, client).await;
     });
 }
 

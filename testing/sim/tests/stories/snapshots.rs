@@ -8,7 +8,7 @@ use protocol::Rights;
 use protocol::messages::admin::Status;
 use protocol::messages::width::WidthLimits;
 use runtime::sleep;
-use tallyfs_sim::{Settings, Stop};
+use tallyfs_sim::{Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 use crate::witnesses::set_retention;
@@ -33,49 +33,54 @@ async fn read_letters(client: &Client, path: &str, options: ReadOptions) -> Resu
 
 #[test]
 fn a_snapshot_reads_the_same_after_a_power_cut_retention_removal_and_repair() {
-    tell_on(Settings { secured: true, ..Settings::plain(CHUNK_BYTES) }, async |cluster, client| {
-        let operator = cluster.operator_client();
-        let expect_letters = async || {
-            // A new client has no file token yet.
-            let reader = cluster.client_of(cluster.create_token(Rights::READ, "/queues").await);
-            assert_eq!(read_snapshot(&reader, PATH).await.unwrap(), "abcdef");
-        };
-        let (_, replicas) = append(cluster, &client, "abcdef").await;
-        assert_eq!(client.create_snapshot("/queues", "nightly").await.unwrap().records, 6);
-        append(cluster, &client, "g").await;
-        expect_letters().await;
-        while_down(&replicas, || {});
-        expect_letters().await;
+    Story::on(Settings { secured: true, ..Settings::plain(CHUNK_BYTES) }).damaging_disks().tell(
+        async |cluster, client| {
+            let operator = cluster.operator_client();
+            let expect_letters = async || {
+                // A new client has no file token yet.
+                let reader = cluster.client_of(cluster.create_token(Rights::READ, "/queues").await);
+                assert_eq!(read_snapshot(&reader, PATH).await.unwrap(), "abcdef");
+            };
+            let (_, replicas) = append(cluster, &client, "abcdef").await;
+            assert_eq!(client.create_snapshot("/queues", "nightly").await.unwrap().records, 6);
+            append(cluster, &client, "g").await;
+            expect_letters().await;
+            while_down(&replicas, || {});
+            expect_letters().await;
 
-        append(cluster, &client, "hijkl").await;
-        set_retention(&client, PATH, Some(1)).await;
-        sleep(120 * SECOND).await;
-        assert_eq!(read(&client).await, (String::new(), None));
-        client.remove("/queues", true).await.unwrap();
-        client.empty_trash("/", &client.list_trash("/").await.unwrap()).await.unwrap();
-        for replica in replicas.chunks(1) {
-            replica[0].stop(Stop::PowerCut);
-            sleep(10 * SECOND).await;
-            forget(&operator, replica).await;
+            append(cluster, &client, "hijkl").await;
+            set_retention(&client, PATH, Some(1)).await;
+            sleep(120 * SECOND).await;
+            assert_eq!(read(&client).await, (String::new(), None));
+            client.remove("/queues", true).await.unwrap();
+            client.empty_trash("/", &client.list_trash("/").await.unwrap()).await.unwrap();
+            for replica in replicas.chunks(1) {
+                replica[0].stop(Stop::PowerCut);
+                sleep(10 * SECOND).await;
+                forget(&operator, replica).await;
+                sleep(30 * SECOND).await;
+            }
+            expect_letters().await;
+            for (rights, scope) in [(Rights::APPEND, "/queues"), (Rights::ADMIN, "/other")] {
+                let outsider = cluster.client_of(cluster.create_token(rights, scope).await);
+                assert!(matches!(read_snapshot(&outsider, PATH).await, Err(Error::Forbidden(_))));
+            }
+
+            let [snapshot] = client.list_snapshots("/").await.unwrap().try_into().unwrap();
+            assert!(
+                snapshot.held_bytes >= 6000 && snapshot.held_bytes == snapshot.stored_bytes,
+                "{snapshot:?}"
+            );
+            client.remove_snapshot("/queues", "nightly").await.unwrap();
             sleep(30 * SECOND).await;
-        }
-        expect_letters().await;
-        for (rights, scope) in [(Rights::APPEND, "/queues"), (Rights::ADMIN, "/other")] {
-            let outsider = cluster.client_of(cluster.create_token(rights, scope).await);
-            assert!(matches!(read_snapshot(&outsider, PATH).await, Err(Error::Forbidden(_))));
-        }
-
-        let [snapshot] = client.list_snapshots("/").await.unwrap().try_into().unwrap();
-        assert!(snapshot.held_bytes >= 6000 && snapshot.held_bytes == snapshot.stored_bytes, "{snapshot:?}");
-        client.remove_snapshot("/queues", "nightly").await.unwrap();
-        sleep(30 * SECOND).await;
-        assert_eq!(operator.call(&Status).await.unwrap().chunks, 0);
-    });
+            assert_eq!(operator.call(&Status).await.unwrap().chunks, 0);
+        },
+    );
 }
 
 #[test]
 fn no_snapshot_is_taken_while_acknowledged_records_are_in_a_skipped_lease() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, replicas) = append_unreported(cluster, &client).await;
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
         heal_and_lose_heartbeats(cluster);
@@ -93,7 +98,7 @@ fn no_snapshot_is_taken_while_acknowledged_records_are_in_a_skipped_lease() {
 
 #[test]
 fn a_snapshot_of_many_open_files_takes_about_a_heartbeat_and_ends_no_lease() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         client.make_directory("/many/0").await.unwrap();
         client.set_width_limits("/many/0", Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
         let paths = Vec::from_iter((0..60).map(|nth| format!("/many/{}/{nth}", nth % 4)));

@@ -8,7 +8,7 @@ use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{DrainDisk, Forget, GetRepairInfo, ListServers, RepairInfo};
 use runtime::{now, sleep};
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 pub const PATH: &str = "/queues/0";
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -21,12 +21,8 @@ pub fn settings(servers: usize, chunk_bytes: u32) -> Settings {
     settings
 }
 
-pub fn tell(settings: Settings, story: impl AsyncFnOnce(&Cluster, &Client) + Send + 'static) {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        operator.run(async move { story(&cluster, &cluster.client()).await }).await;
-    });
+pub fn tell(settings: Settings, story: impl AsyncFnOnce(&Cluster, &Client) + 'static) {
+    Story::on(settings).tell(async |cluster, client| story(cluster, &client).await);
 }
 
 /// Appends so many records, each of which takes most of a quarter of a chunk.

@@ -8,7 +8,7 @@ use protocol::messages::members::{FindLeader, RemoveMember};
 use rpc::{Connection, Identity};
 use runtime::sleep;
 use sim_runtime::Machine;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -16,11 +16,8 @@ const SECOND: Duration = Duration::from_secs(1);
 /// fault leaves the last three a quorum. Half a minute later every server must be up, and an append must succeed.
 fn expect_appends_to_go_on_after(fault: impl AsyncFn(&Cluster, [Rc<Node>; 5]) + Copy + 'static) {
     for seed in 0..3 {
-        sim_runtime::run(seed, move |world| async move {
-            let cluster =
-                Cluster::start(&world, Settings { coordinators: 5, ..Settings::plain(1 << 20) }).await;
-            let operator = cluster.operator.clone();
-            let story = async move {
+        Story::on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }).seed(seed).run(
+            async move |cluster| {
                 let appender = cluster.operator_client().appender("/queues/0").await.unwrap();
                 let append = async || cluster.append(&appender, vec![1].into()).await.unwrap().await;
                 append().await.unwrap();
@@ -47,9 +44,8 @@ fn expect_appends_to_go_on_after(fault: impl AsyncFn(&Cluster, [Rc<Node>; 5]) + 
                     new_leader.addr(),
                     cluster.servers.len(),
                 );
-            };
-            operator.run(story).await;
-        });
+            },
+        );
     }
 }
 

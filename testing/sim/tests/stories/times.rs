@@ -7,7 +7,7 @@ use client::{AppendOptions, Bucket, Client, Error, ReadOptions, Reader, Start, S
 use protocol::level::Level;
 use protocol::{Sequence, WriterId};
 use runtime::{sleep, wall_time};
-use tallyfs_sim::{Cluster, Settings};
+use tallyfs_sim::{Cluster, Settings, Story};
 
 use crate::hidden_losses::reopened_seals::drain;
 use crate::hidden_losses::story::*;
@@ -30,7 +30,7 @@ async fn quiet_moment() -> SystemTime {
 
 #[test]
 fn a_window_has_just_its_records_while_the_lease_is_open_and_after_every_server_has_restarted() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let mut times = vec![quiet_moment().await];
         for letter in ALPHABET.chars() {
             append(cluster, &client, &letter.to_string()).await;
@@ -49,7 +49,7 @@ fn a_window_has_just_its_records_while_the_lease_is_open_and_after_every_server_
 
 #[test]
 fn a_read_waits_for_a_time_that_is_near_and_refuses_one_that_is_far() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (since, until) = (wall_time(), wall_time() + 5 * SECOND);
         let writing = async {
             for letter in ["a", "b", "c", "d"] {
@@ -70,7 +70,7 @@ fn step_the_coordinators_clocks(cluster: &Cluster, seconds: i64) {
 /// For some seconds the leader holds that the time has passed, while the primary still stamps frames before it.
 #[test]
 fn a_window_misses_nothing_of_a_primary_that_has_yet_to_hear_of_a_step_forward() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let began = wall_time();
         let (_, [primary, ..]) = append(cluster, &client, "a").await;
         stop_reports(cluster, &primary);
@@ -90,7 +90,7 @@ fn a_window_misses_nothing_of_a_primary_that_has_yet_to_hear_of_a_step_forward()
 
 #[test]
 fn after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let began = wall_time();
         for (nth, letter) in ALPHABET.chars().enumerate() {
             step_the_coordinators_clocks(cluster, if nth == 10 { -8 } else { 0 });
@@ -111,7 +111,7 @@ fn after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet() {
 fn records_from_before_the_upgrade_go_by_their_chunks_time_or_the_next_stamp() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.cluster.level = Level::OLDEST.into();
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         let mut times = vec![wall_time()];
         for letters in ["abcde", "fghi", "j"] {
             if letters == "j" {
@@ -145,7 +145,7 @@ async fn read_into(reader: &mut Reader, read: &mut Sequences) -> Vec<SystemTime>
 /// The resent records' stamps are rounded down, to before those that their writers' earlier records have.
 #[test]
 fn windows_of_a_wide_file_keep_each_writers_order_across_failovers_however_they_are_read() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
         let began = wall_time();
         let write = async |bucket| {

@@ -6,19 +6,17 @@ use std::time::Duration;
 use client::{AppendError, Appender, Error, Offset, ReadOptions, Start};
 use protocol::Rights;
 use protocol::messages::tokens::RevokeToken;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 const FILE: &str = "/logs/web";
 
 fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
     for seed in 0..3 {
-        sim_runtime::run(seed, move |world| async move {
-            let cluster =
-                Cluster::start(&world, Settings { secured: true, ..Settings::plain(1 << 20) }).await;
-            runtime::sleep(3 * SECOND).await;
-            cluster.operator.clone().run(async move { tell(cluster).await }).await;
-        });
+        Story::on(Settings { secured: true, ..Settings::plain(1 << 20) })
+            .seed(seed)
+            .after(3 * SECOND)
+            .run(tell);
     }
 }
 

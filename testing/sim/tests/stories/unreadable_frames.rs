@@ -10,7 +10,7 @@ use protocol::messages::housekeeping::{GetRepairInfo, UnreadableFrame};
 use protocol::{Fingerprint, Lease, Offset, Sequence, WriterId};
 use runtime::sleep;
 use sim_runtime::Volume;
-use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredReplica};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredReplica, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -41,40 +41,32 @@ fn tell_with(
         settings.chunkserver.store.drain_delay = Duration::ZERO;
         settings.chunkserver.store.segment_bytes = FRAME_BYTES as u64;
     }
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            let client = cluster.client();
-            append(&cluster, &client, "ab").await;
-            sleep(4 * SECOND).await;
-            // No heartbeat reports these last appends, though their drain may wait a second for its segment to close.
-            let links =
-                || cluster.servers.iter().flat_map(|it| cluster.coordinators.iter().map(move |to| (it, to)));
-            links().for_each(|(from, to)| cluster.world.network().raise_firewall(&from.machine, &to.machine));
-            append(&cluster, &client, "cdef").await;
-            let lease = cluster.lease(cluster.files()[0].id).unwrap();
-            let is_in_a_file = |server: &Rc<Node>| {
-                let places = replica(server, &lease).places(4 * FRAME_BYTES);
-                places.iter().any(|(path, _)| store::replica_at(path).is_some())
-            };
-            while is_drained && !cluster.replicas(&lease).iter().all(is_in_a_file) {
-                sleep(SECOND / 1000).await;
-            }
-            // A heartbeat that the firewall held up would otherwise be sent again, and report them after all.
-            cluster
-                .coordinators
-                .iter()
-                .for_each(|it| cluster.world.network().reset_connections(&it.machine, 1));
-            links().for_each(|(from, to)| cluster.world.network().lower_firewall(&from.machine, &to.machine));
-            // These stories damage the disks by hand, which the loss budget of `saved_on_three` doesn't know of.
-            cluster.release(&cluster.files()[0], Offset(u64::MAX));
-            story(&cluster, &lease, &cluster.replicas(&lease)).await;
-            sleep(60 * SECOND).await;
-            assert_eq!(read(&client).await, expected);
-            assert_eq!(client.call(&Status).await.unwrap().alarms, [""; 0]);
+    Story::on(settings).run(async move |cluster| {
+        let client = cluster.client();
+        append(&cluster, &client, "ab").await;
+        sleep(4 * SECOND).await;
+        // No heartbeat reports these last appends, though their drain may wait a second for its segment to close.
+        let links =
+            || cluster.servers.iter().flat_map(|it| cluster.coordinators.iter().map(move |to| (it, to)));
+        links().for_each(|(from, to)| cluster.world.network().raise_firewall(&from.machine, &to.machine));
+        append(&cluster, &client, "cdef").await;
+        let lease = cluster.lease(cluster.files()[0].id).unwrap();
+        let is_in_a_file = |server: &Rc<Node>| {
+            let places = replica(server, &lease).places(4 * FRAME_BYTES);
+            places.iter().any(|(path, _)| store::replica_at(path).is_some())
         };
-        operator.run(telling).await;
+        while is_drained && !cluster.replicas(&lease).iter().all(is_in_a_file) {
+            sleep(SECOND / 1000).await;
+        }
+        // A heartbeat that the firewall held up would otherwise be sent again, and report them after all.
+        cluster.coordinators.iter().for_each(|it| cluster.world.network().reset_connections(&it.machine, 1));
+        links().for_each(|(from, to)| cluster.world.network().lower_firewall(&from.machine, &to.machine));
+        // These stories damage the disks by hand, which the loss budget of `saved_on_three` doesn't know of.
+        cluster.release(&cluster.files()[0], Offset(u64::MAX));
+        story(&cluster, &lease, &cluster.replicas(&lease)).await;
+        sleep(60 * SECOND).await;
+        assert_eq!(read(&client).await, expected);
+        assert_eq!(client.call(&Status).await.unwrap().alarms, [""; 0]);
     });
 }
 

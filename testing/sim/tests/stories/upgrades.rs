@@ -10,26 +10,19 @@ use protocol::messages::recovery::{AcceptLoss, GetLoss};
 use protocol::messages::upgrade::GetUpgrade;
 use runtime::sleep;
 use sim_runtime::DiskLatency;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
 /// How long every call to a disk takes.
 const DISK_STEP: Duration = Duration::from_micros(200);
 
-fn tell<T: Send + 'static>(
-    seed: u64,
-    story: impl AsyncFnOnce(&Rc<Cluster>, Client) -> T + Send + 'static,
-) -> T {
-    sim_runtime::run(seed, move |world| async move {
-        let mut settings = Settings::plain(4096);
-        settings.cluster.level = Level::OLDEST.into();
-        settings.disk = DiskLatency { call: DISK_STEP..=DISK_STEP, sync: DISK_STEP..=DISK_STEP };
-        settings.coordinator.consensus.snapshot_after_bytes = 2000;
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        operator.run(async move { story(&cluster, cluster.operator_client()).await }).await
-    })
+fn unfinalized() -> Story {
+    let mut settings = Settings::plain(4096);
+    settings.cluster.level = Level::OLDEST.into();
+    settings.disk = DiskLatency { call: DISK_STEP..=DISK_STEP, sync: DISK_STEP..=DISK_STEP };
+    settings.coordinator.consensus.snapshot_after_bytes = 2000;
+    Story::on(settings).as_operator()
 }
 
 async fn append(cluster: &Cluster, client: &Client, letters: &str) {
@@ -66,7 +59,7 @@ fn cut_all_power(cluster: &Cluster) {
 
 #[test]
 fn finalizing_raises_every_directory_and_hands_the_open_leases_over() {
-    tell(0, async |cluster, client| {
+    unfinalized().tell(async |cluster, client| {
         cluster.keep_checking_levels();
         append(cluster, &client, "abcde").await;
         let lease = || cluster.lease(cluster.files()[0].id).unwrap().id;
@@ -89,7 +82,7 @@ fn finalizing_raises_every_directory_and_hands_the_open_leases_over() {
 
 #[test]
 fn finalizing_waits_for_every_coordinator_but_not_for_a_server_that_is_down() {
-    tell(0, async |cluster, client| {
+    unfinalized().tell(async |cluster, client| {
         append(cluster, &client, "a").await;
         let (coordinator, server) = (&cluster.coordinators[2], &cluster.servers[0]);
         [coordinator, server].iter().for_each(|node| node.stop(Stop::Crash));
@@ -111,7 +104,7 @@ fn finalizing_waits_for_every_coordinator_but_not_for_a_server_that_is_down() {
 /// Cuts every node's power after each call that `victim` makes to its disk while it raises its directory's format.
 fn cut_power_at_each_step(victim: fn(&Cluster) -> Rc<Node>, draft: &'static str) {
     let cut_after = |steps: u32| {
-        tell(steps.into(), async move |cluster, client| {
+        unfinalized().seed(steps.into()).tell(async move |cluster, client| {
             cluster.keep_checking_levels();
             append(cluster, &client, "abcdef").await;
             sleep(3 * SECOND).await;
@@ -154,7 +147,7 @@ fn a_power_cut_while_a_chunkserver_raises_its_format_loses_nothing() {
 
 #[test]
 fn accepting_a_loss_raises_an_old_catalog_to_the_level_of_its_disks() {
-    tell(0, async |cluster, client| {
+    unfinalized().tell(async |cluster, client| {
         append(cluster, &client, "ab").await;
         sleep(3 * SECOND).await;
         let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));

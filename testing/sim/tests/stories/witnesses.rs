@@ -10,11 +10,11 @@ use protocol::messages::members::RemoveMember;
 use protocol::messages::tokens::RevokeToken;
 use runtime::sleep;
 use sim_runtime::Hang;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::rolled_back_coordinators::{
     PATH, SECOND, append_one, count_records, expect_it_waited, has_lost_history, roll_back, roll_back_unseen,
-    tell, tell_on,
+    usual,
 };
 
 pub(super) fn cut_power(nodes: &[Rc<Node>]) {
@@ -33,7 +33,7 @@ pub(super) async fn set_retention(client: &Client, path: &str, age_seconds: Opti
 
 /// The chunkservers are down for `seconds_down` after the rollback, so the old rule may fall due before any has reported.
 fn undo_a_rule_to_keep_forever(seconds_down: u32) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let images = || Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
         append_one(&client).await;
         set_retention(&client, PATH, Some(600)).await;
@@ -69,7 +69,7 @@ fn an_old_rule_drops_nothing_while_the_history_is_unchecked() {
 /// Every chunkserver stays up, but no lease is granted after the change.
 #[test]
 fn a_revocation_that_no_grant_follows_is_not_lost_in_silence() {
-    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, _| {
+    Story::on(Settings { secured: true, ..Settings::plain(1 << 20) }).tell(async |cluster, _| {
         let token = cluster.create_token(Rights::ADMIN, "/").await;
         sleep(3 * SECOND).await;
         let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
@@ -85,7 +85,7 @@ fn a_revocation_that_no_grant_follows_is_not_lost_in_silence() {
 
 #[test]
 fn the_removal_of_a_member_is_not_lost_in_silence() {
-    tell_on(Settings { coordinators: 4, ..Settings::plain(1 << 20) }, async |cluster, client| {
+    Story::on(Settings { coordinators: 4, ..Settings::plain(1 << 20) }).tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         let follower = cluster.coordinators.iter().find(|node| node.addr != cluster.leader().addr).unwrap();
         let removal = RemoveMember { addr: follower.addr.clone() };
@@ -120,7 +120,7 @@ async fn read_after_a_grant_that_three_saw(cluster: &Cluster, returning: &[Rc<No
 /// has to serve in that case.
 #[test]
 fn lost_history_goes_unnoticed_only_until_a_witness_is_running() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         assert_eq!(read_after_a_grant_that_three_saw(cluster, &cluster.servers[3..]).await, Ok(0));
         assert!(!has_lost_history(&client).await);
         cluster.servers[0].restart();
@@ -131,7 +131,7 @@ fn lost_history_goes_unnoticed_only_until_a_witness_is_running() {
 
 #[test]
 fn one_witness_among_servers_that_know_nothing_is_enough() {
-    tell(async |cluster, _| {
+    usual().tell(async |cluster, _| {
         let error = read_after_a_grant_that_three_saw(cluster, &cluster.servers[2..]).await.unwrap_err();
         assert!(error.to_string().contains("lost history"), "{error}");
     });
@@ -139,7 +139,7 @@ fn one_witness_among_servers_that_know_nothing_is_enough() {
 
 #[test]
 fn the_check_waits_for_the_last_server_since_that_may_be_the_only_witness() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         let (witness, others) = cluster.servers.split_first().unwrap();
         cut_power(others);
@@ -157,7 +157,7 @@ fn the_check_waits_for_the_last_server_since_that_may_be_the_only_witness() {
 
 #[test]
 fn blank_servers_do_not_vouch_for_an_old_history() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         roll_back_unseen(cluster, async { client.make_directory("/kept").await.unwrap() }).await;
         for server in &cluster.servers[1..] {
             server.disks[0].1.wipe();
@@ -171,21 +171,25 @@ fn blank_servers_do_not_vouch_for_an_old_history() {
 #[test]
 fn a_change_with_no_witness_is_confirmed_only_by_four_coordinators_or_all() {
     for (coordinators, down, is_confirmed) in [(3, 0, true), (3, 1, false), (5, 1, true), (5, 2, false)] {
-        tell_on(Settings { coordinators, ..Settings::plain(1 << 20) }, async move |cluster, client| {
-            sleep(3 * SECOND).await;
-            cut_power(&cluster.servers);
-            cut_power(&cluster.coordinators[..down]);
-            sleep(10 * SECOND).await;
-            match client.make_directory("/new").await {
-                Ok(()) => assert!(is_confirmed, "{down} of {coordinators} lack a change that has no witness"),
-                Err(Error::Unknown(why)) => {
-                    assert!(!is_confirmed && why.contains("could yet be undone"), "{why}")
+        Story::on(Settings { coordinators, ..Settings::plain(1 << 20) }).tell(
+            async move |cluster, client| {
+                sleep(3 * SECOND).await;
+                cut_power(&cluster.servers);
+                cut_power(&cluster.coordinators[..down]);
+                sleep(10 * SECOND).await;
+                match client.make_directory("/new").await {
+                    Ok(()) => {
+                        assert!(is_confirmed, "{down} of {coordinators} lack a change that has no witness")
+                    }
+                    Err(Error::Unknown(why)) => {
+                        assert!(!is_confirmed && why.contains("could yet be undone"), "{why}")
+                    }
+                    Err(other) => panic!("a change that was made is reported as {other:?}"),
                 }
-                Err(other) => panic!("a change that was made is reported as {other:?}"),
-            }
-            cluster.servers[0].restart();
-            client.make_directory("/new").await.unwrap();
-        });
+                cluster.servers[0].restart();
+                client.make_directory("/new").await.unwrap();
+            },
+        );
     }
 }
 
@@ -193,7 +197,7 @@ fn a_change_with_no_witness_is_confirmed_only_by_four_coordinators_or_all() {
 fn witnesses_that_are_dead_or_hung_hold_up_neither_a_grant_nor_a_change() {
     for servers in [4, 9] {
         let settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings).tell(async move |cluster, client| {
             sleep(3 * SECOND).await;
             for server in &cluster.servers[3..] {
                 client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();

@@ -49,7 +49,7 @@ async fn shorten_a_drained_replica(
 fn a_last_replica_that_is_cut_between_frames_or_missing_does_not_take_later_chunks_in_silence() {
     for (frames, lost) in [(Some(2), "gh"), (Some(4), "-"), (Some(0), "efgh"), (None, "efgh")] {
         for destroyed in [1..3, 0..3] {
-            tell(async move |cluster, client| {
+            usual().tell(async move |cluster, client| {
                 let replicas = shorten_a_drained_replica(cluster, &client, 1, frames).await;
                 sleep(60 * SECOND).await;
                 replicas[destroyed.clone()].iter().for_each(|replica| replica.stop(Stop::PowerCut));
@@ -66,7 +66,7 @@ fn a_last_replica_that_is_cut_between_frames_or_missing_does_not_take_later_chun
 #[test]
 fn giving_up_on_a_replica_that_is_cut_between_frames_or_missing_outlasts_a_power_cut() {
     for (frames, lost) in [(Some(2), "gh"), (None, "efgh")] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let replicas = shorten_a_drained_replica(cluster, &client, 1, frames).await;
             replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
             replicas[1..].iter().for_each(|replica| replica.restart());
@@ -83,7 +83,7 @@ fn giving_up_on_a_replica_that_is_cut_between_frames_or_missing_outlasts_a_power
 fn a_leases_last_chunk_that_is_cut_between_frames_does_not_end_early_in_silence() {
     for (frames, lost) in [(Some(1), "z"), (Some(0), "yz"), (None, "yz")] {
         for destroyed in [1..3, 0..3] {
-            tell(async move |cluster, client| {
+            usual().tell(async move |cluster, client| {
                 let replicas = shorten_a_drained_replica(cluster, &client, 6, frames).await;
                 if destroyed.contains(&0) {
                     sleep(60 * SECOND).await;
@@ -102,7 +102,7 @@ fn a_leases_last_chunk_that_is_cut_between_frames_does_not_end_early_in_silence(
 #[test]
 fn a_last_chunk_that_is_cut_after_it_took_a_seals_version_does_not_end_early_in_silence() {
     for (frames, lost) in [(Some(1), "z"), (None, "yz")] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (first, replicas) = append_unreported(cluster, &client).await;
             let chunk = first.lease.handle(first.index + 6);
             cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
@@ -124,7 +124,7 @@ fn a_last_chunk_that_is_cut_after_it_took_a_seals_version_does_not_end_early_in_
 
 #[test]
 fn a_replica_that_is_cut_between_frames_needs_no_operator_while_another_has_them() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let replicas = shorten_a_drained_replica(cluster, &client, 1, Some(2)).await;
         replicas[1].disks[0].1.wipe();
         replicas[1..].iter().for_each(|replica| replica.restart());

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use protocol::level::Level;
 use protocol::messages::housekeeping::GetRepairInfo;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use super::old_images::{Imaged, KNOWN_AGE, append_after_images};
 use super::story::*;
@@ -20,7 +20,7 @@ fn cut_the_sites_power(cluster: &Cluster, dead: &[Rc<Node>], damage: impl FnOnce
 #[test]
 fn two_restarted_disks_seal_without_a_third_that_stays_down() {
     for slot in 0..3 {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (_, servers) = append_unreported(cluster, &client).await;
             cut_the_sites_power(cluster, &servers[slot..=slot], || {});
             sleep(30 * SECOND).await;
@@ -35,7 +35,7 @@ fn two_restarted_disks_seal_without_a_third_that_stays_down() {
 fn a_cluster_that_is_not_finalized_waits_for_the_third_disk() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.cluster.level = Level::OLDEST.into();
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         let (_, servers) = append_unreported(cluster, &client).await;
         cut_the_sites_power(cluster, &servers[2..], || {});
         sleep(60 * SECOND).await;
@@ -46,7 +46,7 @@ fn a_cluster_that_is_not_finalized_waits_for_the_third_disk() {
 /// The two are images from the last moment, so a seal without the third would be short.
 #[test]
 fn the_third_disk_has_fifteen_seconds_from_when_the_other_two_are_back() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let Imaged { lease, servers, images } =
             append_after_images(cluster, &client, Default::default()).await;
         servers.iter().for_each(|server| server.stop(Stop::PowerCut));
@@ -67,7 +67,7 @@ fn the_third_disk_has_fifteen_seconds_from_when_the_other_two_are_back() {
 #[test]
 fn one_restarted_disk_waits_beside_a_silent_one_and_another_that_is_silent_or_wiped() {
     for dead in [1..3, 2..3] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let Imaged { servers, images, .. } =
                 append_after_images(cluster, &client, Default::default()).await;
             cut_the_sites_power(cluster, &servers[dead.clone()], || {
@@ -84,7 +84,7 @@ fn one_restarted_disk_waits_beside_a_silent_one_and_another_that_is_silent_or_wi
 
 #[test]
 fn a_known_old_image_is_not_one_of_the_two() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let Imaged { servers, images, .. } = append_after_images(cluster, &client, KNOWN_AGE).await;
         cut_the_sites_power(cluster, &servers[2..], || servers[0].restore(&images[0]));
         sleep(120 * SECOND).await;
@@ -96,7 +96,7 @@ fn a_known_old_image_is_not_one_of_the_two() {
 
 #[test]
 fn nobody_is_asked_to_give_up_on_a_frame_that_the_third_disk_may_have() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (handle, servers) = append_unreported(cluster, &client).await;
         cut_the_sites_power(cluster, &servers[2..], || servers[..2].iter().for_each(|it| rot(it, handle, 2)));
         sleep(120 * SECOND).await;
@@ -110,7 +110,7 @@ fn nobody_is_asked_to_give_up_on_a_frame_that_the_third_disk_may_have() {
 /// This is the limit of the promise.
 #[test]
 fn two_images_from_the_last_moment_lack_the_last_records_until_the_third_disk_returns() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let Imaged { servers, images, .. } = append_after_images(cluster, &client, Default::default()).await;
         cut_the_sites_power(cluster, &servers[2..], || {
             (0..2).for_each(|slot| servers[slot].restore(&images[slot]))

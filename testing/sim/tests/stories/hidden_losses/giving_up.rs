@@ -6,13 +6,13 @@ use protocol::Handle;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::GetRepairInfo;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings};
+use tallyfs_sim::{Cluster, Node, Settings, Story};
 
 use crate::hidden_losses::story::*;
 
 /// The checker `same_bytes` also fails these stories, if the file is said to end before an acknowledged record.
 fn expect_no_silent_loss(damage: fn(&[Rc<Node>; 3], Handle)) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         while_down(&replicas, || damage(&replicas, chunk));
         cluster.world.network().heal();
@@ -51,7 +51,7 @@ fn one_rotten_frame_in_the_last_open_replica_does_not_take_later_chunks_in_silen
 /// Only one replica is ever damaged. The other two servers start with their disks unmounted, and have them back a minute later.
 #[test]
 fn one_rotten_frame_and_two_disks_that_are_mounted_late_lose_nothing() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         let (late, images) = (&replicas[1..], [replicas[1].images(), replicas[2].images()]);
         while_down(&replicas, || {
@@ -70,7 +70,7 @@ fn one_rotten_frame_and_two_disks_that_are_mounted_late_lose_nothing() {
 fn giving_up_on_a_rotten_frame_costs_only_its_record_and_outlasts_a_restart() {
     // In the payload of "c", in its header, in the last record of the chunk, and in the pad.
     for (position, lost) in [(2600, "c"), (2001, "c"), (3001, "d"), (4001, "-")] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (chunk, replicas) = append_unreported(cluster, &client).await;
             while_down(&replicas, || {
                 replicas.iter().for_each(|replica| replica.stored_replica(chunk).unwrap().rot(position));
@@ -86,7 +86,7 @@ fn giving_up_on_a_rotten_frame_costs_only_its_record_and_outlasts_a_restart() {
 #[test]
 fn readers_stop_at_a_given_up_record_whose_commit_was_never_reported() {
     for (nth_chunk, frame, lost) in [(0, 2, 'c'), (6, 1, 'z')] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (first, replicas) = append_unreported(cluster, &client).await;
             let chunk = first.lease.handle(first.index + nth_chunk);
             while_down(&replicas, || replicas.iter().for_each(|it| rot(it, chunk, frame)));
@@ -122,7 +122,7 @@ fn the_checkers_do_not_take_a_void_for_a_record() {
 
 #[test]
 fn giving_up_on_one_rotten_frame_gives_up_on_no_other() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         while_down(&replicas, || {
             [2, 3].into_iter().for_each(|frame| rot(&replicas[0], chunk, frame));
@@ -142,7 +142,7 @@ fn giving_up_on_one_rotten_frame_gives_up_on_no_other() {
 /// The operator sees all the harm before consenting to any loss, and may give the frames up in any order.
 #[test]
 fn a_seal_names_every_chunk_of_its_lease_that_it_will_wait_for() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (first, replicas) = append_unreported(cluster, &client).await;
         let chunks = [0, 1, 3, 5].map(|nth| first.lease.handle(first.index + nth));
         while_down(&replicas, || {
@@ -163,7 +163,7 @@ fn a_seal_names_every_chunk_of_its_lease_that_it_will_wait_for() {
 
 /// One disk goes back to an image that ends before "c", and `kept` of the others have the records from "d" on.
 fn give_up_beside_an_old_image(kept: usize) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (chunk, replicas, images) = append_after_an_image(cluster, &client).await;
         while_down(&replicas, || {
             replicas[0].restore(&images);
@@ -187,7 +187,7 @@ fn an_old_image_does_not_make_giving_up_on_a_frame_take_the_records_that_one_dis
 
 #[test]
 fn two_old_images_do_not_make_giving_up_on_a_frame_take_the_records_after_it() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "ab").await;
         let images = replicas.each_ref().map(|it| it.images());
         stop_reports(cluster, &replicas[0]);
@@ -205,7 +205,7 @@ fn two_old_images_do_not_make_giving_up_on_a_frame_take_the_records_after_it() {
 #[test]
 fn giving_up_on_a_hidden_end_of_a_chunk_keeps_the_later_chunks() {
     for (chunks, lost) in [(1, "cde"), (2, "cdefghi")] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (chunk, replicas) = append_unreported(cluster, &client).await;
             while_down(&replicas, || {
                 let group_of = |chunk, frame: usize| {
@@ -236,7 +236,7 @@ fn giving_up_on_a_hidden_end_of_a_chunk_keeps_the_later_chunks() {
 #[test]
 fn random_rot_in_mid_lease_is_reported_and_costs_only_the_records_that_no_disk_has() {
     for seed in 0..60 {
-        tell_from(seed, Settings::plain(CHUNK_BYTES), async |cluster, client| {
+        Story::on(Settings::plain(CHUNK_BYTES)).seed(seed).damaging_disks().tell(async |cluster, client| {
             let ((first, mut replicas), random) =
                 (append_unreported(cluster, &client).await, cluster.random());
             random.shuffle(&mut replicas);
@@ -278,7 +278,7 @@ fn random_rot_in_mid_lease_is_reported_and_costs_only_the_records_that_no_disk_h
 /// The first seal has one holder of the first chunk, which is lost before the chunk can be copied.
 #[test]
 fn a_second_seal_does_not_take_later_chunks_in_silence() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let ((chunk, replicas), network) =
             (append_unreported(cluster, &client).await, cluster.world.network());
         while_down(&replicas, || replicas[..2].iter().for_each(|replica| rot(replica, chunk, 2)));

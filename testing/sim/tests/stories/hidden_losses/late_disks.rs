@@ -10,14 +10,14 @@ use protocol::messages::amendments::{AmendmentKind, ListAmendments};
 use protocol::messages::housekeeping::Forget;
 use protocol::{Offset, ReplicaSlot};
 use runtime::sleep;
-use tallyfs_sim::{Settings, Stop};
+use tallyfs_sim::{Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 
 /// Until they return, nothing tells the leader that the two empty disks aren't replacements, or that the third is an old image.
 #[test]
 fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, replicas, old) = append_after_an_image(cluster, &client).await;
         let (late, images) = (&replicas[1..], [replicas[1].images(), replicas[2].images()]);
         while_down(&replicas, || {
@@ -34,7 +34,7 @@ fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back
 /// One disk goes back to an old image, and the other two aren't mounted. Nothing shows that the lease went further.
 #[test]
 fn a_seal_that_rests_on_disks_alone_gives_no_offset_out_again() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (first, replicas, images) = append_after_an_image(cluster, &client).await;
         while_down(&replicas, || {
             replicas[0].restore(&images);
@@ -68,7 +68,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_brings_its_records
     {
         let mut settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(CHUNK_BYTES) };
         settings.chunkserver.store.quarantine_max_age = 10 * SECOND;
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings).damaging_disks().tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             let old = replicas.each_ref().map(|replica| replica.images());
             stop_reports(cluster, &replicas[0]);
@@ -95,7 +95,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_brings_its_records
 #[test]
 fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operator() {
     for late in 1..=2 {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             let appender = client.appender(PATH).await.unwrap();
             let machines = replicas.each_ref().map(|replica| replica.machine.clone());
@@ -116,7 +116,7 @@ fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operato
 /// Two disks have frames that the third never got, in three chunks. They are mounted late, so the third seals the lease.
 #[test]
 fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_alarm() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "ab").await;
         let appender = client.appender(PATH).await.unwrap();
         let machines = replicas.each_ref().map(|replica| replica.machine.clone());
@@ -143,7 +143,7 @@ fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_ala
 #[test]
 fn one_frame_after_the_first_that_a_seal_lacks_proves_the_loss() {
     for (lost, is_proved) in [("b", false), ("bc", true)] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "a").await;
             let old = replicas[0].images();
             stop_reports(cluster, &replicas[0]);
@@ -165,9 +165,9 @@ fn one_frame_after_the_first_that_a_seal_lacks_proves_the_loss() {
 /// The lease is sealed from a copy of an old image, after all three of its disks have been forgotten.
 #[test]
 fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_brings_its_records_back() {
-    tell_on(
-        Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) },
-        async |cluster, client| {
+    Story::on(Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) })
+        .damaging_disks()
+        .tell(async |cluster, client| {
             let (_, replicas, old) = append_after_an_image(cluster, &client).await;
             replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
             replicas[0].restore(&old);
@@ -177,14 +177,13 @@ fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_brings_its_record
             replicas[1].restart();
             sleep(60 * SECOND).await;
             expect_reopened(&client, ALPHABET, true).await;
-        },
-    );
+        });
 }
 
 /// A clone of an old image takes a disk's place, while the other two replicas are wiped.
 #[test]
 fn an_original_that_is_refused_for_its_clone_is_reported_and_gives_its_records_back() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "ab").await;
         let (original, images) = (&replicas[0], replicas[0].images());
         append(cluster, &client, &ALPHABET[2..]).await;
@@ -213,7 +212,7 @@ fn an_original_that_is_refused_for_its_clone_is_reported_and_gives_its_records_b
 /// A disk that has moved in replaces none, so the server's own counts as missing, though the server is up.
 #[test]
 fn a_seal_that_waits_for_a_missing_disk_of_a_running_server_names_the_disk_and_the_command() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, ALPHABET).await;
         let donor =
             cluster.servers.iter().find(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it))).unwrap();
@@ -237,7 +236,7 @@ fn a_seal_that_waits_for_a_missing_disk_of_a_running_server_names_the_disk_and_t
 #[test]
 fn an_image_from_before_a_lease_does_not_end_it() {
     for old_images in [1, 3] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             append(cluster, &client, "ab").await;
             sleep(600 * SECOND).await;
             let old = Vec::from_iter(cluster.servers.iter().map(|it| (it.addr.clone(), it.images())));

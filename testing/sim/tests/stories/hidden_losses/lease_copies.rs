@@ -9,7 +9,7 @@ use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 
@@ -17,9 +17,9 @@ use crate::hidden_losses::story::*;
 #[test]
 fn the_last_replica_of_an_unsealed_lease_is_copied_and_outlives_its_disk() {
     for (wait, lost_copies) in [(30 * SECOND, 0), (6 * 60 * SECOND, 1)] {
-        tell_on(
-            Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) },
-            async move |cluster, client| {
+        Story::on(Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) })
+            .damaging_disks()
+            .tell(async move |cluster, client| {
                 let (chunk, replicas) = append_unreported(cluster, &client).await;
                 replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
                 heal_and_lose_heartbeats(cluster);
@@ -35,15 +35,14 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_and_outlives_its_disk() {
                 lost.iter().for_each(|server| server.stop(Stop::PowerCut));
                 forget(&client, &lost).await;
                 expect_a_healthy_file(&client, ALPHABET).await;
-            },
-        );
+            });
     }
 }
 
 /// The copy has the rotten frame too, so it gives readers the records before it and then an error, as its source would.
 #[test]
 fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_rotten_frame() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
         rot(&replicas[0], chunk.lease.handle(chunk.index + 2), 1);
@@ -64,7 +63,7 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_rotten_frame() {
 /// One replica has "j" rotten, and another "k". They are never up together, so only the copy can have both.
 #[test]
 fn a_verbatim_copy_of_an_unsealed_lease_is_mended_from_a_replica_that_returns_later() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
         heal_and_lose_heartbeats(cluster);
@@ -82,7 +81,7 @@ fn a_verbatim_copy_of_an_unsealed_lease_is_mended_from_a_replica_that_returns_la
 /// The bad sector is in the payload of "j".
 #[test]
 fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_bad_sector() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
         let replica = replicas[0].stored_replica(chunk.lease.handle(chunk.index + 2)).unwrap();
@@ -106,7 +105,7 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_bad_sector() {
 #[test]
 fn a_copy_past_a_bad_sector_makes_up_no_frame_and_spoils_none() {
     for position in [FRAME_BYTES - 1, 2 * FRAME_BYTES - 1] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (first, replicas) = append_unreported(cluster, &client).await;
             let chunk = first.lease.handle(first.index + 6);
             replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
@@ -133,7 +132,7 @@ fn a_copy_past_a_bad_sector_makes_up_no_frame_and_spoils_none() {
 #[test]
 fn a_copy_keeps_a_short_frame_between_two_bad_sectors() {
     const SHORT_BYTES: usize = 100;
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (first, replicas) = append_unreported(cluster, &client).await;
         let (chunk, appender) = (first.lease.handle(first.index + 6), client.appender(PATH).await.unwrap());
         for digit in "12345678".bytes() {
@@ -167,7 +166,7 @@ fn a_copy_keeps_a_short_frame_between_two_bad_sectors() {
 /// The survivor has rot in "j". Some of its reads fail while it is being copied, and would have worked if they were repeated.
 #[test]
 fn a_passing_read_error_leaves_no_zeros_in_the_copy_of_an_unsealed_lease() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (first, replicas) = append_unreported(cluster, &client).await;
         let chunk = first.lease.handle(first.index + 2);
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
@@ -191,7 +190,7 @@ fn a_passing_read_error_leaves_no_zeros_in_the_copy_of_an_unsealed_lease() {
 /// The server that comes back is on an old image, and the other two are only late.
 #[test]
 fn a_copy_of_an_unsealed_lease_does_not_decide_its_end_and_goes_once_it_is_sealed() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "ab").await;
         let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
         append(cluster, &client, "c").await;
@@ -228,7 +227,7 @@ fn a_copy_that_is_made_again_keeps_a_frame_that_has_since_rotted_at_its_source()
 fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.coordinator.repair.scrub_bytes_per_second = 1;
-    tell_on(settings, async move |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async move |cluster, client| {
         let (chunk, replicas) = append_and_stop(cluster, &client, "abc").await;
         let (survivor, network) = (&replicas[0], cluster.world.network());
         rot(survivor, chunk, 1);
@@ -286,7 +285,7 @@ async fn stop_with_an_old_image(
 
 /// The first source has "abc", with rot in "b". The second has "abcd", with rot in one frame. They are never up together.
 fn copy_from_two_sources_in_turn(rotten_at_second: usize) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (chunk, replicas) = stop_with_an_old_image(cluster, &client, ["abc", "d"]).await;
         for (replica, frame) in replicas.iter().zip([1, rotten_at_second]) {
             rot(replica, chunk, frame);
@@ -314,7 +313,7 @@ fn a_copy_takes_a_frame_from_a_third_source_that_has_rot_earlier() {
 
 /// Each source has "abcd", with rot in these frames. No two are up together.
 fn copy_from_sources_with_rot_in(rotten: &'static [&[usize]]) {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (chunk, replicas) = append_and_stop(cluster, &client, "abcd").await;
         for (replica, frames) in replicas.iter().zip(rotten) {
             frames.iter().for_each(|frame| rot(replica, chunk, *frame));
@@ -328,7 +327,7 @@ fn copy_from_sources_with_rot_in(rotten: &'static [&[usize]]) {
 /// The copy has "abc", with rot in "b", and can't read its "c" while a longer source is up, which has rot in "c".
 #[test]
 fn a_copy_keeps_a_frame_that_it_cannot_read_for_a_while() {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (chunk, replicas) = stop_with_an_old_image(cluster, &client, ["abc", "d"]).await;
         rot(&replicas[0], chunk, 1);
         return_to_be_copied(cluster, &replicas[0]).await;
@@ -354,7 +353,7 @@ fn a_copy_keeps_a_frame_that_it_cannot_read_for_a_while() {
 /// Both sources have lost the header of "b", so the second verifies no more than the first. Only the second has "c".
 #[test]
 fn a_copy_takes_a_frame_after_a_lost_header_from_a_source_that_verifies_no_further() {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (chunk, replicas) = append_and_stop(cluster, &client, "abcd").await;
         for (replica, frame) in replicas.iter().zip([2, 3]) {
             replica.stored_replica(chunk).unwrap().rot(FRAME_BYTES + 9);
@@ -376,7 +375,7 @@ async fn give_up_an_acknowledged_frame(client: &Client) {
 /// The survivor has rot in "b", and can't read "c" until after it has been copied.
 #[test]
 fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcd").await;
         let (chunk, survivor) = (lease.id.handle(lease.first), &replicas[0]);
         sleep(10 * SECOND).await;
@@ -398,7 +397,7 @@ fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
 /// The first source is an old image, with only "a". The second has "abcd", with rot in "b", so it verifies no more.
 #[test]
 fn a_copy_with_no_bad_frame_takes_the_frames_after_a_second_sources_rot() {
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (chunk, replicas) = stop_with_an_old_image(cluster, &client, ["a", "bcd"]).await;
         rot(&replicas[1], chunk, 1);
         for replica in &replicas[..2] {

@@ -2,7 +2,7 @@
 
 use client::Client;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 
@@ -16,7 +16,7 @@ fn lose_log(server: &Node) {
 
 #[test]
 fn one_lost_log_device_needs_no_operator() {
-    tell_on(with_log_devices(), async |cluster, client| {
+    Story::on(with_log_devices()).damaging_disks().tell(async |cluster, client| {
         let (_, servers) = append(cluster, &client, "abc").await;
         while_down(&servers, || lose_log(&servers[0]));
         sleep(60 * SECOND).await;
@@ -27,7 +27,7 @@ fn one_lost_log_device_needs_no_operator() {
 #[test]
 #[should_panic(expected = "and no other disk can give it")] // Known bug H63
 fn two_lost_log_devices_need_no_operator() {
-    tell_on(with_log_devices(), async |cluster, client| {
+    Story::on(with_log_devices()).damaging_disks().tell(async |cluster, client| {
         let (_, servers) = append(cluster, &client, "abc").await;
         while_down(&servers, || servers[..2].iter().for_each(|it| lose_log(it)));
         sleep(60 * SECOND).await;
@@ -61,7 +61,7 @@ async fn lose_the_log_of_the_only_holder(cluster: &Cluster, client: &Client) {
 
 #[test]
 fn a_chunk_is_sealed_again_once_its_only_holder_has_lost_its_log_device() {
-    tell_on(finalizing_late(), async |cluster, client| {
+    Story::on(finalizing_late()).damaging_disks().tell(async |cluster, client| {
         sleep(5 * SECOND).await;
         lose_the_log_of_the_only_holder(cluster, &client).await;
         expect_a_healthy_file(&client, "abc").await;
@@ -71,7 +71,7 @@ fn a_chunk_is_sealed_again_once_its_only_holder_has_lost_its_log_device() {
 /// A disk's first health check records its replicas' lengths. A frame below a recorded length is lost as a rotten one is.
 #[test]
 fn the_alarm_names_an_only_holder_that_had_recorded_the_frame_which_it_lost() {
-    tell_on(finalizing_late(), async |cluster, client| {
+    Story::on(finalizing_late()).damaging_disks().tell(async |cluster, client| {
         lose_the_log_of_the_only_holder(cluster, &client).await;
         give_up_as_the_alarm_says(&client).await;
         expect_a_healthy_file_past_losses(&client, "abc").await;

@@ -8,7 +8,7 @@ use protocol::messages::admin::Status;
 use protocol::messages::data::Check;
 use protocol::messages::housekeeping::{GetRepairInfo, Limits, SetLimits};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 
@@ -16,7 +16,7 @@ use crate::hidden_losses::story::*;
 fn expect_a_recorded_chunk_to_be_mended(rotten: [usize; 3]) {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.disks_by_server = vec![1; 3];
-    tell_on(settings, async move |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async move |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcd").await;
         let chunk = lease.id.handle(lease.first);
         // A hand-over pads the chunk and records it. The last record and the pad are the log's last two commit groups.
@@ -51,7 +51,7 @@ fn a_recorded_chunk_survives_rot_in_all_three_replicas_when_two_come_back_short(
 /// One holder goes back to an image that has "ab", one is wiped, and the third has rot in "a". Each frame is on some disk.
 #[test]
 fn a_holder_that_is_removed_for_being_short_still_gives_its_frames_to_a_copy() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "ab").await;
         let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
         append(cluster, &client, "cde").await;
@@ -77,7 +77,7 @@ fn a_chunk_that_is_known_to_be_unreadable_stays_an_alarm_when_its_servers_restar
     settings.disks_by_server = vec![1; 3];
     // As in a large cluster, a pass of the scrubber takes days.
     settings.coordinator.repair.scrub_bytes_per_second = 1;
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, ALPHABET).await;
         let chunk = lease.id.handle(lease.first);
         sleep(120 * SECOND).await;
@@ -110,9 +110,9 @@ async fn replace_holders(cluster: &Cluster, client: &Client, count: usize) -> (H
 
 #[test]
 fn a_chunk_whose_holders_are_all_away_is_put_together_from_incomplete_replicas() {
-    tell_on(
-        Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) },
-        async |cluster, client| {
+    Story::on(Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) })
+        .damaging_disks()
+        .tell(async |cluster, client| {
             let (chunk, [former, holders]) = replace_holders(cluster, &client, 2).await;
             holders.iter().for_each(|server| server.stop(Stop::PowerCut));
             for (frame, server) in former.iter().enumerate() {
@@ -121,15 +121,14 @@ fn a_chunk_whose_holders_are_all_away_is_put_together_from_incomplete_replicas()
             }
             sleep(20 * 60 * SECOND).await;
             assert_eq!(read(&client).await, ("abcd".to_owned(), None));
-        },
-    );
+        });
 }
 
 #[test]
 fn an_excess_replica_is_not_deleted_for_holders_that_have_rotted_unseen() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.coordinator.repair.scrub_bytes_per_second = 1;
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         let (chunk, [former, holders]) = replace_holders(cluster, &client, 1).await;
         holders.iter().for_each(|server| rot(server, chunk, 2));
         former[0].restart();
@@ -143,7 +142,7 @@ fn an_excess_replica_is_not_deleted_for_holders_that_have_rotted_unseen() {
 fn an_excess_replica_that_is_the_last_good_copy_does_not_wait_for_the_others_to_be_deleted() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.coordinator.repair.scrub_bytes_per_second = 1;
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         let letters = "abcd".repeat(200);
         let (_, replicas) = append(cluster, &client, &letters).await;
         replicas[0].stop(Stop::PowerCut);

@@ -16,7 +16,7 @@ use protocol::messages::width::{Bucket, WidthLimits};
 use protocol::{Fingerprint, Offset, Sequence, WriterId};
 use runtime::sleep;
 use sim_runtime::Image;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 use crate::numbered_reads::{expect_by_number, numbered};
@@ -45,10 +45,10 @@ impl LateDisks {
 }
 
 /// The primary sends each record at once, so that several chunks can be in flight.
-fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
+fn eager() -> Story {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.chunkserver.replication.eager_bytes = 1;
-    tell_on(settings, story);
+    Story::on(settings).damaging_disks()
 }
 
 fn record(letter: u8) -> client::Bytes {
@@ -155,7 +155,7 @@ async fn crowd(cluster: &Cluster, client: &Client) -> String {
 #[test]
 fn numbered_readers_get_what_was_put_back_once_and_at_the_end() {
     for (are_resent, before, after) in [(true, "abcdez", ""), (false, "abz", "cde")] {
-        tell(async move |cluster, client| {
+        eager().tell(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cde", are_resent).await;
             append(cluster, &client, "z").await;
             let mut follower = client.reader(PATH, ReadOptions { follow: true, ..numbered() }).await.unwrap();
@@ -170,7 +170,7 @@ fn numbered_readers_get_what_was_put_back_once_and_at_the_end() {
 
 #[test]
 fn a_reader_that_passed_a_short_seal_is_told_the_range_and_can_go_back_for_it() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let (late, _) = lose_acknowledged(cluster, &client, "cdefghi").await;
         append(cluster, &client, "z").await;
         let cursor = expect(&client, ReadOptions::default(), "abz").await;
@@ -199,7 +199,7 @@ fn a_reader_that_passed_a_short_seal_is_told_the_range_and_can_go_back_for_it() 
 
 #[test]
 fn a_follower_that_had_the_records_before_they_were_cut_gets_no_error_and_no_repeat() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let mut follower = client.reader(PATH, following()).await.unwrap();
         let (read, (late, _)) =
             tokio::join!(drain(&mut follower), lose_acknowledged(cluster, &client, "cdefg"));
@@ -216,7 +216,7 @@ fn a_follower_that_had_the_records_before_they_were_cut_gets_no_error_and_no_rep
 #[test]
 fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
     for goes_on in [false, true] {
-        tell(async move |cluster, client| {
+        eager().tell(async move |cluster, client| {
             let (late, appender) = lose_acknowledged(cluster, &client, "c").await;
             let later = if goes_on { "d" } else { "" };
             for letter in later.bytes() {
@@ -238,7 +238,7 @@ fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
 #[test]
 fn what_two_old_images_sealed_away_comes_back_with_a_third_server_that_was_down_for_long() {
     for (lost, is_proved) in [("c", false), ("cdefg", true)] {
-        tell(async move |cluster, client| {
+        eager().tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             let old = replicas.each_ref().map(|replica| replica.images());
             replicas.iter().for_each(|replica| stop_reports(cluster, replica));
@@ -263,7 +263,7 @@ fn what_two_old_images_sealed_away_comes_back_with_a_third_server_that_was_down_
 #[test]
 fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once() {
     for (are_resent, is_crowded) in [(true, false), (true, true), (false, false), (false, true)] {
-        tell(async move |cluster, client| {
+        eager().tell(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cdefg", are_resent).await;
             let dashes = if is_crowded { crowd(cluster, &client).await } else { String::new() };
             let mut follower = client.reader(PATH, following()).await.unwrap();
@@ -320,7 +320,7 @@ fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets
         assert!(seed < 12, "too few of the power cuts left a primary ahead");
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.client.cursor_writers = 3;
-        tell_from(seed, settings, async |cluster, client| {
+        Story::on(settings).seed(seed).damaging_disks().tell(async |cluster, client| {
             client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
             let until = runtime::now() + 2 * SECOND;
             let patience = [SECOND / 2, 60 * SECOND].into_iter().cycle();
@@ -379,7 +379,7 @@ fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets
 
 #[test]
 fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cdefg", true).await;
         let mut splits = Vec::new();
         for target_bytes in [1, 6000, u64::MAX] {
@@ -403,7 +403,7 @@ fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopene
 /// Whoever read up to that offset may never have seen the first copies.
 #[test]
 fn a_reader_from_a_bare_offset_drops_no_record_for_a_copy_that_was_put_back_before_it() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cd", true).await;
         let from = Start::Offset(client.splits(PATH, 1).await.unwrap()[1].from);
         late.mount().await;
@@ -419,7 +419,7 @@ fn a_catch_up_can_stop_and_resume_within_a_pack() {
     for (are_resent, before, after) in [(true, "abcdz", ""), (false, "abz", "cd")] {
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.client.pack_bytes = 256 << 10;
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings).damaging_disks().tell(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cd", are_resent).await;
             append(cluster, &client, "z").await;
             let cursor = expect(&client, ReadOptions::default(), before).await;
@@ -439,7 +439,7 @@ fn a_catch_up_can_stop_and_resume_within_a_pack() {
 
 #[test]
 fn a_follower_that_waits_for_seals_gets_a_dead_writers_last_records_and_no_error() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cd", false).await;
         append(cluster, &client, "z").await;
         let options = ReadOptions { hold_back_for: Duration::MAX, ..following() };
@@ -452,7 +452,7 @@ fn a_follower_that_waits_for_seals_gets_a_dead_writers_last_records_and_no_error
 
 #[test]
 fn a_follower_in_offset_order_never_goes_back_unasked() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
         append(cluster, &client, "z").await;
         let mut follower =
@@ -466,7 +466,7 @@ fn a_follower_in_offset_order_never_goes_back_unasked() {
 /// The two ranges meet in the gap that follows the seal, and the first is read before the seal is reopened.
 #[test]
 fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", true).await;
         let middle = Offset(CHUNK_BYTES.into());
         expect(&client, ReadOptions { to: Some(client::Stop::Offset(middle)), ..Default::default() }, "ab")
@@ -479,7 +479,7 @@ fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
 /// The two ranges meet where "c", "d" and "e" will be put back, and the first is read before that.
 #[test]
 fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies_or_an_error() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cde", true).await;
         let (at_e, after_e) = (Offset(CHUNK_BYTES.into()), Offset(CHUNK_BYTES.into()) + FRAME_BYTES as u64);
         let to = Some(client::Stop::Offset(after_e));
@@ -514,7 +514,7 @@ fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies
 
 #[test]
 fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
         append(cluster, &client, "vwxyz").await;
         sleep(600 * SECOND).await;
@@ -528,7 +528,7 @@ fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
 
 #[test]
 fn retention_gives_readers_time_for_what_was_put_back() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
         let cursor = expect(&client, ReadOptions::default(), "ab").await;
         let retention = Some(Retention { age: Some(600 * SECOND), bytes: None });
@@ -565,7 +565,7 @@ async fn has_short_seal(client: &Client) -> bool {
 #[test]
 fn a_disk_that_returns_after_its_seal_was_trimmed_keeps_its_records_and_proof_raises_the_alarm() {
     for (lost, is_proved) in [("c", false), ("cd", true)] {
-        tell(async move |cluster, client| {
+        eager().tell(async move |cluster, client| {
             let (late, _) = lose_acknowledged(cluster, &client, lost).await;
             client.trim(PATH, &client::Stop::Offset(Offset(CHUNK_BYTES.into()))).await.unwrap();
             late.mount().await;
@@ -594,7 +594,7 @@ fn a_disk_that_returns_after_its_seal_was_trimmed_keeps_its_records_and_proof_ra
 fn until_the_upgrade_is_finalized_a_late_disk_raises_the_alarm_and_cursors_keep_their_format() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.cluster.level = protocol::level::Level::OLDEST.into();
-    tell_on(settings, async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         let (late, _) = lose_acknowledged(cluster, &client, "cd").await;
         late.mount().await;
         assert!(!expect(&client, ReadOptions::default(), "ab").await.to_string().contains('r'));
@@ -606,7 +606,7 @@ fn until_the_upgrade_is_finalized_a_late_disk_raises_the_alarm_and_cursors_keep_
 /// The late disk is the one holder of the longer chunk, so the lease is sealed again from the others (S13).
 #[test]
 fn a_late_disk_that_dies_before_it_is_copied_takes_only_its_own_frames_with_it() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cdefg", false).await;
         let cursor = expect(&client, ReadOptions::default(), "ab").await;
         let (server, images) = &late.0[0];
@@ -626,7 +626,7 @@ fn a_late_disk_that_dies_before_it_is_copied_takes_only_its_own_frames_with_it()
 
 #[test]
 fn a_follower_says_when_it_is_waiting_for_a_seal() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let mut follower = client.reader(PATH, following()).await.unwrap();
         let mut watch = follower.seal_watch();
         assert_eq!((drain(&mut follower).await, watch.waiting()), ((String::new(), None), None));
@@ -669,7 +669,7 @@ async fn lose_a_batch(cluster: &Cluster, client: &Client) -> (LateDisks, Appende
 #[test]
 fn a_batch_that_is_cut_off_and_put_back_is_read_once_whenever_it_is_retried() {
     for is_retried_first in [true, false] {
-        tell(async move |cluster, client| {
+        eager().tell(async move |cluster, client| {
             let (late, appender) = lose_a_batch(cluster, &client).await;
             let mut cursor = None;
             if is_retried_first {
@@ -691,7 +691,7 @@ fn a_batch_that_is_cut_off_and_put_back_is_read_once_whenever_it_is_retried() {
 
 #[test]
 fn a_batch_that_is_put_back_is_read_once_before_and_after_its_claimed_retry_is_stored() {
-    tell(async |cluster, client| {
+    eager().tell(async |cluster, client| {
         let (late, appender) = lose_a_batch(cluster, &client).await;
         let claim = ClaimBatch {
             batch: BatchId { file: appender.file(), digest: Fingerprint::of(b"cdefgh") },

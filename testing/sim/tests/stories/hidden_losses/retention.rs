@@ -2,7 +2,7 @@
 
 use protocol::messages::housekeeping::{Retention, SetRetention};
 use runtime::sleep;
-use tallyfs_sim::{Settings, Stop};
+use tallyfs_sim::{Settings, Stop, Story};
 
 use super::story::*;
 
@@ -12,7 +12,7 @@ fn records_outlast_their_retention_while_a_seal_keeps_readers_from_them() {
     let by_size = Retention { age: None, bytes: Some(5000) };
     for retention in [by_age, by_size] {
         let settings = Settings { disks_by_server: vec![1; 6], ..Settings::plain(CHUNK_BYTES) };
-        tell_on(settings, async move |cluster, client| {
+        Story::on(settings).damaging_disks().tell(async move |cluster, client| {
             let rule = SetRetention {
                 path: PATH.parse().unwrap(),
                 node: cluster.files()[0].id,

@@ -11,7 +11,7 @@ use protocol::messages::layout::Locate;
 use protocol::{Chunk, Handle, Lease, Offset};
 use runtime::sleep;
 use sim_runtime::Image;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 pub const PATH: &str = "/queues/0";
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -19,31 +19,8 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const FRAME_BYTES: usize = 1000;
 pub const CHUNK_BYTES: u32 = 4096;
 
-pub fn tell_on(settings: Settings, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    tell_from(0, settings, story);
-}
-
-pub fn tell_from(
-    seed: u64,
-    mut settings: Settings,
-    story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static,
-) {
-    // A story that damages a replica means it to be lost, and not to be copied from memory.
-    settings.chunkserver.store.cache_bytes = 0;
-    sim_runtime::run(seed, move |world| async move {
-        let cluster = Cluster::start(&world, settings).await;
-        let operator = cluster.operator.clone();
-        let telling = async move {
-            // These stories damage the disks by hand, which the loss budget of `saved_on_three` doesn't know of.
-            cluster.release(&cluster.files()[0], Offset(u64::MAX));
-            story(&cluster, cluster.client()).await;
-        };
-        operator.run(telling).await;
-    });
-}
-
-pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    tell_on(Settings::plain(CHUNK_BYTES), story);
+pub fn usual() -> Story {
+    Story::on(Settings::plain(CHUNK_BYTES)).damaging_disks()
 }
 
 /// Appends a record for each letter, one at a time.

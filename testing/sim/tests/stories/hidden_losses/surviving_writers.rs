@@ -78,7 +78,7 @@ impl Outage {
 #[test]
 fn a_writer_keeps_a_lease_from_being_sealed_at_an_old_image_beside_two_empty_disks() {
     for (unreported, slot) in [("c", 1), (&ALPHABET[2..], 2), (&ALPHABET[2..], 0)] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let outage = Outage::begin(cluster, &client, unreported).await;
             outage.leave_one_old_image();
             outage.end(cluster).await;
@@ -91,7 +91,7 @@ fn a_writer_keeps_a_lease_from_being_sealed_at_an_old_image_beside_two_empty_dis
 
 #[test]
 fn a_writer_keeps_a_lease_from_being_sealed_at_two_old_images_beside_a_zeroed_log() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let outage @ Outage { lease, servers, old, .. } = &Outage::begin(cluster, &client, "cd").await;
         (0..2).for_each(|slot| servers[slot].restore(&old[slot]));
         zero_log(&servers[2], lease.id.handle(lease.first), 2, ALL);
@@ -104,7 +104,7 @@ fn a_writer_keeps_a_lease_from_being_sealed_at_two_old_images_beside_a_zeroed_lo
 
 #[test]
 fn a_writers_commit_mark_outlasts_the_writer_and_the_leader() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let outage = Outage::begin(cluster, &client, "cd").await;
         // The lease is skipped meanwhile, and the writer stops reporting it.
         sleep(30 * SECOND).await;
@@ -116,7 +116,7 @@ fn a_writers_commit_mark_outlasts_the_writer_and_the_leader() {
 
 #[test]
 fn an_operator_can_give_up_on_a_frame_that_only_a_writer_knew_to_be_acknowledged() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let outage @ Outage { lease, servers, .. } = &Outage::begin(cluster, &client, "c").await;
         servers.iter().for_each(|server| rot(server, lease.id.handle(lease.first), 2));
         outage.end(cluster).await;
@@ -130,7 +130,7 @@ fn an_operator_can_give_up_on_a_frame_that_only_a_writer_knew_to_be_acknowledged
 /// The marks are shown while the lease is open, and again while it is being failed over.
 #[test]
 fn a_forged_or_replayed_commit_mark_holds_up_no_seal() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let appender = client.appender("/queues/other").await.unwrap();
         for _ in 0..3 {
             appender.append(vec![0; FRAME_BYTES - HEADER_BYTES]).await.unwrap().await.unwrap();
@@ -164,7 +164,7 @@ async fn tagged_commit(lease: &Lease) -> TaggedCommit {
 
 #[test]
 fn a_writers_commit_mark_holds_up_no_seal_that_has_every_record() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let outage = Outage::begin(cluster, &client, &ALPHABET[2..]).await;
         outage.servers[..2].iter().for_each(|server| server.disks[0].1.wipe());
         outage.end(cluster).await;
@@ -175,7 +175,7 @@ fn a_writers_commit_mark_holds_up_no_seal_that_has_every_record() {
 /// Whether a mark that comes this long after the servers are back keeps the lease from being sealed short.
 fn is_in_time(delay: Duration) -> bool {
     let (outcome, was_in_time) = mpsc::channel();
-    tell(async move |cluster, client| {
+    usual().tell(async move |cluster, client| {
         let (outage, report) = Outage::begin_unreported(cluster, &client).await;
         outage.leave_one_old_image();
         outage.servers.iter().for_each(|server| server.restart());
@@ -207,7 +207,7 @@ fn a_commit_mark_that_races_the_seal_binds_it_or_does_nothing() {
 
 #[test]
 fn a_trim_gets_rid_of_a_lease_that_only_a_writers_commit_mark_holds_up() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (outage, report) = Outage::begin_unreported(cluster, &client).await;
         client.call(&report).await.unwrap();
         outage.leave_one_old_image();
@@ -225,7 +225,7 @@ fn a_trim_gets_rid_of_a_lease_that_only_a_writers_commit_mark_holds_up() {
 #[test]
 fn the_alarm_of_a_removed_files_lease_lasts_until_the_file_is_purged() {
     for are_servers_back in [true, false] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (outage, report) = Outage::begin_unreported(cluster, &client).await;
             client.call(&report).await.unwrap();
             outage.leave_one_old_image();

@@ -36,7 +36,7 @@ async fn until_sealed(cluster: &Cluster, lease: &Lease) {
 #[test]
 fn a_disk_that_answers_its_fence_and_dies_is_not_waited_for() {
     for slot in 0..3 {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (_, mut servers) = append(cluster, &client, "ab").await;
             servers.swap(0, slot);
             servers.iter().for_each(|server| server.stop(Stop::PowerCut));
@@ -50,7 +50,7 @@ fn a_disk_that_answers_its_fence_and_dies_is_not_waited_for() {
 
 #[test]
 fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (_, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
         others.iter().for_each(|server| server.restart());
         sleep(60 * SECOND).await;
@@ -77,7 +77,7 @@ fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away(
 
 #[test]
 fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, servers) = cut_with_a_frame_in_flight(cluster, &client).await;
         servers.iter().for_each(|server| server.restart());
         until_sealed(cluster, &lease).await;
@@ -91,7 +91,7 @@ fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator(
 
 #[test]
 fn a_late_disk_that_has_rotted_below_the_seal_still_gives_its_last_frame() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
         others.iter().for_each(|server| server.restart());
         sleep(60 * SECOND).await;
@@ -103,7 +103,7 @@ fn a_late_disk_that_has_rotted_below_the_seal_still_gives_its_last_frame() {
 
 #[test]
 fn a_known_old_image_does_not_help_to_seal_again_without_the_holder() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let Imaged { lease, servers, images } = append_after_images(cluster, &client, KNOWN_AGE).await;
         while_down(&servers, || (1..3).for_each(|slot| servers[slot].restore(&images[slot])));
         heal_and_lose_heartbeats(cluster);

@@ -5,7 +5,7 @@ use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::{Chunk, ChunkDigest, Holder};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Settings};
+use tallyfs_sim::{Cluster, Settings, Story};
 
 use crate::hidden_losses::story::*;
 
@@ -13,7 +13,7 @@ use crate::hidden_losses::story::*;
 /// seal has the same length and the same count of records, and other bytes.
 #[test]
 fn a_second_seal_with_other_voids_is_served_alike_by_every_holder() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "a").await;
         let (chunk, network) = (lease.id.handle(lease.first), cluster.world.network());
         stop_reports(cluster, &replicas[0]);
@@ -62,7 +62,7 @@ fn expect_alike_holders(cluster: &Cluster, chunk: &Chunk) {
 /// The search for the next frame needs the key that the tags were made with.
 #[test]
 fn the_frames_after_a_lost_header_are_found_after_every_process_has_restarted() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         let images: Vec<_> = cluster.coordinators.iter().map(|node| node.images()).collect();
         while_down(&replicas, || {
@@ -77,7 +77,7 @@ fn the_frames_after_a_lost_header_are_found_after_every_process_has_restarted() 
 /// Readers know by a void that a resent record may have had an earlier copy. A pad alone wouldn't tell them.
 #[test]
 fn a_record_that_is_lost_with_its_chunks_pad_leaves_a_void() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         while_down(&replicas, || {
             for replica in &replicas {
@@ -97,7 +97,7 @@ fn a_record_that_is_lost_with_its_chunks_pad_leaves_a_void() {
 #[test]
 fn a_frame_below_a_reported_commit_mark_is_given_up_on_only_in_so_many_words() {
     for (position, old_images, left) in [(2600, 0, "abd"), (3001, 0, "abc"), (2600, 2, "abd")] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
             let (chunk, images) = (lease.id.handle(lease.first), replicas.each_ref().map(|it| it.images()));
             append(cluster, &client, "cd").await;
@@ -124,7 +124,7 @@ fn a_disk_that_returns_with_a_frame_that_was_given_up_on_leaves_the_replicas_ali
     let cases = [0, 100, 200, 300, 400, 600, 1000, 60_000]
         .map(|delay_ms| [None, Some(0), Some(1), Some(3)].map(|it| (delay_ms, it)));
     for (delay_ms, also_rotten) in cases.into_iter().flatten() {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (chunk, replicas) = append_unreported(cluster, &client).await;
             let images = replicas[0].images();
             while_down(&replicas, || {
@@ -157,48 +157,53 @@ fn a_disk_that_returns_with_a_frame_that_was_given_up_on_leaves_the_replicas_ali
 fn a_chunk_with_several_voids_is_copied_though_a_disk_returns_with_their_frames() {
     const LETTERS: &str = "abcdefghijklmnopqrst";
     for seed in 0..20 {
-        tell_from(seed, Settings::plain(16 * FRAME_BYTES as u32 + 100), async move |cluster, client| {
-            let (lease, replicas) = append(cluster, &client, &LETTERS[..1]).await;
-            let (chunk, random, network) =
-                (lease.id.handle(lease.first), cluster.random(), cluster.world.network());
-            stop_reports(cluster, &replicas[0]);
-            append(cluster, &client, &LETTERS[1..]).await;
-            // For each frame, the replicas in which it is rotten.
-            let choices: [&[usize]; 7] = [&[1, 2], &[1, 2], &[0], &[1], &[2], &[0, 1], &[0, 2]];
-            let rotten: Vec<_> = (1..16).map(|frame| (frame, *random.pick(&choices))).collect();
-            let mut images = Vec::new();
-            while_down(&replicas, || {
-                for (frame, slots) in &rotten {
-                    slots.iter().for_each(|slot| rot(&replicas[*slot], chunk, *frame));
+        Story::on(Settings::plain(16 * FRAME_BYTES as u32 + 100)).seed(seed).damaging_disks().tell(
+            async move |cluster, client| {
+                let (lease, replicas) = append(cluster, &client, &LETTERS[..1]).await;
+                let (chunk, random, network) =
+                    (lease.id.handle(lease.first), cluster.random(), cluster.world.network());
+                stop_reports(cluster, &replicas[0]);
+                append(cluster, &client, &LETTERS[1..]).await;
+                // For each frame, the replicas in which it is rotten.
+                let choices: [&[usize]; 7] = [&[1, 2], &[1, 2], &[0], &[1], &[2], &[0, 1], &[0, 2]];
+                let rotten: Vec<_> = (1..16).map(|frame| (frame, *random.pick(&choices))).collect();
+                let mut images = Vec::new();
+                while_down(&replicas, || {
+                    for (frame, slots) in &rotten {
+                        slots.iter().for_each(|slot| rot(&replicas[*slot], chunk, *frame));
+                    }
+                    images = replicas[0].images();
+                    replicas[0].disks[0].1.wipe();
+                });
+                heal_and_lose_heartbeats(cluster);
+                let links = || cluster.servers.iter().flat_map(|it| replicas.iter().map(move |to| (it, to)));
+                links().for_each(|(from, to)| network.raise_firewall(&from.machine, &to.machine));
+                while client.call(&GetRepairInfo).await.unwrap().provisional_seals == 0 {
+                    sleep(SECOND).await;
+                    for frame in client.call(&GetRepairInfo).await.unwrap().unreadable_frames {
+                        client.change(&frame.give_up()).await.unwrap();
+                    }
                 }
-                images = replicas[0].images();
-                replicas[0].disks[0].1.wipe();
-            });
-            heal_and_lose_heartbeats(cluster);
-            let links = || cluster.servers.iter().flat_map(|it| replicas.iter().map(move |to| (it, to)));
-            links().for_each(|(from, to)| network.raise_firewall(&from.machine, &to.machine));
-            while client.call(&GetRepairInfo).await.unwrap().provisional_seals == 0 {
-                sleep(SECOND).await;
-                for frame in client.call(&GetRepairInfo).await.unwrap().unreadable_frames {
-                    client.change(&frame.give_up()).await.unwrap();
-                }
-            }
-            while_down(&replicas[..1], || replicas[0].restore(&images));
-            sleep(5 * SECOND).await;
-            links().for_each(|(from, to)| network.lower_firewall(&from.machine, &to.machine));
-            for _ in 0..120 {
-                if client.call(&Status).await.unwrap().healthy {
-                    break;
-                }
+                while_down(&replicas[..1], || replicas[0].restore(&images));
                 sleep(5 * SECOND).await;
-            }
+                links().for_each(|(from, to)| network.lower_firewall(&from.machine, &to.machine));
+                for _ in 0..120 {
+                    if client.call(&Status).await.unwrap().healthy {
+                        break;
+                    }
+                    sleep(5 * SECOND).await;
+                }
 
-            let (letters, error) = read_past_losses(&client).await;
-            let is_given_up = |nth| rotten.contains(&(nth, &[1, 2]));
-            let mut owed = LETTERS.chars().enumerate().filter(|(nth, _)| !is_given_up(*nth));
-            assert!(owed.all(|(_, letter)| letters.contains(letter)), "seed {seed}: {letters}, {error:?}");
-            expect_a_healthy_file_past_losses(&client, &letters).await;
-        });
+                let (letters, error) = read_past_losses(&client).await;
+                let is_given_up = |nth| rotten.contains(&(nth, &[1, 2]));
+                let mut owed = LETTERS.chars().enumerate().filter(|(nth, _)| !is_given_up(*nth));
+                assert!(
+                    owed.all(|(_, letter)| letters.contains(letter)),
+                    "seed {seed}: {letters}, {error:?}"
+                );
+                expect_a_healthy_file_past_losses(&client, &letters).await;
+            },
+        );
     }
 }
 
@@ -206,7 +211,7 @@ fn a_chunk_with_several_voids_is_copied_though_a_disk_returns_with_their_frames(
 #[test]
 fn a_frame_that_is_hidden_in_a_record_is_not_read_once_that_record_is_given_up_on() {
     for (rotten, later) in [(1..2, ""), (1..2, "de"), (0..HEADER_BYTES, "de")] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
             let (chunk, payload) = (lease.id.handle(lease.first), [b'!'; 100]);
             let header = Header {

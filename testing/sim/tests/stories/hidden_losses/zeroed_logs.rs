@@ -28,7 +28,7 @@ fn zeros_at_the_end_of_one_log_need_no_operator_while_the_other_two_are_sound() 
     for (frame, bytes) in [(2, ALL), (0, ALL), (2, 512..usize::MAX), (2, 0..BLOCK_BYTES)] {
         for (slot, letters) in [(0, "abc"), (2, "abc"), (1, ALPHABET)] {
             let bytes = bytes.clone();
-            tell(async move |cluster, client| {
+            usual().tell(async move |cluster, client| {
                 let (lease, servers) = append(cluster, &client, letters).await;
                 let last = lease.id.handle(lease.first + letters.len() as u32 / 4);
                 let frame = frame.min(letters.len() % 4 - 1);
@@ -60,7 +60,7 @@ pub async fn expect_no_hidden_loss(client: &Client) {
 
 #[test]
 fn one_old_image_does_not_end_a_chunk_beside_a_zeroed_log() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         go_back_on_two_disks(cluster, &client, |handle, servers| {
             servers[1].disks[0].1.wipe();
             zero_log(&servers[2], handle, 2, ALL);
@@ -73,7 +73,7 @@ fn one_old_image_does_not_end_a_chunk_beside_a_zeroed_log() {
 /// Only two disks are harmed. The third is sound, and isn't mounted at first.
 #[test]
 fn a_seal_that_waits_beside_a_zeroed_log_keeps_the_records_of_a_disk_that_is_mounted_late() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (first, servers, old) = append_after_an_image(cluster, &client).await;
         let real = servers[1].images();
         while_down(&servers, || {
@@ -92,7 +92,7 @@ fn a_seal_that_waits_beside_a_zeroed_log_keeps_the_records_of_a_disk_that_is_mou
 #[test]
 fn two_old_images_do_not_end_a_chunk_while_a_zeroed_log_shows_that_it_went_on() {
     for bytes in [512..usize::MAX, 0..2 * BLOCK_BYTES] {
-        tell(async move |cluster, client| {
+        usual().tell(async move |cluster, client| {
             go_back_on_two_disks(cluster, &client, |handle, it| zero_log(&it[2], handle, 2, bytes)).await;
             expect_no_hidden_loss(&client).await;
         });
@@ -102,7 +102,7 @@ fn two_old_images_do_not_end_a_chunk_while_a_zeroed_log_shows_that_it_went_on() 
 /// A start has zeros in place of what it can't read, but those aren't a loss.
 #[test]
 fn two_old_images_do_not_end_a_chunk_beside_a_log_whose_end_is_unreadable() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let mut third = None;
         go_back_on_two_disks(cluster, &client, |handle, servers| {
             let replica = servers[2].stored_replica(handle).unwrap();
@@ -135,7 +135,7 @@ fn a_log_that_is_cut_off_needs_no_operator_while_the_other_two_are_sound() {
         [(0, 0), (1, 512), (2, 0), (2, 100), (2, 512), (2, BLOCK_BYTES), (2, 2 * BLOCK_BYTES)]
     {
         for slot in [0, 2] {
-            tell(async move |cluster, client| {
+            usual().tell(async move |cluster, client| {
                 let (lease, servers) = append(cluster, &client, "abc").await;
                 cut_log(&servers[slot], lease.id.handle(lease.first), frame, bytes).await;
                 while_down(&servers, || {});
@@ -147,7 +147,7 @@ fn a_log_that_is_cut_off_needs_no_operator_while_the_other_two_are_sound() {
 
 #[test]
 fn a_zeroed_log_holds_up_a_seal_only_until_its_bad_sector_reads_again() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abc").await;
         let handle = lease.id.handle(lease.first);
         while_down(&servers, || {
@@ -176,7 +176,7 @@ async fn wipe_one_disk_and_zero_a_log(cluster: &Cluster, client: &Client) {
 #[test]
 #[should_panic(expected = "and no other disk can give it")] // Known bug H63
 fn a_zeroed_log_beside_a_wiped_disk_needs_no_operator() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         wipe_one_disk_and_zero_a_log(cluster, &client).await;
         expect_a_healthy_file(&client, "abc").await;
     });
@@ -184,7 +184,7 @@ fn a_zeroed_log_beside_a_wiped_disk_needs_no_operator() {
 
 #[test]
 fn giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         wipe_one_disk_and_zero_a_log(cluster, &client).await;
         give_up_as_the_alarm_says(&client).await;
         expect_a_healthy_file(&client, "abc").await;
@@ -193,7 +193,7 @@ fn giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing() {
 
 #[test]
 fn two_images_from_before_a_lease_do_not_end_it_beside_a_zeroed_log() {
-    tell(async |cluster, client| {
+    usual().tell(async |cluster, client| {
         sleep(5 * SECOND).await;
         let old = Vec::from_iter(cluster.servers.iter().map(|it| (it.addr.clone(), it.images())));
         client.appender("/other").await.unwrap().append("x").await.unwrap().await.unwrap();

@@ -19,7 +19,7 @@ use protocol::{ChunkIndex, Lease, Offset, Request, Sequence, Version, WriterId};
 use rpc::{Connection, Identity, Pending};
 use runtime::sleep;
 use sim_runtime::DiskLatency;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -35,17 +35,12 @@ fn set_trap_on(mut settings: Settings, story: impl AsyncFn(&Cluster) + Copy + 's
     settings.chunkserver.store.cache_bytes = 0;
     for seed in 0..5 {
         let settings = settings.clone();
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, settings).await;
-            let operator = cluster.operator.clone();
-            let telling = async move {
-                sleep(2 * SECOND).await;
-                story(&cluster).await;
-                cluster.expect_no_alarm();
-                cluster.world.network().heal();
-                cluster.run_liveness_phase().await;
-            };
-            operator.run(telling).await;
+        Story::on(settings).seed(seed).run(async move |cluster| {
+            sleep(2 * SECOND).await;
+            story(&cluster).await;
+            cluster.expect_no_alarm();
+            cluster.world.network().heal();
+            cluster.run_liveness_phase().await;
         });
     }
 }

@@ -1,0 +1,76 @@
+//! The start of a scripted run: a cluster on a seed, and a task on the operator's machine that drives it.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::Client;
+use protocol::Offset;
+
+use crate::{Cluster, Settings};
+
+#[derive(Clone)]
+#[must_use]
+pub struct Story {
+    settings: Settings,
+    seed: u64,
+    delay: Option<Duration>,
+    judges_losses: bool,
+    client: fn(&Cluster) -> Client,
+}
+
+impl Story {
+    pub fn on(settings: Settings) -> Self {
+        Self { settings, seed: 0, delay: None, judges_losses: false, client: Cluster::client }
+    }
+
+    pub fn seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
+    /// Lets the cluster run for this long before the story begins.
+    pub fn after(self, delay: Duration) -> Self {
+        Self { delay: Some(delay), ..self }
+    }
+
+    /// Gives the story [`Cluster::operator_client`], in place of [`Cluster::client`].
+    pub fn as_operator(self) -> Self {
+        Self { client: Cluster::operator_client, ..self }
+    }
+
+    /// The story judges for itself what the first file has lost, so the checkers allow that file any loss.
+    pub fn judging_losses(self) -> Self {
+        Self { judges_losses: true, ..self }
+    }
+
+    /// The story damages disks by hand, so it judges the losses, and no server keeps a copy in its cache.
+    pub fn damaging_disks(mut self) -> Self {
+        self.settings.chunkserver.store.cache_bytes = 0;
+        self.judging_losses()
+    }
+
+    /// Runs a story that makes its own clients.
+    pub fn run<T: 'static>(self, story: impl AsyncFnOnce(Rc<Cluster>) -> T + 'static) -> T {
+        sim_runtime::run(self.seed, move |world| async move {
+            let cluster = Cluster::start(&world, self.settings).await;
+            if let Some(delay) = self.delay {
+                runtime::sleep(delay).await;
+            }
+            if self.judges_losses {
+                cluster.release(&cluster.files()[0], Offset(u64::MAX));
+            }
+            cluster.operator.clone().run(async move { story(cluster).await }).await
+        })
+    }
+
+    /// Runs a story, and gives it a client.
+    pub fn tell<T: 'static>(self, story: impl AsyncFnOnce(&Rc<Cluster>, Client) -> T + 'static) -> T {
+        let client = self.client;
+        self.run(async move |cluster| story(&cluster, client(&cluster)).await)
+    }
+
+    /// Tells a story on each seed, so that its tasks run in a different order each time.
+    pub fn tell_each(self, seeds: Range<u64>, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
+        seeds.for_each(|seed| self.clone().seed(seed).tell(story));
+    }
+}
