@@ -1,0 +1,194 @@
+//! Finding, listing and describing files and directories.
+
+use std::sync::Arc;
+
+use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles, Page};
+use protocol::{FileId, FilePath, Refusal};
+
+use super::{File, Node, NodeLocation, ROOT, Totals};
+use crate::sizes::PathHash;
+use crate::{Catalog, Uptime};
+
+/// Bounds the work for one page of a tree's files, which are picked out of all the cluster's.
+const VISITS_PER_PAGE: usize = 100_000;
+
+impl Catalog {
+    pub fn node(&self, id: FileId) -> Option<&Node> {
+        crate::count_visit();
+        self.namespace.get(id)
+    }
+
+    /// The file with this id, even if it is in the trash.
+    pub fn file(&self, id: FileId) -> Option<&File> {
+        self.node(id)?.file.as_ref()
+    }
+
+    /// A file that clients may use.
+    pub fn live_file(&self, id: FileId) -> Result<&File, Refusal> {
+        self.file(id).filter(|_| self.is_within(id, ROOT)).ok_or(Refusal::Removed)
+    }
+
+    /// How many files there are, including those in the trash.
+    pub fn file_count(&self) -> u64 {
+        self.head.file_count
+    }
+
+    /// What has been removed, oldest first, and when each expires.
+    pub fn trash(&self) -> impl DoubleEndedIterator<Item = (Uptime, FileId)> {
+        self.namespace.trash.iter().copied()
+    }
+
+    pub fn resolve(&self, path: &FilePath) -> Result<FileId, Refusal> {
+        self.resolve_from(ROOT, path.names()).ok_or_else(|| Refusal::NotFound(path.clone()))
+    }
+
+    pub(crate) fn resolve_from<'a>(
+        &self,
+        top: FileId,
+        mut names: impl Iterator<Item = &'a str>,
+    ) -> Option<FileId> {
+        names.try_fold(top, |directory, name| self.child(directory, name))
+    }
+
+    /// Checks that `path` still leads to the node that a caller found there (S20).
+    pub fn check_node_at(&self, path: &FilePath, node: FileId) -> Result<(), Refusal> {
+        (self.resolve(path)? == node).then_some(()).ok_or_else(|| Refusal::Replaced(path.clone()))
+    }
+
+    /// The last of the nodes above `path` that exists.
+    pub(crate) fn nearest_directory_above(&self, path: &FilePath) -> FileId {
+        let mut above = path.names();
+        above.next_back();
+        above.try_fold(ROOT, |id, name| self.child(id, name).ok_or(id)).unwrap_or_else(|id| id)
+    }
+
+    pub fn resolve_file(&self, path: &FilePath) -> Result<FileId, Refusal> {
+        let id = self.resolve(path)?;
+        self.file(id).map(|_| id).ok_or_else(|| Refusal::IsADirectory(path.clone()))
+    }
+
+    /// A directory's entries in order of name.
+    pub fn children(&self, directory: FileId, after: Option<&str>) -> impl Iterator<Item = FileId> + use<'_> {
+        self.namespace.children(directory, after)
+    }
+
+    /// A node, and then the directories above it, as far as the root or the trash.
+    pub fn ancestors(&self, id: FileId) -> impl Iterator<Item = FileId> {
+        std::iter::successors(Some(id), |id| match self.node(*id)?.location {
+            NodeLocation::In { directory, .. } => Some(directory),
+            NodeLocation::Root | NodeLocation::Trash { .. } => None,
+        })
+    }
+
+    pub fn is_within(&self, id: FileId, ancestor: FileId) -> bool {
+        self.ancestors(id).any(|above| above == ancestor)
+    }
+
+    /// A node's path, for messages. What is in the trash or in a snapshot goes by the path that it had.
+    pub fn path_of(&self, id: FileId) -> String {
+        if let Some(pin) = self.pins.get(id) {
+            return pin.path.to_string();
+        }
+        let name = |id| match &self.node(id)?.location {
+            NodeLocation::Root => Some(""),
+            NodeLocation::In { name, .. } => Some(&**name),
+            NodeLocation::Trash { path, .. } => Some(path.as_str()),
+        };
+        let mut names: Vec<_> = self.ancestors(id).filter_map(name).collect();
+        names.reverse();
+        if id == ROOT { "/".to_owned() } else { names.join("/") }
+    }
+
+    pub fn stat(&self, path: &FilePath) -> Result<Entry, Refusal> {
+        Ok(self.entry(self.resolve(path)?, |_| PathHash::of(path)))
+    }
+
+    pub fn list(&self, list: &List, limit: usize) -> Result<Page, Refusal> {
+        let directory = self.resolve(&list.path)?;
+        if self.file(directory).is_some() {
+            return Err(Refusal::NotADirectory(list.path.clone()));
+        }
+        let mut children = self.children(directory, list.after.as_deref());
+        let above = PathHash::of(&list.path);
+        let entries =
+            children.by_ref().take(limit).map(|child| self.entry(child, |name| above.join(name))).collect();
+        Ok(Page { entries, more: children.next().is_some() })
+    }
+
+    pub fn list_files(&self, list: &ListFiles, limit: usize) -> Result<FilesPage, Refusal> {
+        let &ListFiles { ref path, node: top, from } = list;
+        self.check_node_at(path, top)?;
+        let mut page = FilesPage {
+            files: Vec::new(),
+            next: None,
+            chunk_size: self.chunk_size(),
+            short_seals: Default::default(),
+        };
+        if self.file(top).is_some() {
+            page.files.push((top, path.clone()));
+            return Ok(page);
+        }
+        let mut visits = 0;
+        for (&id, node) in self.namespace.nodes.range(from..) {
+            if page.files.len() >= limit || visits >= VISITS_PER_PAGE {
+                return Ok(FilesPage { next: Some(id), ..page });
+            }
+            let is_in_tree = self.ancestors(id).inspect(|_| visits += 1).any(|above| above == top);
+            if is_in_tree && node.file.is_some() {
+                page.files.push((id, self.path_of(id).parse().unwrap_or_else(|_| path.clone())));
+            }
+        }
+        Ok(page)
+    }
+
+    /// `path` is given the node's name.
+    fn entry(&self, id: FileId, path: impl FnOnce(&str) -> PathHash) -> Entry {
+        let node = &self.namespace.nodes[&id];
+        let name = match &node.location {
+            NodeLocation::In { name, .. } => name.to_string(),
+            NodeLocation::Root | NodeLocation::Trash { .. } => self.path_of(id),
+        };
+        Entry {
+            id,
+            usage: Some(self.usage(id, path(&name))).into(),
+            name,
+            created: node.created,
+            file: node.file.as_ref().map(|file| self.file_info(id, file)),
+        }
+    }
+
+    pub(crate) fn totals_with_open_chunks(&self, id: FileId, file: &File) -> Totals {
+        let mut totals = file.totals;
+        self.leases_of(id).filter(|it| it.open_chunk.length > 0).for_each(|it| totals.add(&it.open_chunk));
+        totals
+    }
+
+    pub(crate) fn file_info(&self, id: FileId, file: &File) -> FileInfo {
+        let last = self.last_readable_row(id, |_| true);
+        let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.digest()));
+        for grant in self.leases_of(id).filter(|grant| grant.open_chunk.length > 0) {
+            end = end.max(grant.commit);
+        }
+        let last_concurrent = self.concurrent_records(id, self.end_of_held_chunks(id)).next_back();
+        let wide_until = last_concurrent.map(|record| self.chunk_size().start_of(record.lease.chunks.end));
+        let end = Some(end).filter(|end| wide_until.is_none_or(|wide_until| *end > wide_until));
+        let Totals { chunks, records, payload_bytes, saved_bytes, .. } =
+            self.totals_with_open_chunks(id, file);
+        FileInfo {
+            id,
+            start: file.start,
+            end,
+            chunks,
+            records,
+            payload_bytes,
+            saved_bytes,
+            width: self.width(id),
+            was_wide: wide_until.is_some(),
+            numbers: self.numbers_if_caught_up(id).into(),
+        }
+    }
+
+    pub(crate) fn child(&self, directory: FileId, name: &str) -> Option<FileId> {
+        self.namespace.children.get(&(directory, Arc::from(name))).copied()
+    }
+}
