@@ -73,7 +73,7 @@ fn a_record_waits_for_others_only_while_nobody_waits_for_it() {
         let second = appender.append("second").await.unwrap();
         sleep(LINGER).await;
         assert!(first.is_packed_with(&second));
-        assert_eq!(read(&client).await.len(), 38);
+        assert_eq!(read(&client).await.len(), 1 + 36 + 2);
     });
 }
 
