@@ -120,4 +120,6 @@ from 581 ms to 71 ms, and in a shorter variant from 200 ms to 21 ms. Retention a
 | Three of `444491b`, as a release build | 43 to 61 ms | 6.8 to 10.2 s. This code, as a test build, took 9.5 to 12.4 s beside them |
 
 The servers' logs show damage still being discovered for most of that time. The likely cause is that beside appends a scrub pauses for 30 times as long as each read took, and a busy host lengthens every read.
-Whether the gap to `444491b` comes from the build or from the code wasn't settled. Neither the scrubber nor the scenario has been changed.
+Whether the gap to `444491b` comes from the build or from the code wasn't settled. The scenario hasn't been changed.
+
+The pause now counts only the time that a read had the drive, and not its waits for a turn or a thread. At a load average of about 110 that showed no gain: three pairs of runs, side by side, took 5.1 to 7.9 s with it and 5.8 to 6.6 s without. It wasn't tried on a host as starved as the one that failed.

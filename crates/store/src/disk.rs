@@ -287,6 +287,32 @@ impl Disk {
         .await
     }
 
+    /// Like [`transfer`](Self::transfer) for a read, after which a class that gives way pauses. The pause follows from how long
+    /// the read had the drive, and not from its waits for a turn or a thread, which cost appends nothing.
+    pub async fn read_and_pause<F>(
+        self: &Arc<Self>,
+        class: Class,
+        wanted_bytes: usize,
+        begin: impl FnOnce(usize) -> F,
+    ) -> F::Output
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let begin_timed = |granted_bytes| {
+            let reading = begin(granted_bytes);
+            async move {
+                let began = runtime::now();
+                (reading.await, began.elapsed())
+            }
+        };
+        let (read, read_time) = self.transfer(class, Access::Read, wanted_bytes, begin_timed).await;
+        let pause = self.state().queue.pause_after(class, read_time, runtime::now());
+        if !pause.is_zero() {
+            runtime::sleep(pause).await;
+        }
+        read
+    }
+
     pub fn give_turns(self: &Arc<Self>) {
         loop {
             let mut state = self.state();

@@ -222,13 +222,8 @@ impl Pieces {
             let begin = |granted_bytes: usize| async move {
                 open_for_reading(&path, mode).await?.read_at(position, granted_bytes.min(wanted_bytes)).await
             };
-            let began = runtime::now();
-            let part = self.disk.transfer(class, Access::Read, wanted_bytes, begin).await;
+            let part = self.disk.read_and_pause(class, wanted_bytes, begin).await;
             let part = part.map_err(|error| self.note_read_error(name, &error))?;
-            let pause = self.disk.state().queue.pause_after(class, began.elapsed(), runtime::now());
-            if !pause.is_zero() {
-                runtime::sleep(pause).await;
-            }
             range.start = if part.is_empty() { range.end } else { position + part.len() as u64 };
             parts.push(part);
         }

@@ -233,13 +233,7 @@ pub async fn read_one_turn(
         let reading = begin(wanted_bytes.min(disk.config.piece_bytes() as usize));
         return disk.watch(Access::Read, runtime::on_disk_thread(reading)).await;
     }
-    let began = runtime::now();
-    let read = disk.transfer(class, Access::Read, wanted_bytes, begin).await;
-    let pause = disk.state().queue.pause_after(class, began.elapsed(), runtime::now());
-    if !pause.is_zero() {
-        runtime::sleep(pause).await;
-    }
-    read
+    disk.read_and_pause(class, wanted_bytes, begin).await
 }
 
 async fn read_spans(disk: &Disk, spans: &[Span], mode: Mode) -> PartialRead {
