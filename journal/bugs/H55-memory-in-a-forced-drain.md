@@ -72,3 +72,19 @@ One run on a very busy machine left 212 appends unacknowledged for over 10 s. Th
 
 So the old drain is no cure. In 0.1.0 too, a generation of files took about 10 s to remove, where the scenario means 5, so segments were still wholly live when the log's limit forced them to be drained, at 3 to 4 s each.
 Why the removals lag wasn't traced, and neither was the fall from [90 MB/s](../one-log.md).
+
+## Past the limit again, with the drain from memory
+
+CI once had 521 MiB. An allocator that counted showed no leak: at most 305 MiB were in use, of which the runs may be 224. The rest was freed memory that had not gone back yet.
+The allocator held 90 to 170 MiB, and the buffers for direct writes up to 60, since each grows to the longest write that it has carried in 4 s. The program's own pages are 22.
+
+A server now compares its resident memory with the sum of its stores' limits, which is 352 MiB for up to four disks, every 250 ms. While it is past that, the allocator returns pages as soon as they are freed, and idle buffers are unmapped (`tallyfs/src/spare_memory.rs`).
+Doing so always would cost a tenth more CPU, as the table above shows. Smaller runs would cost a spinning disk more seeks.
+
+| On a machine with a load average of about 110 | Peak, MiB | MB/s | Servers' CPU, s |
+|---|---|---|---|
+| Before, two runs beside the next two | 388, 448 | 23, 25 | 27, 29 |
+| **After** | 350, 363 | 24, 25 | 28, 31 |
+| Before, six other runs | 369 to 489 | | |
+
+Tried and dropped: these disks are flash, whose runs take a quarter of the memory, but a flood can keep the probe from showing that for 20 to 60 s. Letting the probe wait 300 ms for a quiet drive, in place of 25, made no difference side by side: both took about 7 s.

@@ -91,19 +91,22 @@ impl Scrape {
     fn describe_process(&mut self) {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         self.registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu.as_secs_f64()));
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let resident_kib = status
-            .lines()
-            .find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next()?.parse::<u64>().ok());
         let open = std::fs::read_dir("/proc/self/fd").ok().map(|entries| entries.count() as u64);
         for (name, help, value) in [
-            ("process_resident_memory_bytes", "Memory in use", resident_kib.map(|kib| kib << 10)),
+            ("process_resident_memory_bytes", "Memory in use", resident_bytes()),
             ("process_open_fds", "Open files and sockets", open),
             ("process_max_fds", "The limit on those", getrlimit(Resource::Nofile).current),
         ] {
             value.inspect(|value| self.registry.register(name, help, ConstGauge::new(*value as f64)));
         }
     }
+}
+
+/// The memory that this process has in use.
+pub fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next())?;
+    Some(kib.parse::<u64>().ok()? << 10)
 }
 
 pub trait Number {

@@ -67,6 +67,11 @@ impl Config {
         }
     }
 
+    /// About the most that the store holds of its replicas' bytes: the cache, the runs and a segment that is being drained.
+    pub fn held_bytes_max(&self) -> u64 {
+        (self.cache_bytes + self.run_bytes) as u64 + self.segment_bytes
+    }
+
     /// The limits for a log on a device of this size. The logs get half of it, which leaves room for their open segments.
     pub(crate) fn with_log_on(self, space: Space) -> Self {
         let share_bytes = space.total_bytes / 2 / self.log_sharer_count;

@@ -57,7 +57,8 @@ pub fn show_drop(preview: &DropPreview) -> String {
     let mut sentences = show_immediate_drop(preview);
     let rule_bytes = preview.retention.and_then(|rule| rule.bytes).filter(|bytes| *bytes > 0);
     if rule_bytes.is_some_and(|bytes| preview.kept_bytes > bytes) {
-        sentences += " These sizes are as appended, but the size to keep counts each file's compressed bytes.";
+        sentences +=
+            " These sizes are as appended, but the size to keep counts each file's compressed bytes.";
     }
     if preview.later_records > 0 {
         let records = show_count(preview.later_records);

@@ -20,6 +20,7 @@ mod progress;
 mod records;
 mod secrets;
 mod signals;
+mod spare_memory;
 mod units;
 
 use std::process::ExitCode;

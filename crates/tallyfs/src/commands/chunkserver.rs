@@ -1,24 +1,17 @@
-use std::cell::Cell;
-use std::convert::Infallible;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use protocol::{Addr, Role};
-use runtime::Instant;
 use tokio::runtime::Handle;
 
 use crate::exit::Exit;
+use crate::spare_memory::{self, HEAP_INTERVAL, collect_own_heap};
 use crate::{Global, node, signals, units};
 
 /// Enough for a gigabyte a second. More would mostly be busy waking each other.
 const THREADS_MAX: NonZero<usize> = NonZero::new(4).unwrap();
-/// How often free memory goes back to the kernel. The allocator does that about as often by itself, while it is busy.
-const PURGE_INTERVAL: Duration = Duration::from_secs(4);
-/// How often a thread that has work frees its heap's unused pages. A disk thread that has none does so by exiting, once
-/// it has been idle for this long, so this must be less than the time between an idle disk's pings.
-const HEAP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Run a storage server, which joins the cluster by itself
 #[derive(clap::Args)]
@@ -106,37 +99,17 @@ impl Chunkserver {
 }
 
 async fn serve(options: chunkserver::StartOptions) -> Result<()> {
+    let disk_count = options.disks.len();
+    let budget_bytes =
+        options.config.store.clone().shared_by(disk_count).held_bytes_max() * disk_count as u64;
     let server = chunkserver::Chunkserver::start_monitored(options, monitor::watch_chunkserver).await?;
     let stop = signals::node_stop_requested()?;
     tracing::info!(addr = %server.addr(), "the chunkserver is listening");
     tokio::select! {
         error = server.failed() => return Err(error.into()),
         () = stop => {}
-        never = return_spare_memory() => match never {},
+        never = spare_memory::keep_returning(budget_bytes) => match never {},
     }
     node::leave_in_time(server.leave()).await;
     Ok(())
-}
-
-/// The allocator gives unused memory back only while it is being asked for more, so a server that fell idle would
-/// keep all that it needed at its busiest.
-async fn return_spare_memory() -> Infallible {
-    loop {
-        runtime::sleep(PURGE_INTERVAL).await;
-        runtime::disk::release_buffers();
-        mimalloc::collect(true);
-    }
-}
-
-/// Each thread has a heap of its own, whose free pages no other thread can give back. Work goes round all the disk
-/// threads that a burst has started, so none of them exits while the server is busy.
-fn collect_own_heap() {
-    thread_local! {
-        static DUE: Cell<Instant> = const { Cell::new(Instant::BOOT) };
-    }
-    let now = runtime::now();
-    if now >= DUE.get() {
-        DUE.set(now + HEAP_INTERVAL);
-        mimalloc::collect(false);
-    }
 }

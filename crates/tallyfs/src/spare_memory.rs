@@ -1,0 +1,54 @@
+//! Giving the memory that a chunkserver has freed back to the kernel.
+//!
+//! Freed pages are kept for a few seconds, since faulting them in again costs a tenth more CPU. They can come to half as much
+//! as is in use, so a server that is past its budget keeps none.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use mimalloc::sys::mi_option_purge_delay;
+use runtime::Instant;
+
+/// How often the server's memory is compared with its budget, and how often spare memory goes back while it is past that.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often free memory goes back otherwise. The allocator does that about as often by itself, while it is busy.
+const PURGE_INTERVAL: Duration = Duration::from_secs(4);
+/// How often a thread that has work frees its heap's unused pages. A disk thread that has none does so by exiting, once
+/// it has been idle for this long, so this must be less than the time between an idle disk's pings.
+pub const HEAP_INTERVAL: Duration = Duration::from_secs(2);
+
+static IS_PAST_BUDGET: AtomicBool = AtomicBool::new(false);
+
+/// The allocator gives unused memory back only while it is being asked for more, so a server that fell idle would
+/// keep all that it needed at its busiest.
+pub async fn keep_returning(budget_bytes: u64) -> Infallible {
+    let usual_delay_ms = mimalloc::option_get(mi_option_purge_delay);
+    let mut purged_at = runtime::now();
+    loop {
+        runtime::sleep(CHECK_INTERVAL).await;
+        let is_past_budget = monitor::resident_bytes().is_some_and(|bytes| bytes > budget_bytes);
+        IS_PAST_BUDGET.store(is_past_budget, Ordering::Relaxed);
+        if is_past_budget || purged_at.elapsed() >= PURGE_INTERVAL {
+            purged_at = runtime::now();
+            runtime::disk::release_buffers();
+            mimalloc::collect(true);
+        }
+        mimalloc::option_set(mi_option_purge_delay, if is_past_budget { 0 } else { usual_delay_ms });
+    }
+}
+
+/// Each thread has a heap of its own, whose free pages no other thread can give back. Work goes round all the disk
+/// threads that a burst has started, so none of them exits while the server is busy.
+pub fn collect_own_heap() {
+    thread_local! {
+        static COLLECTED_AT: Cell<Instant> = const { Cell::new(Instant::BOOT) };
+    }
+    let interval = if IS_PAST_BUDGET.load(Ordering::Relaxed) { CHECK_INTERVAL } else { HEAP_INTERVAL };
+    let now = runtime::now();
+    if now >= COLLECTED_AT.get() + interval {
+        COLLECTED_AT.set(now);
+        mimalloc::collect(false);
+    }
+}
