@@ -19,6 +19,7 @@ pub fn build(workspace: &Workspace) -> Result<()> {
     let options = format!("--locked --zig --compatibility manylinux_{}", GLIBC.replace('.', "_"));
     cmd!(sh, "pip wheel --quiet --no-build-isolation --no-deps --wheel-dir {out} .")
         .env("MATURIN_PEP517_ARGS", options)
+        .env("CARGO_PROFILE_RELEASE_DEBUG", "false")
         .env("CARGO_TARGET_DIR", workspace.target.join("dist-build"))
         .run()?;
     let binary = Path::new("target/wheel-data/scripts/tallyfs");

@@ -10,6 +10,19 @@ use crate::workspace::Workspace;
 pub const CARGO_SUBCOMMANDS: &str = "xtask/requirements.txt";
 pub const INTEROP_REQUIREMENTS: &str = "testing/interop/requirements.txt";
 
+/// Installs the programs that the stage `e2e` runs, and if asked, those that `interop` does.
+pub fn for_tests(workspace: &Workspace, has_interop: bool) -> Result<()> {
+    // Partitions are made with nftables, and the lab cuts the power to ext4 on loop devices.
+    debian_packages(workspace, &["nftables", "iproute2", "e2fsprogs", "mount", "curl"]);
+    if has_interop {
+        debian_packages(workspace, &["chromium", "systemd", "syslog-ng-core", "syslog-ng-mod-http"]);
+        prometheus(workspace);
+        debian_kafka_clients(workspace);
+        built_kafka_clients(workspace)?;
+    }
+    Ok(())
+}
+
 /// Installs the Debian packages that are missing, if that needs no password. Otherwise it warns and carries on: a test
 /// whose program is missing is skipped loudly, or fails if `CI=true`.
 pub fn debian_packages(Workspace { sh, .. }: &Workspace, packages: &[&str]) {
@@ -44,7 +57,12 @@ pub fn python_packages(workspace: &Workspace, requirements: &str) -> Result<()> 
     }
     sh.set_var("PATH", format!("{}/bin:{}", venv.display(), std::env::var("PATH")?));
     sh.set_var("PIP_DISABLE_PIP_VERSION_CHECK", "1");
-    Ok(cmd!(sh, "{venv}/bin/pip install --quiet --requirement {requirements}").run()?)
+    Ok(pip(workspace, requirements).run()?)
+}
+
+/// The command that adds a file of requirements to the virtual environment of [`python_packages`].
+pub fn pip<'a>(Workspace { sh, target, .. }: &'a Workspace, requirements: &str) -> Cmd<'a> {
+    cmd!(sh, "{target}/venv/bin/pip install --quiet --requirement {requirements}")
 }
 
 /// The command that builds this checkout's Python package under a cargo `profile`, and installs it beside
@@ -79,22 +97,22 @@ pub fn debian_kafka_clients(workspace @ Workspace { sh, target, .. }: &Workspace
     }
 }
 
-/// The commands that put Kafka's clients for Java and Go in `target/kafka`, each with a name. One whose build tool is missing is
-/// left out, and its tests are then skipped loudly.
-pub fn built_kafka_clients(Workspace { sh, target, .. }: &Workspace) -> Vec<(&'static str, Cmd<'_>)> {
+/// Puts Kafka's clients for Java and Go in `target/kafka`. One whose build tool is missing is left out, and its tests are
+/// then skipped loudly.
+fn built_kafka_clients(Workspace { sh, target, .. }: &Workspace) -> Result<()> {
     let sources = "testing/interop/kafka-clients";
     let copy = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies";
     let jars = |name| {
         cmd!(sh, "mvn -B -q -f {sources}/{name}.pom.xml {copy} -DoutputDirectory={target}/kafka/{name}")
     };
-    let mut commands = Vec::new();
     if cmd!(sh, "mvn --version").ignore_stderr().read().is_ok() {
-        commands.extend([("install-kafka-tools", jars("tools")), ("install-kafka-spark", jars("spark"))]);
+        jars("tools").run()?;
+        jars("spark").run()?;
     }
     if cmd!(sh, "go version").ignore_stderr().read().is_ok() {
-        commands.push(("install-franz-go", cmd!(sh, "go build -C {sources}/go -o {target}/kafka/franz")));
+        cmd!(sh, "go build -C {sources}/go -o {target}/kafka/franz").run()?;
     }
-    commands
+    Ok(())
 }
 
 fn unpack_debian_packages(sh: &Shell, packages: &[&str], into: &Path) -> Result<()> {

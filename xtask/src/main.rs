@@ -33,6 +33,12 @@ enum Task {
     Mutants(mutants::Options),
     /// Run the coverage-guided fuzzers, and minimise their corpus
     Fuzz(fuzz::Options),
+    /// Install the programs that the stage `e2e` runs
+    Install {
+        /// Also those that the stage `interop` runs
+        #[arg(long)]
+        interop: bool,
+    },
     /// Build the previous release's binary from the repository's history, and print its path
     PreviousRelease,
     /// Build a manylinux wheel, a tarball and a Debian package in target/dist
@@ -54,6 +60,7 @@ fn main() -> Result<()> {
         }
         Task::Mutants(options) => mutants::run(&workspace, &options),
         Task::Fuzz(options) => fuzz::run(&workspace, &options),
+        Task::Install { interop } => install::for_tests(&workspace, interop),
         Task::PreviousRelease => previous_release::build(&workspace),
         Task::Dist => dist::build(&workspace),
         Task::Bench(benchmark) => benchmark.run(&workspace),

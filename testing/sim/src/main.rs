@@ -9,6 +9,10 @@ use clap::Parser;
 use tallyfs_sim::marks;
 use tallyfs_sim::sweep::{Totals, sweep};
 
+/// The system's allocator takes a tenth of a simulated run's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs a whole Tallyfs cluster in one thread, under faults drawn from a seed, and checks its promises.
 #[derive(Parser)]
 enum Command {

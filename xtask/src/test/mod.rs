@@ -1,20 +1,20 @@
-//! The test suite, whole or in part.
-//!
-//! The suite first builds everything, and then runs its tests in lanes that share no cores. So no compiler, seed or
-//! model competes with a test that runs in real time.
+//! The test suite, whole or in part: its stages, and the commands that they run.
 
+mod cores;
 mod job;
+mod schedule;
 mod tally;
 
 use std::path::PathBuf;
-use std::thread;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use clap::ValueEnum;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use xshell::cmd;
 
+use self::cores::Cores;
 use self::job::Job;
+use self::schedule::{Lanes, Schedule, Sequence};
 use self::tally::Tally;
 use crate::workspace::Workspace;
 use crate::{install, mutants, previous_release};
@@ -23,7 +23,7 @@ use crate::{install, mutants, previous_release};
 pub struct Options {
     /// [default: all]
     stages: Vec<Stage>,
-    /// Only the lints, the quick tests and 250 seeds. Run this before each commit
+    /// Only the lints, the quick tests and 260 seeds. Run this before each commit
     #[arg(long, conflicts_with = "stages")]
     quick: bool,
     /// Passed on to nextest or pytest
@@ -39,6 +39,8 @@ enum Stage {
     Dependencies,
     /// Every Rust test that is in no other stage
     Quick,
+    /// The simulator's scripted runs of the whole cluster
+    Stories,
     /// The examples in the API documentation
     Doctests,
     /// Each known bug is put back, and must be caught
@@ -47,7 +49,7 @@ enum Stage {
     Seeds,
     /// The other targets named `slow_*`: the model, and the fuzzers' corpus
     Slow,
-    /// Each coverage mark was reached by a test of the stages `quick`, `slow` and `seeds`, so name those too
+    /// Each coverage mark was reached by a test of the stages `quick`, `stories`, `slow` and `seeds`, so name those too
     Marks,
     /// The targets named `e2e`: the command line and the lab's scenarios, on real processes
     E2e,
@@ -57,12 +59,9 @@ enum Stage {
     Interop,
 }
 
-/// Each lane's share of the cores, and the stages that it runs one after another.
-const LANES: [(usize, &[Stage]); 3] = [
-    (4, &[Stage::Quick, Stage::Doctests, Stage::Mutants, Stage::Slow, Stage::Seeds, Stage::Marks]),
-    (3, &[Stage::E2e]),
-    (1, &[Stage::Interop, Stage::Scale]),
-];
+/// The stages that watch no clock, other than the seeds.
+const COMPUTING_STAGES: [Stage; 5] =
+    [Stage::Quick, Stage::Stories, Stage::Doctests, Stage::Mutants, Stage::Slow];
 const QUICK_STAGES: [Stage; 3] = [Stage::Lints, Stage::Quick, Stage::Seeds];
 /// Seeds are counted by the core, and `--quick` runs those of this many.
 const QUICK_SEED_CORES: usize = 2;
@@ -77,13 +76,18 @@ const CLIPPY: &str =
     "clippy --workspace --all-targets --features tallyfs-python/extension --locked -- --deny warnings";
 
 pub fn run(workspace: &Workspace, options: &Options) -> Result<()> {
-    let suite = Suite { workspace, options, cores: cores()?, tally: Tally::new() };
+    let suite = Suite { workspace, options, cores: Cores::available()?, tally: Tally::new() };
     install::python_packages(workspace, install::CARGO_SUBCOMMANDS)?;
     mutants::check_anchors(workspace)?;
     workspace.sh.remove_path(suite.reached_marks())?;
-    suite.build()?;
-    if !suite.tally.has_failed_build() {
-        suite.test()?;
+    workspace.sh.set_var("CARGO_PROFILE_RELEASE_DEBUG", "false");
+    let lanes = suite.lanes();
+    let mut schedule = suite.builds()?;
+    suite.add_tests(&mut schedule, &lanes)?;
+    if suite.is_on_large_machine() {
+        schedule.run_side_by_side(&suite.cores, &lanes);
+    } else {
+        schedule.run_in_turn();
     }
     suite.tally.finish()
 }
@@ -91,7 +95,7 @@ pub fn run(workspace: &Workspace, options: &Options) -> Result<()> {
 struct Suite<'a> {
     workspace: &'a Workspace,
     options: &'a Options,
-    cores: Vec<usize>,
+    cores: Cores,
     tally: Tally,
 }
 
@@ -101,111 +105,132 @@ impl Suite<'_> {
         named.is_empty() || named.contains(&stage)
     }
 
+    fn includes_any(&self, stages: &[Stage]) -> bool {
+        stages.iter().any(|stage| self.includes(*stage))
+    }
+
     /// The file in which simulated runs list the coverage marks that they reach.
     fn reached_marks(&self) -> PathBuf {
         job::logs(self.workspace).join("reached-marks.txt")
     }
 
     fn is_on_large_machine(&self) -> bool {
-        self.cores.len() >= LARGE_MACHINE_CORES
+        self.cores.all.len() >= LARGE_MACHINE_CORES
     }
 
-    /// Optimisation halves the cost of a seed. Seeds are counted by the core, so only a large machine saves more by it
+    /// Optimisation saves a third of the cost of a seed. Seeds are counted by the core, so only a large machine saves more by it
     /// than the second build takes.
     fn targets(&self, stage: Stage) -> &'static [&'static str] {
         let are_seeds_many = self.is_on_large_machine() && !self.options.quick;
         if stage == Stage::Seeds && are_seeds_many { OPTIMISED_SEEDS } else { WORKSPACE }
     }
 
-    /// Builds, lints and installs side by side. Cargo locks its directory, so each build has one of its own.
-    fn build(&self) -> Result<()> {
+    fn lanes(&self) -> Lanes<'_> {
+        use Stage::*;
+        let all = &self.cores.all;
+        if !self.is_on_large_machine() {
+            return Lanes { computing: all, e2e: all, interop: all };
+        }
+        let has_computing =
+            self.includes_any(&COMPUTING_STAGES) || self.includes_any(&[Lints, Dependencies, Seeds, Marks]);
+        Lanes::divide(all, has_computing, self.includes(E2e), self.includes_any(&[Interop, Scale]))
+    }
+
+    /// The builds, lints and installations. Cargo locks its directory, so each build has one of its own.
+    fn builds(&self) -> Result<Schedule<'_>> {
         use Stage::*;
         let (workspace, tally) = (self.workspace, &self.tally);
         let (sh, xtask) = (&workspace.sh, std::env::current_exe()?);
         let job = |name, command| Job::new(workspace, name, command);
-        thread::scope(|scope| {
-            let start =
-                |jobs: Vec<Job>| drop(scope.spawn(|| jobs.into_iter().for_each(|job| job.run(tally))));
-            for (name, targets) in [("build", WORKSPACE), ("build-seeds", OPTIMISED_SEEDS)] {
-                let users = [Quick, Doctests, Seeds, Slow, E2e, Scale, Interop];
-                if users.into_iter().any(|stage| self.includes(stage) && self.targets(stage) == targets) {
-                    start(vec![job(name, cmd!(sh, "cargo test {targets...} --no-run --quiet")).builds()]);
-                }
+        let sequence = |jobs: Vec<Job>| {
+            Sequence::from_iter(jobs.into_iter().map(|job| Box::new(|| job.run(tally)) as _))
+        };
+        let build = |name, command| sequence(vec![job(name, command).builds()]);
+        let mut schedule = Schedule::default();
+
+        let are_seeds_optimised = self.includes(Seeds) && self.targets(Seeds) == OPTIMISED_SEEDS;
+        if are_seeds_optimised {
+            let cargo = cmd!(sh, "cargo test {OPTIMISED_SEEDS...} --no-run --quiet");
+            schedule.seeds_build = build("build-seeds", cargo);
+        }
+        if self.includes_any(&[Quick, Stories, Doctests, Slow, E2e, Scale, Interop])
+            || (self.includes(Seeds) && !are_seeds_optimised)
+        {
+            schedule
+                .first_builds
+                .push(build("build", cmd!(sh, "cargo test {WORKSPACE...} --no-run --quiet")));
+        }
+        if self.includes(E2e) {
+            schedule.first_builds.push(build("build-previous", cmd!(sh, "{xtask} previous-release")));
+        }
+        if self.includes(Mutants) {
+            schedule.other_builds.push(build("build-mutants", cmd!(sh, "{xtask} mutants --no-run")));
+        }
+        if self.includes(Lints) {
+            let cargo = || cmd!(sh, "cargo --quiet").env("CARGO_TARGET_DIR", workspace.target.join("lints"));
+            let doc = "doc --no-deps --locked --package tallyfs-client".split(' ');
+            schedule.other_builds.push(sequence(vec![
+                job("format", cmd!(sh, "cargo fmt --all --check")),
+                job("ruff", cmd!(sh, "ruff check --no-cache")),
+                job("clippy", cargo().args(CLIPPY.split(' '))),
+                job("documentation", cargo().args(doc).env("RUSTDOCFLAGS", "--deny warnings")),
+            ]));
+        }
+        if self.includes(Dependencies) {
+            let deny = cmd!(sh, "cargo-deny --locked check licenses bans sources");
+            schedule.other_builds.push(sequence(vec![job("dependencies", deny)]));
+        }
+        if self.includes_any(&[E2e, Interop]) {
+            let more = self.includes(Interop).then_some("--interop");
+            schedule.first_builds.push(sequence(vec![job("install", cmd!(sh, "{xtask} install {more...}"))]));
+        }
+        if self.includes(Interop) {
+            // Both builds run pip, so they wait for this.
+            let pip = job("install-python", install::pip(workspace, install::INTEROP_REQUIREMENTS)).builds();
+            let installed = Arc::new(LazyLock::new(|| pip.run(tally)));
+            let wheel =
+                install::wheel(workspace, "dev").env("CARGO_TARGET_DIR", workspace.target.join("wheel"));
+            let wheel = wheel.env("CARGO_PROFILE_DEV_DEBUG", "false");
+            for mut jobs in [build("build-wheel", wheel), build("build-dist", cmd!(sh, "{xtask} dist"))] {
+                let installed = installed.clone();
+                jobs.insert(0, Box::new(move || *LazyLock::force(&installed)));
+                schedule.interop_builds.push(jobs);
             }
-            if self.includes(Mutants) {
-                start(vec![job("build-mutants", cmd!(sh, "{xtask} mutants --no-run")).builds()]);
-            }
-            if self.includes(E2e) {
-                start(vec![job("build-previous", cmd!(sh, "{xtask} previous-release")).builds()]);
-            }
-            if self.includes(Lints) {
-                let cargo =
-                    || cmd!(sh, "cargo --quiet").env("CARGO_TARGET_DIR", workspace.target.join("lints"));
-                let doc = "doc --no-deps --locked --package tallyfs-client".split(' ');
-                start(vec![
-                    job("format", cmd!(sh, "cargo fmt --all --check")),
-                    job("ruff", cmd!(sh, "ruff check --no-cache")),
-                    job("clippy", cargo().args(CLIPPY.split(' '))),
-                    job("documentation", cargo().args(doc).env("RUSTDOCFLAGS", "--deny warnings")),
-                ]);
-            }
-            if self.includes(Dependencies) {
-                start(vec![job("dependencies", cmd!(sh, "cargo-deny --locked check licenses bans sources"))]);
-            }
-            if self.includes(Interop) {
-                install::python_packages(workspace, install::INTEROP_REQUIREMENTS)?;
-                let wheel = install::wheel(workspace, "dev");
-                start(vec![
-                    job("build-wheel", wheel.env("CARGO_TARGET_DIR", workspace.target.join("wheel")))
-                        .builds(),
-                ]);
-                start(vec![job("build-dist", cmd!(sh, "{xtask} dist")).builds()]);
-                install::debian_packages(
-                    workspace,
-                    &["chromium", "curl", "systemd", "syslog-ng-core", "syslog-ng-mod-http"],
-                );
-                install::prometheus(workspace);
-                install::debian_kafka_clients(workspace);
-                let clients = install::built_kafka_clients(workspace).into_iter();
-                start(clients.map(|(name, command)| job(name, command)).collect());
-            }
-            if self.includes(E2e) || self.includes(Interop) {
-                // Partitions are made with nftables, and the lab cuts the power to ext4 on loop devices.
-                install::debian_packages(workspace, &["nftables", "iproute2", "e2fsprogs", "mount", "curl"]);
-            }
-            Ok(())
-        })
+        }
+        Ok(schedule)
     }
 
-    fn test(&self) -> Result<()> {
-        let is_wanted = |(_, stages): &&(usize, &[Stage])| stages.iter().any(|stage| self.includes(*stage));
-        let (shares, lanes): (Vec<_>, Vec<_>) = LANES.iter().filter(is_wanted).copied().unzip();
-        let jobs = |stages: &[Stage], cores: usize| -> Result<Vec<Job>> {
-            let stages = stages.iter().filter(|stage| self.includes(**stage));
-            stages.map(|stage| self.job(*stage, cores)).collect()
-        };
-        let tally = &self.tally;
-        if !self.is_on_large_machine() {
-            let mut stages = lanes.concat();
-            if stages.contains(&Stage::Marks) {
-                stages.retain(|stage| *stage != Stage::Marks);
-                tally.skip(format!(
-                    "marks: some are reached only by the seeds of {LARGE_MACHINE_CORES} cores"
-                ));
-            }
-            jobs(&stages, self.cores.len())?.into_iter().for_each(|job| job.run(tally));
-            return Ok(());
+    fn add_tests<'a>(&'a self, schedule: &mut Schedule<'a>, lanes: &Lanes) -> Result<()> {
+        schedule.e2e = self.tests(&[Stage::E2e], lanes.e2e)?;
+        if self.includes(Stage::E2e) {
+            // Otherwise the builds' files would be written back while the first tests wait for their syncs.
+            let Self { workspace: Workspace { sh, target, .. }, tally, .. } = self;
+            let sync = Job::new(self.workspace, "sync", cmd!(sh, "sync --file-system {target}")).builds();
+            schedule.e2e.insert(0, Box::new(|| sync.run(tally)));
         }
-        thread::scope(|scope| {
-            for (stages, cores) in lanes.into_iter().zip(divide(&self.cores, &shares)) {
-                let jobs = jobs(stages, cores.len())?;
-                scope.spawn(move || {
-                    keep_to(cores);
-                    jobs.into_iter().for_each(|job| job.run(tally));
-                });
-            }
-            Ok(())
-        })
+        schedule.interop = self.tests(&[Stage::Interop, Stage::Scale], lanes.interop)?;
+        schedule.computing = self.tests(&COMPUTING_STAGES, lanes.computing)?;
+        schedule.seeds = self.tests(&[Stage::Seeds], lanes.computing)?;
+        if self.is_on_large_machine() {
+            schedule.last = self.tests(&[Stage::Marks], lanes.computing)?;
+        } else if self.includes(Stage::Marks) {
+            self.tally
+                .skip(format!("marks: some are reached only by the seeds of {LARGE_MACHINE_CORES} cores"));
+        }
+        Ok(())
+    }
+
+    fn tests(&self, stages: &[Stage], cores: &[usize]) -> Result<Sequence<'_>> {
+        let (tally, mut jobs) = (&self.tally, Sequence::new());
+        for stage in stages.iter().filter(|stage| self.includes(**stage)) {
+            let job = self.job(*stage, cores.len())?;
+            jobs.push(Box::new(|| {
+                if !tally.has_failed_build() {
+                    job.run(tally);
+                }
+            }));
+        }
+        Ok(jobs)
     }
 
     fn job(&self, stage: Stage, cores: usize) -> Result<Job> {
@@ -222,7 +247,7 @@ impl Suite<'_> {
             let (targets, threads) = (self.targets(stage), tests_at_once.to_string());
             let run = cmd!(sh, "cargo-nextest nextest run {targets...} --cargo-quiet --profile {name}");
             // The simulator's seeds are counted by the machine's cores, and not by the lane's.
-            let seed_cores = if self.options.quick { QUICK_SEED_CORES } else { self.cores.len() };
+            let seed_cores = if self.options.quick { QUICK_SEED_CORES } else { self.cores.all.len() };
             let run = run.args(["--test-threads", &threads]).env("MACHINE_CORES", seed_cores.to_string());
             let run = run.env("SIM_MARKS", self.reached_marks());
             job(run.args(arguments))
@@ -232,8 +257,9 @@ impl Suite<'_> {
         let clusters_at_once = (cores * 2 / 3).max(2);
         Ok(match stage {
             Stage::Lints | Stage::Dependencies => unreachable!("they run beside the builds"),
-            Stage::Quick | Stage::Seeds | Stage::Slow => nextest(cores),
-
+            Stage::Quick | Stage::Stories | Stage::Slow => nextest(cores),
+            // Each sweep has a thread for every core.
+            Stage::Seeds => nextest(2),
             Stage::E2e => nextest(clusters_at_once),
             Stage::Doctests => job(cmd!(sh, "cargo test --workspace --locked --doc --no-fail-fast --quiet")),
             Stage::Mutants => job(sh.cmd(std::env::current_exe()?).arg("mutants")),
@@ -249,34 +275,5 @@ impl Suite<'_> {
                     .reports_to(report)
             }
         })
-    }
-}
-
-/// The cores that this process may use: no more of them than a container's quota pays for.
-fn cores() -> Result<Vec<usize>> {
-    let (allowed, count) = (sched_getaffinity(None)?, thread::available_parallelism()?.get());
-    Ok((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).take(count).collect())
-}
-
-/// Divides all of `cores` in proportion to `shares`.
-fn divide<'a>(cores: &'a [usize], shares: &[usize]) -> Vec<&'a [usize]> {
-    let start = |lane| cores.len() * shares[..lane].iter().sum::<usize>() / shares.iter().sum::<usize>();
-    (0..shares.len()).map(|lane| &cores[start(lane)..start(lane + 1)]).collect()
-}
-
-/// Confines this thread, and every process that it starts, to `cores`.
-fn keep_to(cores: &[usize]) {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|core| set.set(*core));
-    sched_setaffinity(None, &set).expect("this process may use these cores");
-}
-
-#[test]
-fn every_core_is_in_one_lane_and_every_lane_has_two() {
-    for count in LARGE_MACHINE_CORES..200 {
-        let cores = Vec::from_iter(0..count);
-        let lanes = divide(&cores, &LANES.map(|(share, _)| share));
-        assert_eq!(lanes.concat(), cores);
-        assert!(lanes.iter().all(|lane| lane.len() >= 2), "{lanes:?}");
     }
 }

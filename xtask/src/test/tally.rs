@@ -96,7 +96,7 @@ impl Tally {
         outcome.skipped.iter().for_each(|what| println!("SKIPPED {what}"));
         outcome.failed.iter().for_each(|what| println!("FAILED {what}"));
         if has_failed_build {
-            println!("No test was run, because a build failed.");
+            println!("No stage was started after a build had failed.");
         }
         println!("{}", outcome.summary());
         if !outcome.failed.is_empty() {

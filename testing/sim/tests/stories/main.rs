@@ -49,3 +49,7 @@ mod traps;
 mod unreadable_frames;
 mod upgrades;
 mod witnesses;
+
+/// The system's allocator takes a tenth of a simulated run's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
