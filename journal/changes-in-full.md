@@ -420,7 +420,7 @@ These are the changes since commit `15503e8`, whose nodes can't be mixed with ne
 - Rot that is found on a disk has the rest of that disk scrubbed at once.
 - `cat --at OFFSET`, and the gateway's `?at=`, give the one record that was acknowledged at an offset.
 - `trim` and `retention` say how much would be left.
-- Slowness no longer causes a failover, short of [the last resorts](../docs/protocol.md#failover). A slow server, or a primary that only a client can't reach, has its leases handed over, and a brief silence takes two witnesses.
+- Slowness no longer causes a failover, short of [the last resorts](../docs/recovery.md#failover). A slow server, or a primary that only a client can't reach, has its leases handed over, and a brief silence takes two witnesses.
   [Six timeouts](../docs/guide/operations.md#how-soon-a-failure-is-noticed) are flags of `chunkserver` and `coordinator`.
 - A hand-over grants the next leases at once, so writers no longer wait for the old lease's queue to drain, unless the cluster is overloaded. Readers wait for it instead.
 - Leases are moved off a disk that is busy while others have room. The metric `lease_rebalances_total` counts them.

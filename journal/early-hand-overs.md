@@ -69,7 +69,7 @@ In the reshuffle, 3,000 writers offer 225 MB/s to 300 files for 8 s, and their p
 | Failovers | 62, 0, 0 | 3, 0, 0 |
 
 Closing won each of those pairs, but the runs differ more than the two sides do, and **the second sitting went the other way**. The load generator was starved in all six of its runs, and all three that closed early collapsed, with 178 to 204 failovers.
-Two of them hadn't acknowledged every record, nor repaired every chunk, 4 s after the load ended. One of the three that drained first collapsed too, with 155 failovers. Both sittings ran before [the failure detector](../docs/protocol.md#failover) replaced the older rules.
+Two of them hadn't acknowledged every record, nor repaired every chunk, 4 s after the load ended. One of the three that drained first collapsed too, with 155 failovers. Both sittings ran before [the failure detector](../docs/recovery.md#failover) replaced the older rules.
 In a third, with that detector and at a load of 116 to 174, all six reshuffles left records unacknowledged on both sides, with no failover and for a reason that wasn't traced, and the generator was a limit in every cold start. No run lost or reordered a record.
 
 It isn't known whether closing makes such a collapse likelier. It could: the typical delay is zero until primaries have reported, so at a cold start nothing holds closing back.

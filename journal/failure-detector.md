@@ -2,7 +2,7 @@
 
 **Chosen.** Only silence fences a lease. One adaptive timeout, `runtime::FailureDetector`, judges the silence of a peer, a connection or a disk, in servers and in clients.
 A brief silence, or a client's word, needs a second witness. The only back-off left is that of the suspected server. Whatever still answers is left by hand-over,
-when placement finds it slow. [protocol.md](../docs/protocol.md#failover) has the rules and their times.
+when placement finds it slow. [recovery.md](../docs/recovery.md#failover) has the rules and their times.
 
 ## The problem
 
@@ -104,3 +104,34 @@ A draft of those two offered slower disks nearly all that they could carry, and 
 - **The watchdog sees only the second of the identity file's two syncs, or of an index's.** The first, with a large commit group behind it, once outlasted the timeout on a starved machine with syncs of 500 ms.
 - **One call that never returns,** on a disk that finishes others, holds its lease for 8 s, unless the disk falls silent meanwhile. Such a replica used to be fenced after 0.7 s. At first it took a minute, by when writers had given up, so the watchdog now knows its oldest sync.
 - **A black-holed connection** takes 2 s to notice, where it used to take 0.7.
+
+## Every timeout, as of 0.2.0
+
+| What is watched | The minimum | What follows |
+|---|---|---|
+| A peer's process, by keepalives | None, if the connection is reset | The peer is *gone*, and the lease is fenced |
+| | 150 ms | The peer is also pinged on a new connection. If no batch or reply has come from it for as long either, it is *late*. A server that shares 40 records a second with it reports that. If two servers do, all of the peer's leases are fenced |
+| | 250 ms more | The peer is *silent*, whatever else it sends, and one report fences the lease. A peer whose machine has accepted a new connection gets 700 ms in all for its first answer on it |
+| A connection that carries batches, by its replies. A probe follows any batch that has waited 100 ms | 2 s | The connection is closed, and its leases are fenced |
+| A disk that has calls pending, by the calls that finish | 0.4 s, which doesn't adapt | The disk is *stalled*. Its server says so at once, and new leases and copies avoid it |
+| | 0.65 s | The disk is *silent*. While a write is pending, reads get the writes' timeout, since they may be waiting behind it. A primary learns of it by the probe, and has the lease fenced if another replica is getting on with its batches |
+| | 8 s, which doesn't adapt. The same goes for one sync that takes 8 s, or one read that takes 64 s, while other calls finish | The disk is *hung*, and counts as failed until every call has returned and a test write succeeds. A live replica (S10) on it gives up its unfinished syncs, never acknowledges them, and answers the fence. An idle disk is pinged every 3 s |
+| A primary, by a writer that has had no acknowledgement for 300 ms | 250 ms, and 250 more | The leader has the lease handed over to another primary, at a limited rate. It fences the lease only if the writer reports again, and the primary has been silent to the leader too |
+| The same, if the primary's machine accepts the writer's new connections | 5 s, which doesn't adapt, after up to 5 s for the handshake of the writer's own connection | The same. Until then the writer keeps its connections, unless its lease has ended, since the primary may only be behind with handshakes. A paused one is left to its secondaries. Meanwhile the writer opens and resets a bare TCP connection, twice a second at most, and reports the primary if its machine answers neither of two in 500 ms |
+| The same, if the primary answers pings but the writer's connection has brought nothing for 1 s | 1 s, for an echo of 10 KiB | If the echo is lost and the next ping is answered, the path drops full packets. The leader has the lease handed over |
+
+A keepalive is repeated while it is unanswered, so one lost packet isn't silence. The second witness guards against a faulty link or observer, and not against a liar,
+since chunkservers trust each other and any of them can report a lease's server gone. The leader also fences a lease when one of its servers misses heartbeats for 3 s, is silent for 0.3 s
+when told of the lease, or doesn't acknowledge a hand-over in 5 s. As a last resort, a lease is fenced if any one batch takes a minute, or its drain takes 30 s.
+A closed lease has only 15 s to drain, since its readers are waiting for its seal.
+A leader that is itself behind lengthens the 3 s and the 0.3 s by four times its own longest recent wait, so that it doesn't take its lateness for a server's silence.
+
+**There is one back-off, and it belongs to the server.** The suspect of a failed lease is excluded from new leases for 1 s, doubling to a minute. Faults can be one-way, so any server is
+excluded from its third failed lease in a row, whomever it reports. If a suspect is given a lease within about two minutes, being late doesn't end that lease, and it has longer to acknowledge it. If it is given one
+while excluded, for lack of other servers, neither does silence, for up to 3 s.
+
+Waiting clients learn of the new primary by a long poll on the coordinator, not by timing out. A false alarm costs a short chunk, and resent records. A reader that can't reach a primary
+moves no lease: it has the leader ask the primary for the commit mark, as do its client's other readers for the next 10 s, and reads from the secondaries.
+
+A lease that has been unused for a second sends keepalives only every five, until its next append or read, which sends one at
+once. Only the first secondary keeps watching the primary as before, since an append to a silent primary is seen by nobody.

@@ -1,7 +1,7 @@
 # Fuzzing
 
 **Chosen:** libFuzzer through `libfuzzer-sys`, on stable Rust with no sanitizer, and with coverage counters in our own crates only. Values are drawn
-through serde, and bytes are valid ones with edits. [docs/internals/fuzzing.md](../docs/internals/fuzzing.md) describes the nine targets.
+through serde, and bytes are valid ones with edits. [docs/internals/testing.md](../docs/internals/testing.md#fuzzing) describes the nine targets.
 
 ## The first runs
 

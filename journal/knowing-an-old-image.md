@@ -1,6 +1,6 @@
 # Knowing an old image
 
-Each disk saves a stamp that keeps rising, and the catalog records it. A disk that registers with a lower stamp is an old image: its frames count in a seal, and its denial doesn't ([S10](../docs/protocol.md#knowing-an-old-image)).
+Each disk saves a stamp that keeps rising, and the catalog records it. A disk that registers with a lower stamp is an old image: its frames count in a seal, and its denial doesn't ([S10](../docs/recovery.md#knowing-an-old-image)).
 
 ## The problem
 

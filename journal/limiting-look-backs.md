@@ -42,7 +42,7 @@ at a hand-over had its old lease's last mark as its bound, with nothing after it
 
 A record whose every send was refused has no copy, so it is now sent as a first send, and a hand-over costs readers nothing. And the defence now goes back only to the start of the gap that it is in, which reads no bytes.
 
-[The model of wide files](../docs/internals/model.md#wide-files) has sends that are refused or lost, and the primary's removal of a mark. The promises hold in 1.6 million states of one writer and three leases.
+[The model of wide files](../docs/internals/testing.md#the-model) has sends that are refused or lost, and the primary's removal of a mark. The promises hold in 1.6 million states of one writer and three leases.
 A record is delivered twice if a refusal clears the bound of a record that an earlier lease stored, or if the primary also unmarks a bound just below its lease.
 
 ## The table of writers

@@ -60,3 +60,16 @@ It assumes that the servers which stay silent saw no more than the margin beyond
 more than two silent. Offsets have no such bound, since one entry can skip 32,768 chunks of a 32-bit index. They leap a chunk
 for each entry, which is ample and isn't a proof. Lost chunks aren't put back in their files: nothing says where their
 leases were sealed. The simulator doesn't run any of this; `crates/tallyfs/tests/e2e/recovery.rs` does, on real processes.
+
+## Finer points of S17 and S19, as of 0.2.0
+
+A member also saves its commit index, and stops rather than follow a leader that lacks a committed entry. So that it can tell, a restarted member
+skips a random number of terms if some quorum has no running member. Members draw that number from their processes' ids, so that they agree on it. A snapshot comes with the first and last committed entry of each of the group's recent terms, and those on both sides of earlier skips. Its receiver keeps them.
+A member checks a leader's ids against all of those. It never takes up a vote for itself that it didn't cast, since that is another history's: it goes on to the next term.
+A leader proposes nothing until its term's blank entry is committed, so a member that holds the entry after that one knows that much without being told.
+The leader saves its commit index before it confirms a change to the namespace, a setting or a token, unless its disk takes over 100 ms. A follower may not know that its last entries were committed,
+and a snapshot's terms may not reach back far enough. So before a member lets a leader replace entries from before such a skip, or can't tell whether it does, it keeps a copy of its directory, and `status` names the copy until it is removed: in a notice if the history has passed the check of S19, and otherwise in an alarm.
+It does without the copy if its last change is newer than every log in the poll that ended its own restart, and every member still answers as the process that answered that poll. No disk can then have gone back since the change was made.
+No copy is needed if the leader's log shows that an ordinary election replaced those entries before the skip.
+
+Each log position says how many servers had joined by then, so the servers that only the lost history knew count as unaudited until they return, or are forgotten.

@@ -66,3 +66,28 @@ fake chunkservers take real leases, which are released 512 chunks at a time. Tha
 
 The first plan kept new chunks off the fake chunkservers by having them report full disks. But a new leader assumes that a disk has room until it hears otherwise, so for
 a second after each election nearly every lease would have gone to a fake chunkserver. They are put in maintenance instead, which is replicated.
+
+## What the shim models, as of 0.2.0
+
+| Call | What it costs the device |
+|---|---|
+| A write with `O_DSYNC` | Its own bytes, and `sync_ms`. With `O_DIRECT` alone, only its bytes |
+| A buffered write | Nothing, until the next flush |
+| `fsync`, `fdatasync` | A flush: the buffered bytes of every file, and then `sync_ms`. The syncs that were waiting when it began share it, and later ones wait for the next |
+| A read with `O_DIRECT` | Its bytes |
+| A buffered read | The pages that aren't cached. A miss in a sequential read also fetches the next 128 KiB, without waiting for them, unless `POSIX_FADV_RANDOM` has turned readahead off |
+| Creating, preallocating, renaming and deleting files | Nothing |
+
+A transfer also costs `seek_ms`, unless it begins in the same file where the last one ended, or up to a page before. Buffered writes are charged their seeks when their own
+file is synced, one for each run of dirty pages, since the kernel would have let them gather until then.
+
+The page cache is modelled too, so the figures are the same on tmpfs. It holds up to 32 GB for each node, and outlives a kill. Buffered reads and writes fill it, and a direct write
+takes its pages out. `drop_cache` and `POSIX_FADV_DONTNEED` drop the pages that are clean, and `power_loss` drops all. The reads of the final check are free.
+
+The shim stands in front of libc's calls on files: every form of read, write and sync, whatever the file's flags, and opening, listing, renaming,
+removing and sizing. It knows only the data directory's path, and a bad sector's inode and position. It can't see `io_uring` or a mapped file, so the lab
+refuses to run these faults unless it has seen the node write. The report says how many calls hung, and how many reads failed.
+
+ext4 commits a new name with the next sync of any file, which POSIX doesn't promise, and which would hide a missing sync of a directory. So the shim
+logs each name that is created or renamed, and each sync of a directory. After a power cut the lab takes back every name whose directory wasn't synced
+afterwards, however long ago it was made. Removals stand.

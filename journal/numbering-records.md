@@ -26,7 +26,7 @@ A place in a wide file was a cursor with a position in each lease. Nobody could 
 
 ## What the model found
 
-[The model](../docs/internals/model.md#numbers) runs the real tally. An operator gave up on a frame, another disk turned out to have it, and the seal became final with no void. The seal was then reopened, and a second seal took the marked replica's void, so numbered records moved. A reopening now renumbers its chunk if anybody has ever given up on a frame in it.
+[The model](../docs/internals/testing.md#the-model) runs the real tally. An operator gave up on a frame, another disk turned out to have it, and the seal became final with no void. The seal was then reopened, and a second seal took the marked replica's void, so numbered records moved. A reopening now renumbers its chunk if anybody has ever given up on a frame in it.
 
 The model's first version never ended, since a second seal and a reopening could undo each other for ever, with a leap each time.
 

@@ -103,3 +103,28 @@ Six failed at `b381ec8`, for four reasons.
 - **A chunk stayed unreadable** (2058020), since its only sound replica had looked short, and repair believed the listing. A chunk with no good holder now has every excess replica verified. `an_excess_replica_in_an_unreadable_log_is_taken_back…` scripts those faults on full disks, where no copy can save the chunk, and fails without the change.
 - **A starved leader never found a successor** (2310326, 2902217, 3108295), since it read the replies to its heartbeats too late. That fault is older than the log.
 - **A starved server never discards a stale replica** (3106207), probably because an audit discards only after a whole batch, and the server goes missing first. It costs only space, and **it still fails**.
+
+## When the log is drained, as of 0.2.0
+
+**While 48 or more files are being appended to at once,** a disk's commit groups begin at least 2 ms apart, unless 512 KiB are waiting. Fewer and longer groups take less of the drive and of the CPU.
+
+**A failed write** ends its segment, and closes each replica that had frames in the group (S6). Groups share no sector, so it can't harm one that was confirmed.
+
+**The drain** takes a closed segment once it is a minute old and appends aren't queueing, or once appends have stopped for 3 s, but not while a replica is being sealed. It takes one at once, and holds appends to its own pace, if the log is over `--log-size` (1 TiB) or 4 million extents,
+or has more dead bytes than the disk has free. A segment whose replicas have all been removed is freed without a drain. If a write to a closed replica's file fails, the replica is copied into a new file. The reserve has room for a segment while the log holds that much, so that a full disk can drain.
+A full disk keeps that room until a drain would free a segment's worth of removed replicas, or after 30 s an eighth of the log, since another program could take it meanwhile.
+
+**A full disk compacts its log** before it gives that room up, which needs no new block. It writes a segment's live frames over the reserve, as one commit group and its filler, and syncs it. It renames the reserve to a segment of the same number, with a salt that is
+greater by at most 65,536, and syncs both directories. Once no reader has the old file, that is renamed to be the next reserve. A start that finds both segments keeps the older, and makes the newer the reserve.
+A frame that fails to verify is copied as it is if a second read gives the same bytes. A segment that has a bad sector under a live frame is passed over, and the disk doesn't give up its reserve for that one.
+
+**Most bytes are drained from memory,** since a spinning disk would pay a seek to read each extent. Each replica's last extents are its *run*, and a disk keeps up to 224 MiB of runs, from which it also serves readers.
+When that memory is 13/16 full, the runs with the greatest product of size and age are written to their files, past the page cache and in turns of about 40 ms. Up to 16 files then share a sync.
+Where a sync takes 4 ms or more, those turns alternate with commit groups, and both are three times as long while appends are queueing.
+A run is also written once it is a minute old, when appends stop, or after 3 s if it has 32 extents that average 8 KiB or less. If a burst overflows the memory, the longest run is dropped, and is later drained with its segments.
+Once the log is at half of `--log-size`, appends wait for memory instead.
+
+The drain passes over a replica that is being sealed, replaced or removed. It verifies the frames that it copies. If they fail, they stay in the log and the replica is listed as damaged, and they are copied
+as they are only if it is still listed at the next try. A segment that is left with live bytes is tried again after 10 s. That rest too doubles, until it is ten times as long as a try.
+
+**Seals that wait together share one pass over the log,** in its own order. After a restart, reading each open replica by itself would cost a spinning disk a seek for every extent.

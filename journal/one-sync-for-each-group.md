@@ -58,3 +58,17 @@ The model appends zeros, one repeated word and varied bytes over each other, whi
 - Only segments that the running process filled are recycled, since nothing else shows that a file is unchanged and has no link in quarantine. A flash disk whose records live for days has two syncs for that long after a restart.
 - A group whose table is longer than its lead still takes two syncs ([H61](bugs/H61-a-power-cut-in-a-long-table.md)).
 - A start reads the whole of a recycled head and spare, which is up to 128 MiB more than before.
+
+## A recycled segment's life, as of 0.2.0
+
+| Change | Steps |
+|---|---|
+| A segment closes | If it is recycled, write filler for the next lead, cut the file there, sync, and remove `.before`. Write the index. If it is full, write `.sums` |
+| A full segment dies | Rename it to `.free`, and sync the directory |
+| A new segment takes a free file | Cut the file to the length that `.sums` covers, and write filler for its lead. Rename `.sums` to the new `.before`, and sync it and the directory. Rename the file, and sync the directory again |
+
+A segment is recycled only if the running process filled it, and no read or write of it has failed. A start removes every `.sums` and `.free` file, so a store that is growing, or has just started, writes new files in two steps.
+The log keeps at most 256 free files, and at most a tenth of the free space. It removes them when the disk is idle or full.
+
+A recycled file has other files' old records beyond its last group. No read returns them, and quarantine doesn't get them. They are overwritten, cut off or removed within five minutes of their segment's death, and sooner if they are due to be erased.
+After a crash or a failed write, they stay until their new segment is drained, as a removed replica's bytes do.

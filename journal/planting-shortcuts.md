@@ -4,7 +4,7 @@
 
 Thousands of passing seeds mean little unless a wrong system would have failed them. [A first planting](simulator.md) was done by
 hand. It couldn't be repeated, missed one shortcut, and caught two only as "recovery never finished", which names no promise.
-[docs/internals/simulator.md](../docs/internals/simulator.md#the-checkers-can-fail) has the command.
+[docs/internals/testing.md](../docs/internals/testing.md#the-checkers-can-fail) has the command.
 
 ## How to make a mutant
 

@@ -1,6 +1,6 @@
 # Health means that peers can move data to a server
 
-**Chosen:** the leader has other servers send each server a full-sized echo on a new connection. [The protocol](../docs/protocol.md#reachability) has the rule and its limits.
+**Chosen:** the leader has other servers send each server a full-sized echo on a new connection. [The protocol](../docs/recovery.md#failover) has the rule and its limits.
 
 ## The problem
 
@@ -32,3 +32,14 @@ An unreachable server still counts as running for `server forget` and for the ch
 
 `cargo test --workspace --test stories network_faults` and `testing/interop/test_network_faults.py` failed before the fix, but for the stories of faulty observers and of a firewall between all servers, which guard against the fix itself.
 The nemesis has the fault `WrongMtu`.
+
+## The checks, as of 0.2.0
+
+A heartbeat shows only that a server can send small packets. So the leader also has another server open a new connection to it, and move 10 KiB there and back within 3 s. If that hasn't succeeded after 0.5 s, up to
+four more servers try, and if fewer than two of them give a verdict, the coordinators try too. One success passes the check. The leader's request and its reply are as large, so a node that can't move data gives no verdict.
+
+A server is *unreachable* once its checks have failed for 3 s, the last with two or more witnesses. It then counts as down: its leases are handed over, it gets no new ones, and its grace period runs, across elections too.
+If only the leader could try, `status` raises an alarm and nothing else follows. No safety rule rests on any of this.
+
+Each server is checked every 10 s. It is checked within about a second when it is new to the leader, is the suspect of a failover, is reported by a writer, or failed its last check. The leader begins at most 20 checks
+of each kind in a second, so among 4,000 servers an idle one's fault may take 200 s to be found.

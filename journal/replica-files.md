@@ -74,3 +74,18 @@ little. So fifteen bugs were planted by hand, one at a time:
 
 The last leaves the table with a name that the file no longer has, which a restart mends before the check looks. The test
 now also requires that no replica is ever unreadable, and catches it.
+
+## Recorded lengths, as of 0.2.0
+
+A file system's repair may cut a file between two frames, or remove it, and what is left would verify. So each replica's length is also in the name of an empty file under `lengths/`.
+
+- The record is never more than the replica durably has. It is lowered and synced before the replica is cut, replaced by a shorter one or removed.
+- It is raised and synced before a drained extent leaves the log or its index, before a drained file loses `.partial`, and before a seal's version or a copy is confirmed. It is also raised within a second after a segment closes or a full chunk is copied in.
+- Frames in a segment that can't be read whole aren't recorded until a seal keeps them, since they may prove to follow a torn write.
+- A disk that has no inode for a record still takes the seal or the copy. It counts as full until it has made every record. Meanwhile it frees its log only if no unsealed replica has been drained to its end without a record.
+- After any other failure to record a length, the log keeps its segments until a retry succeeds. The disk counts as failed meanwhile, unless the process only lacks memory or descriptors.
+- If the directory is removed under a running server, the disk fails until its probe has made a new one, and every length is then recorded again.
+- A start gives each replica at least its recorded length, and creates an empty `.partial` file for one that has no file, or links the record there if the disk has no inode. Bytes that are in neither the file nor the log read as zeros, and the replica is listed as damaged.
+
+A server holds its directory open, and reaches every file through that descriptor, by way of `/proc/self/fd`. So it never writes to a disk that is mounted there later. Once the
+directory's path leads somewhere else, the disk counts as failed until the server is restarted or the directory is back.

@@ -5,7 +5,7 @@
 Rule S13 says that a chunk whose holders are all lost before it has three copies is sealed again from its stale replicas,
 at the longest prefix that they can verify. The argument was that a stale replica holds every acknowledged record too.
 
-The first run of [the model](../docs/internals/model.md) broke that in twelve steps:
+The first run of [the model](../docs/internals/testing.md#the-model) broke that in twelve steps:
 
 1. The primary syncs record 0, and sends it to both secondaries. Those batches are slow.
 2. The lease is ended. Only the primary answers the fence, so the seal keeps record 0, with one holder.

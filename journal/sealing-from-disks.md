@@ -83,3 +83,21 @@ A kept journal was replayed only for a seal, or for a replica that was asked to 
 
 A replica now replays a kept journal before it serves a copy, too. With that switched on only once the errors had passed, the seed took the same course and recovered. A story with three servers didn't reproduce the fault,
 so the test is the store's `a_copy_gets_the_bytes_of_a_log_that_has_become_readable_again`.
+
+## Finer points, as of 0.2.0
+
+While a skipped lease waits for absent servers, what its other replicas have verified is copied to servers that it doesn't name: at once if it is on one disk, and to three after the grace period.
+The catalog lists those copies. One answers the fence, as a restarted replica, in place of a disk that is destroyed, but never of one that is silent. A seal from copies alone must reach all that was copied.
+A copy also gives any good frame that the lease's own disks have lost or can't read.
+From a bad frame on, the source's replicas are copied as they are, and frames that any replica verifies later take the place of those bytes. A copy that is made again keeps each good frame that it has, and takes only the others from its source. It is made again from each of the lease's disks that comes up, if either has a bad frame. A copy that may still lack some of its source's bytes can't show where the lease ends. It answers only once all three disks are destroyed, and then serves readers, and allows no seal. It is made again, at growing intervals, while its source is up.
+
+A disk is *destroyed* once an operator forgets it, or its server shows a new disk in its place. A new disk replaces nothing while another of the server's directories has yet to open, since that one may hold the missing disk.
+Nor does it replace a disk that merely isn't mounted. The catalog records each disk's mount point, and a disk stays absent if the directory at that place is now on a file system further up.
+A server makes no new disk at all below a mount point of `/etc/fstab` that has nothing mounted on it.
+
+A holder that can't read a frame of a sealed chunk is silent in the same way: it neither takes the seal's version (S11) nor stops being a holder. One whose log is erased does stop being a holder, so that the chunk can be sealed again.
+
+Each replica is read once for all of this. A fence that is sent again joins the scan under way, and taking the seal's version reuses its result.
+Scans take their turns in the disk's queue, which keeps what an append waits behind to about 19 ms of the drive's time.
+
+The catalog remembers such a seal for however long the disk is away, unless a trim has passed the seal's end and 128 later ones in the same file.

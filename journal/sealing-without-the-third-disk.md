@@ -1,6 +1,6 @@
 # Sealing without the third disk
 
-Two restarted disks, neither of them [a known old image](knowing-an-old-image.md), seal a lease once the third has stayed down for 15 s more ([S10](../docs/protocol.md#which-disks-must-answer)).
+Two restarted disks, neither of them [a known old image](knowing-an-old-image.md), seal a lease once the third has stayed down for 15 s more ([S10](../docs/recovery.md#which-disks-must-answer)).
 
 ## The problem
 
@@ -22,7 +22,7 @@ The third disk is then unharmed, the seal keeps the lease's range (S12), and the
 
 ## The model
 
-`testing/model/src/late_disk` runs the real `choose_end`, and [its page](../docs/internals/model.md#a-late-disk) lists what holds in its 7.9 million states. Each of these options breaks a promise there:
+`testing/model/src/late_disk` runs the real `choose_end`, and [its page](../docs/internals/testing.md#the-model) lists what holds in its 7.9 million states. Each of these options breaks a promise there:
 
 | Option | What happens |
 |---|---|

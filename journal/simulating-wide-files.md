@@ -1,10 +1,10 @@
 # Simulating wide files
 
 What was chosen: an operator who keeps changing the limits on width in three seeds of four, the coordinator's own policy scaled down in half, and checkers that judge
-order lease by lease. [The guide](../docs/internals/simulator.md#wide-files) describes them. The problem is that a reader of a wide file can miss or repeat a record with no error anywhere.
+order lease by lease. [The guide](../docs/internals/testing.md#the-simulator) describes them. The problem is that a reader of a wide file can miss or repeat a record with no error anywhere.
 
 The checkers must know which leases overlap, and chunkservers are never told. Layouts on the wire would show it too late, and not at all for a lease that is
-trimmed before anyone reads it. So the checkers read that one fact from the leader's catalog, and [the catalog's fuzzer](../docs/internals/fuzzing.md) checks the fact itself.
+trimmed before anyone reads it. So the checkers read that one fact from the leader's catalog, and [the catalog's fuzzer](../docs/internals/testing.md#fuzzing) checks the fact itself.
 
 ## What seeds reach
 

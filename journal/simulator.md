@@ -4,7 +4,7 @@
 
 The failures that matter need three or four faults in the right order, within milliseconds. Real processes give a few
 such runs a minute, and none can be repeated. We wanted 100,000 runs of the real code, each repeatable from a number.
-[docs/internals/simulator.md](../docs/internals/simulator.md) describes what was built.
+[docs/internals/testing.md](../docs/internals/testing.md#the-simulator) describes what was built.
 
 ## Why not turmoil
 
@@ -211,3 +211,19 @@ Sending the discards side by side was our first guess. It saved the server no wo
 
 Two fixes now stand between a rotten holder and a stuck seal, so that mutant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the
 simulator itself, which are described above and in [replaced-tests.md](replaced-tests.md), and have no test.
+
+## How damage is counted, as of 0.2.0
+
+Rot and bad sectors reach a replica's bytes wherever they are, in its file or in the log, and also the log's tables, their copies, its indexes and the frames of its last groups. Each is counted at what the format says that it may cost, and no more:
+
+   | Damage to | Counts as the loss of |
+   |---|---|
+   | Frames | Each replica that has a byte there |
+   | An index, a table whose other copy is sound, or the first damage past a segment's last group | Nothing |
+   | Any other table, or further damage past the last group | The server, since none of its partial replicas may then be able to say where it ends |
+
+   One seed in eight also has **read errors that last for hours**, and those don't count as losses. Each replica of a busy lease can't read one of its last acknowledged frames, and perhaps
+   some tables and indexes of its log, or else rots there. The errors outlast the other faults by one or two hours, and then pass. To keep that cheap, the cluster is frozen for a few minutes at a time, and runs for a few seconds in between. One such seed in sixteen first runs for 15 minutes on end.
+
+Three things tie the simulator to the code. `settings.rs` draws each `Config` field, `wiretap.rs` and `hostile/socket.rs` know the handshake and
+the envelope, and `durable_state.rs` and `damage.rs` know where a replica's bytes are on a disk.

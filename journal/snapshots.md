@@ -21,7 +21,7 @@ With an id, the catalog describes a snapshot as a closed file, so offsets, numbe
 
 ## What it rests on
 
-A pin has exactly the records that had numbers, because those are the ones that no seal can cut (T2), and they include each writer's earlier records (T3). [The model of numbers](../docs/internals/model.md#numbers) checks both.
+A pin has exactly the records that had numbers, because those are the ones that no seal can cut (T2), and they include each writer's earlier records (T3). [The model of numbers](../docs/internals/testing.md#the-model) checks both.
 Pins have no exhaustive model of their own. Random histories run on the real catalog instead, and check after every step that no snapshot has changed, and at the end that nothing has leaked.
 
 - A reopened seal puts records into the middle of a pinned range, so it adds a cut to each pin. Without that, a reader would find a first copy that wasn't there before, and drop the second.

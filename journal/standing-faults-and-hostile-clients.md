@@ -1,7 +1,7 @@
 # Faults that never end, and a hostile client
 
 Some seeds of the simulator run a second round after the liveness phase: the workload starts again on a cluster that is whole, under a fault that never ends or under
-a hostile client, and a second liveness phase judges it. [docs/internals/simulator.md](../docs/internals/simulator.md#permanent-faults) lists the faults and attacks.
+a hostile client, and a second liveness phase judges it. [docs/internals/testing.md](../docs/internals/testing.md#the-simulator) lists the faults and attacks.
 
 ## The problem
 
@@ -67,3 +67,12 @@ The seed was replayed at 837e3bd with the limit lifted, to confirm that:
 | The leader is paused for 2 s, 20 s into its starvation, and starves on as a follower | Over 1,000 in the 3 s after the election | 17 s, which was 2.7 s after the election |
 
 [`starved_coordinators.rs`](../testing/sim/tests/stories/starved_coordinators.rs) scripts it, and [a starved leader now hands over](starved-leader.md).
+
+## What the simulator demands under a permanent fault, as of 0.2.0
+
+A server, a coordinator or one of each crashes, loses power, freezes, is cut off, starves or has a disk hang, for good. The liveness phase then
+gets no help with that fault. It demands the same as before, with every replica on a server and disk that still work. `status` may raise alarms,
+and must name a server whose disk hangs. A starved server need not drain its log.
+
+These are injected only into a fully repaired cluster, since the design needs an operator when a silent server meets other faults (S10, S18). A
+server gets one only if three others remain. Partial partitions and slow disks always end.

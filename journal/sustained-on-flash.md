@@ -64,3 +64,19 @@ These were alternating runs of commit `ca02ff3`, which the table calls "now", an
 | The servers' CPU, s/GB | 37, 37, 37 | 31, 35, 34 | 15, **missed** |
 | The largest server's memory, MiB | 503, 491, 491 | 280, 309, 284 | 512 |
 | Bytes that the logs gained for each | **3.1, 3.3, 3.0** | -0.2, 0.0, 0.1 | Under 0.3 |
+
+## What stays in the log, as of 0.2.0
+
+**The store times reads to find out what kind of disk it has.** It pauses its other work for a moment, reads another file to move the head away, and reads a random block of the log twice. A first read within 2 ms counts for flash, and a slow one followed by a quick one counts against.
+A disk is treated as spinning until four probes have shown otherwise, and is probed every 30 s from then on. The server logs each change.
+
+**A segment stays** while its live extents average over 8 KiB and fill over a sixteenth of it. Only runs of short extents are kept in memory, in up to 56 MiB, and not even those while a burst saturates the disk. A segment that would stay is drained all the same in these cases:
+
+| When | What is drained |
+|---|---|
+| Most of the log is dead | Each segment that removals have left no more than an eighth live, so that its file can be recycled |
+| The log's dead bytes are over half of the disk's free space | The emptiest segment, with its neighbours. So a disk that is 70% full holds at most about 1.3 times its live bytes |
+| They are over all of the free space | The same, and appends go no faster than space is freed |
+| Appends have stopped for 3 s, and the log has at most four segments' worth | All of it |
+| A replica with bytes in the segment has been removed, and an hour has passed or appends have stopped | That segment. Files with different retention that share a disk are therefore written twice, and never more often |
+| The same, after the server has started | The segments that it found, other than those on the shelf |

@@ -100,7 +100,7 @@ the situations that it is for, such as a merge, a delivered record that is trunc
 
 ## What the model leaves out
 
-- **Product code.** Unlike [the model of one lease](../docs/internals/model.md), it runs next to none. [The catalog's fuzzer](../docs/internals/fuzzing.md) holds the real catalog to W1, W2 and W8, and [the simulator](../docs/internals/simulator.md) the rest. The model assumes what that one shows: a seal keeps the committed prefix, and a mark is fresh.
+- **Product code.** Unlike [the model of one lease](../docs/internals/testing.md#the-model), it runs next to none. [The catalog's fuzzer](../docs/internals/testing.md#fuzzing) holds the real catalog to W1, W2 and W8, and [the simulator](../docs/internals/testing.md#the-simulator) the rest. The model assumes what that one shows: a seal keeps the committed prefix, and a mark is fresh.
 - **Liveness and messages.** A reader sees the catalog as it is. So nothing checks that a follower learns of a new lease, by watching the file's version.
 - More than two writers, two records each or four leases. Width 3 is tried with only two records in all.
 - Seeks, `Start::Last`, reading up to a bare offset or trimming to one, and bounded reads that start at a cursor. A reader that seeks needs today's range of sequence numbers for each writer.

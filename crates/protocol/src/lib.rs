@@ -1,6 +1,6 @@
 //! The types that every part of Tallyfs shares: ids, frames and messages. No IO.
 //!
-//! The rules cited throughout as S1, S2 and so on are in `docs/protocol.md`.
+//! The rules cited throughout as S1, S2 and so on are in `docs/protocol.md` and `docs/recovery.md`.
 
 mod access;
 mod authorization;

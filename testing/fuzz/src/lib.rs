@@ -1,4 +1,4 @@
-//! The fuzz targets: each takes any bytes, and panics if Tallyfs mishandles them. See `docs/internals/fuzzing.md`.
+//! The fuzz targets: each takes any bytes, and panics if Tallyfs mishandles them. See `docs/internals/testing.md`.
 
 mod cluster;
 mod damage;

@@ -1,4 +1,4 @@
-//! An exhaustive model of fence, seal and read. `docs/internals/model.md` says what it covers, and what it found.
+//! An exhaustive model of fence, seal and read. `docs/internals/testing.md` says what it covers, and what it found.
 //!
 //! One writer's records go to one lease of several chunks. Its three replicas sync, crash, and lose data in every
 //! order, while the coordinator fences them, seals, and repairs. The writer then resends under a second lease,

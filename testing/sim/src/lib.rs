@@ -1,4 +1,4 @@
-//! The whole cluster in one thread, under faults drawn from a seed. `docs/internals/simulator.md` is the guide.
+//! The whole cluster in one thread, under faults drawn from a seed. `docs/internals/testing.md` is the guide.
 //!
 //! A run starts the real coordinators, chunkservers and clients on the machines of `sim_runtime`. In the *safety
 //! phase*, a [`workload`] appends and reads while a [`nemesis`] injects faults. In the [`liveness`] phase that follows,

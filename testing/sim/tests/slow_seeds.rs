@@ -1,4 +1,4 @@
-//! Random runs. `docs/internals/simulator.md` says what to do when one fails.
+//! Random runs. `docs/internals/testing.md` says what to do when one fails.
 
 use std::num::NonZero;
 
