@@ -6,7 +6,7 @@ use protocol::{DiskId, Incarnation, ReplicaSlot};
 use runtime::FailureDetector;
 use tallyfs_rpc::{Identity, Keepalive, Pool};
 
-/// A server that was short of CPU once took its own slowness in a handshake for its peer's (H44).
+/// A server that is short of CPU mustn't take its own slowness in a handshake for its peer's.
 #[test]
 fn a_pause_of_our_own_does_not_use_up_the_time_for_a_first_answer() {
     const LIMIT: Duration = Duration::from_millis(700);

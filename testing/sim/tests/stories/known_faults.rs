@@ -402,7 +402,7 @@ fn no_frame_is_given_up_just_after_one_of_two_silent_copies_is_forgotten() {
     });
 }
 
-/// A seal names the frames of later chunks before it gets to them (H107).
+/// A seal names the frames of later chunks before it gets to them.
 #[test]
 fn no_frame_of_a_later_chunk_is_given_up_while_a_copy_of_its_lease_is_silent() {
     Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell_each(0..3, async move |cluster, client| {

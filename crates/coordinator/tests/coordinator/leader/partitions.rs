@@ -73,7 +73,7 @@ fn a_client_that_is_cut_off_in_a_handshake_gets_another_primary_within_a_second(
     });
 }
 
-/// A server is patient with the first keepalive on a new connection (H44), which a paused peer's machine still accepts.
+/// A server is patient with the first keepalive on a new connection, which a paused peer's machine still accepts.
 #[test]
 fn a_first_lease_that_is_given_to_a_paused_or_dead_server_is_left_within_a_second() {
     scripted(9, |cluster| async move {

@@ -61,7 +61,6 @@ fn an_excess_replica_in_an_unreadable_log_is_taken_back_though_no_disk_has_room_
     return_with_the_last_good_replica_in_an_unreadable_log(true);
 }
 
-/// These are the faults of seed 2058020.
 fn return_with_the_last_good_replica_in_an_unreadable_log(are_disks_full: bool) {
     let mut settings = Settings::plain(4096);
     settings.cluster.repair_delay = SECOND;
