@@ -122,6 +122,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sealing from the log](sealing-from-the-log.md): seals that wait together share one pass over it, and a short replica fetches only its end.
 - [Sharing the leader](sharing-the-leader.md): a fair queue charges each request what it cost, and the Raft log pushes back.
 - [50,000 clients](fifty-thousand-clients.md): 3 GB/s for ten minutes on 214 VMs, a leader swamped by moves, and a check that fell behind.
+- [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.
 - [Crowds of clients](crowds-of-clients.md): what 12,000 secured clients cost, and why they connected to every coordinator.
 - [Monitoring](monitoring.md): HTTP on a node's own port, and metrics that cost nothing until asked for.
 

@@ -41,11 +41,9 @@ The rehearsals found these faults in the lab's new `follow`:
 
 ## The ten-minute run
 
-**Its check failed, and we can't prove that the cluster was right.** Retention dropped chunks before the readers reached them. A file's check stops at its first such chunk, so of 40.1 million records, at most 9.8 million were judged.
-The checker also reported 7,092 records as lost, and 690 as acknowledged by a second primary.
-
-We believe that both come from listings that were over a minute apart, since calls to the leader were taking many seconds. A chunk that is never listed looks lost, and a wide file's lease that is never listed looks like a second primary.
-The leader's log fits that for the two files that the report names: one had about twelve leases at that moment, and the other's lease ended by an ordinary hand-over. The histories weren't kept, so the rest weren't examined.
+**Its check failed, and three quarters of its records were never judged.** Retention dropped chunks before the readers reached them. A file's check stopped at its first such chunk, so of 40.1 million records, at most 9.8 million were judged.
+The checker also reported 7,092 records as lost, and 690 as acknowledged by a second primary. [A follower that is overtaken causes both reports](overtaken-followers.md) on a correct cluster, and one such follower
+explains all six examples that the report kept. The histories are gone, so the other reports can't be examined.
 
 **The leader was the limit.** It used three of its eight cores, but received 34,000 packets a second, and the two processes of its VM's tunnel each had a core 90% busy.
 The quiet files need the leader for almost every record, and their median append took 480 ms.
@@ -65,7 +63,7 @@ The quiet files' load failed to start, so this run also lacked their calls, and 
 
 1. Price a move by the writers that it disturbs. The balancer's budget counts leases, so thousands of nearly idle ones raise it.
 2. Have a client ask once whether the leader still leads, and not once for each stalled file. Have it wait longer before it polls a leader that is slow.
-3. Have `follow` hold retention back while it is behind, and have the report give latencies for each client machine.
+3. Have `follow` hold retention back while it is behind, so that such a run can pass. Have the report give latencies for each client machine.
 4. Profile a coordinator's start with 300 million chunks. It took 75 s, and we don't know how much of that was the snapshot, the log, or the 4,000 fake servers on the same eight cores.
 
 ## How a client finds and calls the leader, as of 0.2.0

@@ -35,8 +35,8 @@ Traffic went through tunnels that use the VMs' cores, and processors differ by u
 
 The longest appends were as long with no fault, so these runs don't show what a failover costs. In the first, the leader's link was saturated, and the 20,000 other files had a p99 of 28 s. Their 642,274 records checked clean.
 
-That run's readers fell behind retention, so under a quarter of the busy files' records were judged. The checker also reported 7,092 records as lost, and 690 as taken by a second primary. Chunks and leases that were dropped before
-the readers had listed them would look just like that, but this wasn't proved. [The journal](fifty-thousand-clients.md) has the evidence.
+That run's readers fell behind retention, so under a quarter of the busy files' records were judged. The checker also reported 7,092 records as lost, and 690 as taken by a second primary. A reader that falls behind
+[gives both reports on a correct cluster](overtaken-followers.md), and that explains each example that was kept. The histories weren't kept, so this run is no evidence of safety.
 
 ```
 tallyfs-lab load testing/lab/scenarios/large/50000-clients.toml --share $I/40 --out $I.history --start-at $T

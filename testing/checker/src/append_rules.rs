@@ -169,7 +169,7 @@ impl Checker {
                 let Some((left, before)) = latest[mover].replace((index, ack)) else {
                     continue;
                 };
-                if left != index && !self.segments[left].precedes(segment) {
+                if left != index && self.segments[left].overlaps(segment) {
                     let (file, before, ack) = (self.history.file, self.describe(before), self.describe(ack));
                     report(
                         Anomaly::Reordered,

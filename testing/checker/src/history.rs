@@ -44,6 +44,8 @@ pub struct History {
     pub(crate) further_acks: BTreeMap<(Offset, AppendId), Time>,
     /// Each with its range, by the start of that. Empty if the file was never wide.
     pub(crate) concurrent_leases: BTreeMap<(Offset, Version), (Range<Offset>, ConcurrentLease)>,
+    /// The start and end of each chunk whose lease the recorder couldn't learn.
+    pub(crate) unlisted_chunks: BTreeMap<Offset, Offset>,
 }
 
 /// One writer's appends, in the order that it sent them. It stands alone so that writers can record without sharing
@@ -179,6 +181,7 @@ impl History {
             framing: Framing::default(),
             further_acks: BTreeMap::new(),
             concurrent_leases: BTreeMap::new(),
+            unlisted_chunks: BTreeMap::new(),
         }
     }
 
@@ -189,6 +192,12 @@ impl History {
         self.concurrent_leases
             .entry((offsets.start, lease.version))
             .or_insert_with(|| (offsets, lease.clone()));
+    }
+
+    /// Records that a chunk was trimmed before it was listed. Unless a recorded lease covers it, nothing says which
+    /// concurrent leases its own overlapped, so its order is judged only within itself and against exclusive leases.
+    pub fn add_unlisted_chunk(&mut self, offsets: Range<Offset>) {
+        self.unlisted_chunks.insert(offsets.start, offsets.end);
     }
 
     /// Returns the writer's index, for [`AppendId::writer`].

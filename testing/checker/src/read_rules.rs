@@ -5,6 +5,7 @@
 //! precedes (W3), or any higher one if it asked for offset order.
 
 use std::fmt::{self, Arguments};
+use std::ops::Range;
 
 use protocol::Offset;
 use rustc_hash::FxHashMap;
@@ -33,6 +34,8 @@ pub struct ReadCheck<'a> {
     delivered: FxHashMap<u32, SequenceSet>,
     /// Passed because their records had come from earlier copies.
     unread_copies: Vec<Ack>,
+    /// It has [skipped](Self::skip) a chunk, which may have had the first copy of any duplicate.
+    has_skipped: bool,
 }
 
 /// How far a reader has got in one segment.
@@ -70,6 +73,7 @@ impl<'a> ReadCheck<'a> {
             last_delivery_at: None,
             delivered: FxHashMap::default(),
             unread_copies: Vec::new(),
+            has_skipped: false,
         };
         match read.from {
             ReadStart::Offset(offset) => check.start_at(offset),
@@ -101,12 +105,24 @@ impl<'a> ReadCheck<'a> {
         }
         if !delivery.is_duplicate {
             self.check_once_in_order(id, delivery.offset, report);
-        } else if is_acked_copy && !self.was_delivered(id) {
+        } else if is_acked_copy && !self.was_delivered(id) && !self.has_skipped {
             let what =
                 format_args!("offset {} was called a duplicate, but is the first copy", delivery.offset);
             self.report(report, Anomaly::Lost, what);
         }
         Some(id)
+    }
+
+    /// The reader goes past a chunk that it had no chance to read, and isn't owed its records. The caller must report that
+    /// those weren't judged.
+    pub fn skip(&mut self, chunk: Range<Offset>, report: &mut impl Report) {
+        let index = self.checker.segment_at(chunk.start);
+        while let Some(ack) = self.take_ack_if(index, |ack| ack.offset < chunk.end) {
+            if ack.offset < chunk.start {
+                self.pass(ack, chunk.start, report);
+            }
+        }
+        self.has_skipped = true;
     }
 
     /// Another reader was asked for at `began`, and takes over from this one's cursor.

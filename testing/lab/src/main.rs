@@ -388,7 +388,7 @@ impl FollowArgs {
             let mut gatherer = Gatherer::new(&inspector, &scenario, root, *share).await?;
             runtime::sleep_until(start).await;
             let load_end = start + Duration::from_secs_f64(scenario.duration_s);
-            gatherer.follow(Duration::from_secs(self.retain_s), load_end).await?;
+            gatherer.follow(Duration::from_secs(self.retain_s), start, load_end).await?;
             runtime::sleep_until(start + Duration::from_secs_f64(scenario.end_s())).await;
             gatherer.finish().await
         };

@@ -316,3 +316,68 @@ fn readers_must_agree_on_each_records_number() {
     assert_eq!(breaches([(0, 0), (0, 148)]), [Breach::Disagreement]);
     assert_eq!(breaches([(0, 0), (1, 0)]), [Breach::Disagreement]);
 }
+
+const CHUNK_BYTES: u64 = 64 << 20;
+
+/// Record `n` is sent at `n` seconds, and acknowledged at the start of chunk `chunks[n]`. The read-back has the given events
+/// between its opening and its end, and retention has left nothing of the file.
+fn following(chunks: &[u64], read_back: &[Event], at: f64) -> Vec<Breach> {
+    let acks = Vec::from_iter((0..).zip(chunks.iter().map(|index| index * CHUNK_BYTES)));
+    let opened = Event::Opened { read: 0, group: 0, file: FILE, mode: ReadMode::ReadBack, took_us: 0 };
+    let read_back = [&[opened], read_back, &[Event::Ended { read: 0 }]].concat();
+    let read_back = read_back.into_iter().map(|event| (at, event)).collect();
+    let scan = ReplicaScan {
+        trimmed_before: BTreeMap::from([(FILE, Offset(u64::MAX))]),
+        chunk_size: ChunkSize::DEFAULT,
+        racks: 2,
+        replicas: BTreeMap::new(),
+        lacking_in_time: BTreeSet::new(),
+    };
+    let history_files = [Story::new(&acks).appends, read_back].map(|events| HistoryFile::of(&events));
+    check::check(&history_files, &scan, load::Content::Random, 0.0).violations.kinds()
+}
+
+fn got(sequence: u32, chunk: u64) -> Event {
+    Event::Got { read: 0, seen: seen(sequence, chunk * CHUNK_BYTES), duplicate: false }
+}
+
+fn overtaken(chunk: u32) -> Event {
+    Event::Overtaken { read: 0, index: ChunkIndex(chunk) }
+}
+
+#[test]
+fn an_overtaken_follower_fails_the_run_and_hides_no_loss_in_another_chunk() {
+    let breaches = |read_back: &[Event]| following(&[0, 1, 3], read_back, 99.0);
+    assert_eq!(breaches(&[got(0, 0), got(1, 1), overtaken(2), got(2, 3)]), []);
+    assert_eq!(breaches(&[got(0, 0), got(2, 3)]), [Breach::Lost]);
+    assert_eq!(breaches(&[got(0, 0), overtaken(1), got(2, 3)]), [Breach::Overtaken]);
+    assert_eq!(breaches(&[overtaken(1), got(2, 3)]), [Breach::Lost, Breach::Overtaken]);
+    assert_eq!(breaches(&[got(0, 0), overtaken(1)]), [Breach::Lost, Breach::Overtaken]);
+}
+
+#[test]
+fn a_record_that_is_trimmed_before_its_time_is_lost_even_if_it_was_read() {
+    let trimmed = Event::Trimmed { file: FILE, start: Offset(2 * CHUNK_BYTES), age_s: 10.0 };
+    let read_back = [got(0, 0), got(1, 1), got(2, 2), trimmed];
+    assert_eq!(following(&[0, 1, 2], &read_back, 11.1), []);
+    assert_eq!(following(&[0, 1, 2], &read_back, 10.9), [Breach::Lost]);
+}
+
+#[test]
+fn only_chunks_whose_leases_are_unknown_may_be_written_out_of_order() {
+    let has_two_primaries = |known: &[Event]| {
+        let read_back = [&[overtaken(0), overtaken(1)], known].concat();
+        following(&[1, 0], &read_back, 99.0).contains(&Breach::TwoPrimaries)
+    };
+    let unlisted = |index| Event::Unlisted { file: FILE, index: ChunkIndex(index) };
+    let listed = |index| {
+        let chunks = ChunkIndex(index)..ChunkIndex(index + 1);
+        let lease = ConcurrentLease { version: Version(index + 1), chunks, overlaps: Vec::new() };
+        Event::Listed { file: FILE, lease }
+    };
+    assert!(!has_two_primaries(&[unlisted(0), unlisted(1)]));
+    assert!(!has_two_primaries(&[listed(0), unlisted(1)]));
+    assert!(has_two_primaries(&[listed(0)]));
+    assert!(has_two_primaries(&[unlisted(1)]));
+    assert!(has_two_primaries(&[listed(0), unlisted(1), listed(1)]));
+}

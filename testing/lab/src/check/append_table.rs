@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use checker::{AppendId, Checker, History, WriterHistory};
 use load::Label;
-use protocol::{ChunkSize, FileId, WriterId};
+use protocol::{ChunkSize, FileId, Offset, WriterId};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -21,6 +21,8 @@ pub struct AppendTable {
     pub retired: BTreeSet<FileId>,
     /// The retired files that weren't read back first.
     pub unverified: BTreeSet<FileId>,
+    /// For each place that retention left a file starting at, the latest that a record below it can rightly have been sent.
+    pub trims: BTreeMap<(FileId, Offset), Time>,
     /// Every file that was appended to or read.
     files: BTreeMap<FileId, FileAppends>,
     /// For each producer, its records by sequence number.
@@ -106,6 +108,14 @@ impl AppendTable {
             source.events().for_each(|(at, event)| match event {
                 Event::Listed { file, lease } => {
                     FileBuilder::of(&mut builders, file).history.add_concurrent_lease(&lease, chunk_size)
+                }
+                Event::Unlisted { file, index } => {
+                    let offsets = chunk_size.start_of(index)..chunk_size.start_of(index + 1);
+                    FileBuilder::of(&mut builders, file).history.add_unlisted_chunk(offsets)
+                }
+                Event::Trimmed { file, start, age_s } => {
+                    let expired_by = table.trims.entry((file, start)).or_insert(Time::INFINITY);
+                    *expired_by = expired_by.min(at - age_s + skew_s);
                 }
                 event => table.enter(at, &event, source, &mut builders),
             });

@@ -13,7 +13,10 @@ pub use reads::{Overhead, ReadStats};
 pub use replicas::{Replica, ReplicaScan, ServerState, StoredFrame};
 pub use violations::{Breach, Violations};
 
-use crate::history::HistoryFile;
+use append_table::FileAppends;
+use protocol::Offset;
+
+use crate::history::{HistoryFile, Time};
 
 pub struct Findings {
     pub appends: AppendTable,
@@ -32,14 +35,33 @@ pub fn check(
     let appends = AppendTable::from_history_files(history_files, scan.chunk_size, content, skew_s);
     for file in appends.files() {
         file.checker.check_appends(&mut violations.reporter());
+        check_trims(file, &appends, &mut violations);
     }
     check_all_acknowledged(&appends, &mut violations);
-    let reads = reads::check(history_files, &appends, &mut violations);
+    let reads = reads::check(history_files, &appends, scan.chunk_size, &mut violations);
     replicas::check(scan, &appends, &mut violations);
     if reads.is_leaderless {
         violations.blame_missing_leader();
     }
     Findings { appends, reads, violations }
+}
+
+/// A record that retention dropped before its time is lost, even if a follower had read it by then.
+fn check_trims(file: &FileAppends, appends: &AppendTable, violations: &mut Violations) {
+    let id = file.id();
+    let mut trims = appends.trims.range((id, Offset(0))..=(id, Offset(u64::MAX))).rev().peekable();
+    let mut expired_by = Time::INFINITY;
+    for &ack in file.checker.acks().iter().rev() {
+        while let Some((_, &time)) = trims.next_if(|((_, start), _)| ack.offset < *start) {
+            expired_by = expired_by.min(time);
+        }
+        let early_s = file.checker.history().sent_at(ack.id) - expired_by;
+        if early_s > 0.0 {
+            let ack = file.checker.describe(ack);
+            violations
+                .add(Breach::Lost, format_args!("in file {id}, {ack}, was trimmed {early_s:.3} s too early"));
+        }
+    }
 }
 
 /// A producer retries until the run ends, so each of its records is acknowledged unless the lab killed it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use checker::{Delivery, Payload, Read, ReadCheck, ReadStart};
 use protocol::frame::HEADER_BYTES;
-use protocol::{FileId, Offset, RecordNumber};
+use protocol::{ChunkIndex, ChunkSize, FileId, Offset, RecordNumber};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -63,9 +63,16 @@ impl ReadStats {
     }
 }
 
-pub fn check(history_files: &[HistoryFile], appends: &AppendTable, violations: &mut Violations) -> ReadStats {
+pub fn check(
+    history_files: &[HistoryFile],
+    appends: &AppendTable,
+    chunk_size: ChunkSize,
+    violations: &mut Violations,
+) -> ReadStats {
     let mut stats = ReadStats::default();
-    for replay in history_files.par_iter().map(|source| Replay::of(source, appends)).collect::<Vec<_>>() {
+    for replay in
+        history_files.par_iter().map(|source| Replay::of(source, appends, chunk_size)).collect::<Vec<_>>()
+    {
         stats.merge(replay.stats);
         violations.merge(replay.violations);
     }
@@ -109,7 +116,7 @@ struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    fn of(source: &HistoryFile, appends: &'a AppendTable) -> Self {
+    fn of(source: &HistoryFile, appends: &'a AppendTable, chunk_size: ChunkSize) -> Self {
         let mut replay = Self { appends, stats: ReadStats::default(), violations: Violations::default() };
         let mut reads = FxHashMap::<ReadId, OpenRead>::default();
         for (at, event) in source.events() {
@@ -130,6 +137,9 @@ impl<'a> Replay<'a> {
                         "a tail of file {file} never came back for the record at offset {offset}"
                     );
                     replay.violations.add(Breach::Passed, what);
+                }
+                Event::Overtaken { read, index } => {
+                    replay.overtaken(reads.get_mut(&read).expect(OPEN), index, chunk_size)
                 }
                 Event::Padded { read, gap_bytes } => padded(reads.get_mut(&read).expect(OPEN), gap_bytes),
                 Event::Ended { read } => replay.ended(reads.remove(&read).expect(OPEN)),
@@ -190,6 +200,20 @@ impl<'a> Replay<'a> {
         {
             let (due, lag_ms) = (self.appends.records[record as usize].due, (at - acked).max(0.0) * 1e3);
             self.stats.lags.push(Lag { group: read.group, due: due as f32, lag_ms: lag_ms as f32 });
+        }
+    }
+
+    /// An index with no acknowledged record may be only a gap between leases, which retention can pass at any time.
+    fn overtaken(&mut self, read: &mut OpenRead, index: ChunkIndex, chunk_size: ChunkSize) {
+        let offsets = chunk_size.start_of(index)..chunk_size.start_of(index + 1);
+        let acks_below = |offset| read.file.checker.acks().partition_point(|ack| ack.offset < offset);
+        let count = acks_below(offsets.end) - acks_below(offsets.start);
+        if count > 0 {
+            read.check.skip(offsets, &mut self.violations.reporter());
+            let file = read.file.id();
+            let what =
+                format_args!("chunk {index} of file {file} went unread, with {count} acknowledged records");
+            self.violations.add(Breach::Overtaken, what);
         }
     }
 

@@ -8,7 +8,7 @@ use checker::{Anomaly, Report};
 /// How many violations of each kind a report spells out.
 const EXAMPLES: usize = 3;
 
-/// A kind of violation: one of the checker's [`Anomaly`]s, or one of the last five, which only the lab can see.
+/// A kind of violation: one of the checker's [`Anomaly`]s, or one of the last six, which only the lab can see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Breach {
     Lost,
@@ -29,6 +29,8 @@ pub enum Breach {
     Exit,
     /// The scenario couldn't be carried out as written.
     FaultSkipped,
+    /// Retention dropped records before the lab had read them back, so nothing shows that they were ever readable.
+    Overtaken,
 }
 
 impl From<Anomaly> for Breach {
@@ -76,6 +78,7 @@ impl Breach {
             Self::NoLeader => "rule 6, no leader",
             Self::Exit => "rule 6, process failed",
             Self::FaultSkipped => "fault skipped",
+            Self::Overtaken => "not judged, retention overtook a follower",
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What can happen to a client.
 
 use load::Label;
-use protocol::{ConcurrentLease, FileId, Offset, WriterId};
+use protocol::{ChunkIndex, ConcurrentLease, FileId, Offset, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// The group of the records that are written before the clock starts, and of the lab's own reads.
@@ -126,6 +126,22 @@ pub enum Event {
         file: FileId,
         number: protocol::RecordNumber,
         offset: Offset,
+    },
+    /// A follower was told that the file now starts here, under a rule that keeps each record for `age_s`.
+    Trimmed {
+        file: FileId,
+        start: Offset,
+        age_s: f64,
+    },
+    /// Retention passed this index before its follower had listed it, so the chunk's lease may be unknown.
+    Unlisted {
+        file: FileId,
+        index: ChunkIndex,
+    },
+    /// Retention passed this index before a follower's read-back got there.
+    Overtaken {
+        read: ReadId,
+        index: ChunkIndex,
     },
 }
 

@@ -3,6 +3,8 @@
 //! Each machine fetches a share of the replicas, and reads a share of the chunks, so a hot file is spread like any
 //! other. The checker is given a file's chunks end to end, as one read.
 
+mod listings;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
@@ -10,18 +12,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use client::{Client, ReadOptions, Start, Stop};
-use futures::{Stream, StreamExt};
+use futures::StreamExt;
 use load::Payloads;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Retention, SetRetention};
-use protocol::messages::layout::Layout;
-use protocol::{ChunkIndex, ChunkSize, ConcurrentLease, FileId, Handle, LeaseId, Offset};
+use protocol::{ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use self::listings::Listings;
 use crate::check::ReplicaScan;
 use crate::clients::{self, FileNames, Share};
 use crate::history::{Event, HistoryFile, PRELOAD, ReadMode, Time};
@@ -29,7 +31,7 @@ use crate::observe::Inspector;
 use crate::observe::evidence::{self, ListedReplica};
 use crate::scenario::Scenario;
 
-const MAGIC: &[u8] = b"tallyfs evidence 2\n";
+const MAGIC: &[u8] = b"tallyfs evidence 3\n";
 const CHUNKS_AT_ONCE: usize = 4;
 const LISTINGS_AT_ONCE: usize = 32;
 /// A follower lists the files this many times while retention keeps a chunk.
@@ -43,15 +45,40 @@ pub struct Evidence {
     share: Share,
     scan: ReplicaScan,
     chunks: Vec<ChunkRead>,
-    /// The concurrent leases of this share of the files.
-    leases: Vec<Event>,
+    /// The concurrent leases of the files that it listed, and the trims that it saw.
+    events: Vec<(Time, Event)>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct ChunkRead {
     file: FileId,
     index: ChunkIndex,
-    frames: Result<Frames, String>,
+    frames: Result<Frames, Unread>,
+}
+
+/// Why a chunk wasn't read.
+#[derive(Serialize, Deserialize)]
+enum Unread {
+    TrimmedBeforeListing,
+    TrimmedAfterListing,
+    Failed(String),
+}
+
+/// The retention rule that a follower runs under.
+#[derive(Clone, Copy)]
+struct Rule {
+    age: Duration,
+    load_start: Instant,
+}
+
+impl Rule {
+    /// The event for having just been told where a file starts.
+    fn trim_seen(self, file: FileId, start: Offset) -> (Time, Event) {
+        (
+            self.load_start.elapsed().as_secs_f64(),
+            Event::Trimmed { file, start, age_s: self.age.as_secs_f64() },
+        )
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,9 +98,13 @@ pub struct Gatherer<'a> {
     chunk_size: ChunkSize,
     /// The chunks that have been read, or are being read.
     begun: BTreeSet<(FileId, ChunkIndex)>,
-    reads: JoinSet<ChunkRead>,
+    /// Each gives the trim that it saw too.
+    reads: JoinSet<(ChunkRead, Option<(Time, Event)>)>,
     turns: Arc<Semaphore>,
-    leases: BTreeMap<FileId, Vec<ConcurrentLease>>,
+    listings: BTreeMap<FileId, Listings>,
+    /// `None` unless it has followed the load. No trim then has any excuse.
+    rule: Option<Rule>,
+    trims: Vec<(Time, Event)>,
 }
 
 impl<'a> Gatherer<'a> {
@@ -93,13 +124,16 @@ impl<'a> Gatherer<'a> {
             begun: BTreeSet::new(),
             reads: JoinSet::new(),
             turns: Arc::new(Semaphore::new(CHUNKS_AT_ONCE)),
-            leases: BTreeMap::new(),
+            listings: BTreeMap::new(),
+            rule: None,
+            trims: Vec::new(),
         })
     }
 
     /// Reads each chunk soon after it is finished, `until` the load is over. Meanwhile a retention rule drops the chunks
-    /// that are older than `age`. A chunk that is dropped before it has been read counts as lost.
-    pub async fn follow(&mut self, age: Duration, until: Instant) -> Result<()> {
+    /// that are older than `age`. A chunk that is dropped before it has been read fails the run.
+    pub async fn follow(&mut self, age: Duration, load_start: Instant, until: Instant) -> Result<()> {
+        self.rule = Some(Rule { age, load_start });
         self.set_retention(Some(age)).await?;
         while runtime::now() < until {
             let next_listing = runtime::now() + runtime::jitter(age / LISTINGS_PER_AGE);
@@ -124,15 +158,30 @@ impl<'a> Gatherer<'a> {
 
     async fn read_finished_chunks(&mut self) -> Result<()> {
         let files = self.inspector.files(&self.sets, TIMEOUT).await?;
-        let mut listings = layouts(&self.inspector.client, files.iter().map(|(_, file)| *file));
-        for (path, file) in &files {
-            let pages = listings.next().await.expect("each file is listed")?;
+        self.list_and_read(files).await
+    }
+
+    /// A wide file takes a call for each of its open leases, so no file waits for another's listing, or fails with it.
+    async fn list_and_read(&mut self, files: Vec<(String, FileId)>) -> Result<()> {
+        let client = &self.inspector.client;
+        let list = async |(path, file)| {
+            (path, file, load::layouts(file, |locate| async move { client.call(&locate).await }).await)
+        };
+        let mut listings = futures::stream::iter(files).map(list).buffer_unordered(LISTINGS_AT_ONCE);
+        let mut outcome = Ok(());
+        while let Some((path, file, pages)) = listings.next().await {
+            let pages = pages.unwrap_or_else(|error| {
+                outcome = Err(error.into());
+                Vec::new()
+            });
             for chunk in pages.iter().flat_map(|page| &page.chunks) {
-                self.begin_read(path, chunk.handle);
+                self.begin_read(&path, chunk.handle);
             }
-            self.note_leases(*file, pages);
+            self.listings.entry(file).or_default().add(&pages, self.chunk_size);
+            self.trims
+                .extend(self.rule.zip(pages.last()).map(|(rule, page)| rule.trim_seen(file, page.start)));
         }
-        Ok(())
+        outcome
     }
 
     fn begin_read(&mut self, path: &str, Handle { lease: LeaseId { file, .. }, index }: Handle) {
@@ -141,22 +190,18 @@ impl<'a> Gatherer<'a> {
         }
         let (client, path, chunk_size) = (self.inspector.client.clone(), path.to_owned(), self.chunk_size);
         let (payloads, turns) = (self.payloads.clone(), self.turns.clone());
+        let rule = self.rule;
         self.reads.spawn(async move {
             let _turn = turns.acquire().await;
-            let frames = read_chunk(&client, &path, index, chunk_size, &payloads).await;
-            ChunkRead { file, index, frames: frames.map_err(|error| error.to_string()) }
+            let (start, frames) = match read_chunk(&client, &path, index, chunk_size, &payloads).await {
+                Ok(frames) => (frames.file_start, Ok(frames)),
+                Err(client::Error::Trimmed { start }) if rule.is_some() => {
+                    (start, Err(Unread::TrimmedAfterListing))
+                }
+                Err(error) => (Offset(0), Err(Unread::Failed(error.to_string()))),
+            };
+            (ChunkRead { file, index, frames }, rule.map(|rule| rule.trim_seen(file, start)))
         });
-    }
-
-    /// Notes a file's concurrent leases, and keeps those from earlier listings that have been trimmed away since.
-    fn note_leases(&mut self, file: FileId, pages: Vec<Layout>) {
-        if is_in(self.share, file, ChunkIndex(0)) {
-            let mut listed = Vec::from_iter(pages.into_iter().flat_map(|page| page.concurrent));
-            listed.dedup_by_key(|lease| lease.version);
-            let known = self.leases.entry(file).or_default();
-            known.retain(|old| listed.first().is_none_or(|first| old.chunks.end <= first.chunks.start));
-            known.extend(listed);
-        }
     }
 
     /// Reads the chunks that have yet to be read, and fetches the replicas of all that are left.
@@ -170,18 +215,21 @@ impl<'a> Gatherer<'a> {
         for (_, handle, _) in &listed {
             self.begin_read(&files[&handle.lease.file].0, *handle);
         }
-        let chunks = std::mem::take(&mut self.reads).join_all().await;
+        // A follower has to know how far each file was trimmed. Otherwise one machine's listing of a file is enough.
+        let is_wanted = |file| self.rule.is_some() || is_in(self.share, file, ChunkIndex(0));
+        let wanted = files.iter().filter(|(file, _)| is_wanted(**file));
+        self.list_and_read(wanted.map(|(file, (path, _))| (path.clone(), *file)).collect()).await?;
+        let (mut chunks, trims): (Vec<_>, Vec<_>) = self.reads.join_all().await.into_iter().unzip();
         let mut scan = fetch_replicas(self.inspector, &self.sets, self.share, listed, &self.payloads).await?;
         scan.trimmed_before = files.iter().map(|(file, (_, start))| (*file, *start)).collect();
-        let ours = Vec::from_iter(files.into_keys().filter(|file| is_in(self.share, *file, ChunkIndex(0))));
-        let mut listings = layouts(&self.inspector.client, ours.iter().copied());
-        for file in &ours {
-            self.note_leases(*file, listings.next().await.expect("each file is listed")?);
+        let mut events = Vec::from_iter(trims.into_iter().flatten().chain(self.trims));
+        for (file, listings) in self.listings {
+            let is_ours = |index: &ChunkIndex| self.rule.is_some() && is_in(self.share, file, *index);
+            let unread = |index| ChunkRead { file, index, frames: Err(Unread::TrimmedBeforeListing) };
+            chunks.extend(listings.unlisted().into_iter().filter(is_ours).map(unread));
+            events.extend(listings.leases.into_values().map(|lease| (0.0, Event::Listed { file, lease })));
         }
-        let events =
-            |(file, leases): (_, Vec<_>)| leases.into_iter().map(move |lease| Event::Listed { file, lease });
-        let leases = self.leases.into_iter().flat_map(events).collect();
-        Ok(Evidence { root: self.root, share: self.share, scan, chunks, leases })
+        Ok(Evidence { root: self.root, share: self.share, scan, chunks, events })
     }
 }
 
@@ -192,19 +240,19 @@ impl Evidence {
         Share::ensure_complete(shares.iter().map(|evidence| evidence.share), "evidence")?;
         let mut scan = ReplicaScan { replicas: BTreeMap::new(), ..shares[0].scan.clone() };
         let mut files = BTreeMap::<FileId, BTreeMap<ChunkIndex, _>>::new();
-        let mut leases = Vec::new();
+        let mut events = Vec::new();
         for share in shares {
             scan.replicas.extend(share.scan.replicas);
-            leases.extend(share.leases);
+            events.extend(share.events);
             for ChunkRead { file, index, frames } in share.chunks {
                 files.entry(file).or_default().insert(index, frames);
             }
         }
-        let reads = files.into_iter().map(|(file, chunks)| as_one_read(file, chunks.into_values()));
+        let reads = files.into_iter().map(|(file, chunks)| as_one_read(file, chunks));
         let timed = |events: Vec<Event>| {
             HistoryFile::of(&Vec::from_iter(events.into_iter().map(|event| (at, event))))
         };
-        Ok((reads.chain([leases]).map(timed).collect(), scan))
+        Ok((reads.map(timed).chain([HistoryFile::of(&events)]).collect(), scan))
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
@@ -217,15 +265,6 @@ impl Evidence {
         ensure!(bytes.starts_with(MAGIC), "{} is not evidence that `gather` wrote", path.display());
         postcard::from_bytes(&bytes[MAGIC.len()..]).with_context(|| format!("{} is damaged", path.display()))
     }
-}
-
-/// The files' layouts, in order.
-fn layouts(
-    client: &Client,
-    files: impl Iterator<Item = FileId>,
-) -> impl Stream<Item = Result<Vec<Layout>, client::Error>> + Unpin {
-    let list = move |file| load::layouts(file, move |locate| async move { client.call(&locate).await });
-    futures::stream::iter(files).map(list).buffered(LISTINGS_AT_ONCE)
 }
 
 async fn list_share(inspector: &Inspector, sets: &[FileNames], share: Share) -> Result<Vec<ListedReplica>> {
@@ -293,12 +332,13 @@ async fn read_chunk(
     Ok(Frames { events: frames, file_start })
 }
 
-/// A read that meets a chunk that couldn't be read stops there, and so the checker finds that it never ended.
-fn as_one_read(file: FileId, chunks: impl Iterator<Item = Result<Frames, String>>) -> Vec<Event> {
+/// The read goes on past a chunk that retention took. It stops at any other that couldn't be read, and so the checker finds
+/// that it never ended.
+fn as_one_read(file: FileId, chunks: BTreeMap<ChunkIndex, Result<Frames, Unread>>) -> Vec<Event> {
     let mut events =
         vec![Event::Opened { read: 0, group: PRELOAD, file, mode: ReadMode::ReadBack, took_us: 0 }];
     let mut first_copies = FxHashMap::default();
-    for frames in chunks {
+    for (index, frames) in chunks {
         match frames {
             Ok(Frames { events: frames, file_start }) => {
                 for mut frame in frames {
@@ -310,7 +350,11 @@ fn as_one_read(file: FileId, chunks: impl Iterator<Item = Result<Frames, String>
                     events.push(frame);
                 }
             }
-            Err(why) => {
+            Err(Unread::TrimmedBeforeListing) => {
+                events.extend([Event::Unlisted { file, index }, Event::Overtaken { read: 0, index }])
+            }
+            Err(Unread::TrimmedAfterListing) => events.push(Event::Overtaken { read: 0, index }),
+            Err(Unread::Failed(why)) => {
                 events.push(Event::failure(format_args!("reading file {file} back: {why}")));
                 return events;
             }
