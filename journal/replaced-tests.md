@@ -1878,3 +1878,8 @@ Whether a reopening is due is read from the disks at the power cut, and not from
 - The two checks are **as strict** for replicated chunks, and a coded chunk must decode to the same records. The lab demands nine servers for it, but doesn't check that no rack has over three pieces.
 - The nemesis's change removes no assertion, but it is **a change of workload**. A server with several disks is drained or put into maintenance half as often as before.
 - The story's count is **looser**, and the old one was wrong. The rack had three of each chunk's pieces, and the eight survivors could replace only two. The story still waits for every chunk to be wholly coded.
+
+## Skipping a lease whose replicas have restarted
+
+A transcript of the lease manager demanded that a lease be skipped at once when its primary and one secondary had restarted. That was [a wrong answer](bugs/W260-copies-of-two-running-replicas.md).
+`a_lease_need_not_run_out_once_all_its_replicas_have_restarted` now demands a wait in that case, and the skip after three restarts. Its other cases are the same.

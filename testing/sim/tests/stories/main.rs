@@ -32,6 +32,7 @@ mod packs;
 mod permanent_faults_and_attacks;
 mod readers;
 mod repair_beside_appends;
+mod replaced_machines;
 mod restarts;
 mod restored_leases;
 mod retry_storms;

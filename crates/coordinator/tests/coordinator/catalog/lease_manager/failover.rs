@@ -143,8 +143,10 @@ fn a_lease_that_ran_out_before_it_was_fenced_is_not_skipped_until_its_replicas_h
 }
 
 #[test]
-fn a_lease_need_not_run_out_once_its_primary_and_another_replica_have_restarted() {
-    for (restarted, expected) in [(&[0, 2][..], &["skip"][..]), (&[0], &[]), (&[1, 2], &[])] {
+fn a_lease_need_not_run_out_once_all_its_replicas_have_restarted() {
+    for (restarted, expected) in
+        [(&[0, 1, 2][..], &["skip"][..]), (&[0, 2], &[]), (&[0], &[]), (&[1, 2], &[])]
+    {
         let (mut leader, _) = Leader::fencing(None);
         for &server in restarted {
             leader.commit(Command::Register(registration(server, 100 + server, &[server])));

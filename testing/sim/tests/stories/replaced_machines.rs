@@ -1,0 +1,84 @@
+//! A hypervisor that loses touch with some machines may start copies of them at the same addresses, while the originals
+//! still run. No later lease may take appends until the originals' lease has run out (S12).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Node, Stop};
+
+use crate::hidden_losses::story::{PATH, SECOND, append, usual};
+
+/// Appends until a record goes unanswered for three seconds, and returns when the last one that was acknowledged was sent.
+async fn append_until_stalled(cluster: Rc<Cluster>) -> Duration {
+    let appender = cluster.client().appender(PATH).await.unwrap();
+    let mut last_sent = cluster.world.now();
+    loop {
+        let sent = cluster.world.now();
+        let ack = cluster.append(&appender, "a".into()).await.unwrap();
+        if !matches!(runtime::timeout(3 * SECOND, ack).await, Ok(Ok(_))) {
+            return last_sent;
+        }
+        last_sent = sent;
+        sleep(SECOND / 4).await;
+    }
+}
+
+/// Cuts a lease's three servers and its writer off from the rest, and has copies take the addresses of the first two.
+fn replace_two_running_replicas(meanwhile: fn(&Cluster)) {
+    usual().tell(async move |cluster, client| {
+        let (lease, originals) = append(cluster, &client, "a").await;
+        let (network, writer) = (cluster.world.network(), cluster.world.machine("writer"));
+        let on_old_lease = writer.run(append_until_stalled(cluster.clone()));
+        let on_new_lease = async {
+            sleep(2 * SECOND).await;
+            let twins = [0, 1].map(|slot| cluster.start_twin(&format!("twin{slot}"), &originals[slot], true));
+            for (original, twin) in originals.iter().zip(&twins) {
+                network.set_stale_name(&original.machine, Some(&twin.machine));
+            }
+            let is_outside = |node: &&Rc<Node>| originals.iter().all(|it| it.addr != node.addr);
+            let outside = cluster.nodes().chain(&twins).filter(is_outside).map(|it| it.machine.clone());
+            let inside = originals.iter().map(|it| it.machine.clone()).chain([writer.clone()]);
+            network.partition(
+                &Vec::from_iter(inside),
+                &Vec::from_iter(outside.chain([cluster.operator.clone()])),
+            );
+            meanwhile(cluster);
+            let appending = async {
+                let appender = cluster.client().appender(PATH).await.unwrap();
+                cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
+                cluster.world.now()
+            };
+            // The checkers know a server by its address, so the copies mustn't stay to be given a lease.
+            let stopping_twins = async {
+                sleep(7 * SECOND).await;
+                let catalog = cluster.leaders_catalog();
+                let are_replaced =
+                    lease.replicas.map(|it| catalog.server_of_incarnation(it.incarnation).is_none());
+                assert_eq!(are_replaced, [true, true, false]);
+                twins.iter().for_each(|twin| twin.stop(Stop::Crash));
+            };
+            futures::join!(appending, stopping_twins).0
+        };
+        let (last_sent, first_acknowledged) = futures::join!(on_old_lease, on_new_lease);
+        assert!(last_sent < first_acknowledged);
+        assert!(
+            first_acknowledged < last_sent + 8 * SECOND,
+            "the old lease didn't last, so this shows nothing"
+        );
+    });
+}
+
+#[test]
+fn copies_of_two_running_replicas_do_not_cut_their_lease_short() {
+    replace_two_running_replicas(|_| {});
+}
+
+#[test]
+fn a_new_leader_that_has_heard_only_the_copies_waits_for_the_lease_too() {
+    replace_two_running_replicas(|cluster| {
+        let leader = cluster.leader();
+        leader.stop(Stop::Crash);
+        leader.restart();
+    });
+}
