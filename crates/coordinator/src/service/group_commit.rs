@@ -3,12 +3,12 @@
 //! A server's death ends thousands of leases, and an entry costs Raft far more than a command costs the catalog. A command
 //! never waits for company: an entry takes whatever has been queued when it is made.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature};
-use protocol::{Refusal, TokenId};
+use protocol::{LeaseId, Refusal, TokenId};
 use rpc::Turn;
 use tokio::sync::{Notify, Semaphore};
 
@@ -31,6 +31,8 @@ pub(super) struct GroupQueues {
 pub(super) struct GroupQueue {
     waiting: Mutex<VecDeque<(Command, Proposer)>>,
     has_commands: Notify,
+    /// For each lease whose end is waiting or being committed, the others who have asked for it since.
+    repeated_ends: Mutex<BTreeMap<LeaseId, Vec<Callback>>>,
 }
 
 type Callback = Box<dyn FnOnce(&Leader, Result<(), Refusal>) + Send>;
@@ -56,8 +58,21 @@ fn weight(command: &Command) -> usize {
     }
 }
 
+/// The lease that a command ends, if its outcome would be the same whoever had asked.
+fn shared_end(command: &Command, token: Option<TokenId>) -> Option<LeaseId> {
+    if let (Command::End { lease, .. }, None) = (command, token) { Some(*lease) } else { None }
+}
+
 impl GroupQueue {
+    /// Both of the other replicas report a failure. A second entry for that would hold up the seal's for a whole sync.
     pub fn push(&self, command: Command, proposer: Proposer) {
+        if let Some(lease) = shared_end(&command, proposer.token) {
+            let mut repeated_ends = self.repeated_ends.lock();
+            if let Some(others) = repeated_ends.get_mut(&lease) {
+                return others.push(proposer.when_done);
+            }
+            repeated_ends.insert(lease, Vec::new());
+        }
         self.waiting.lock().push_back((command, proposer));
         self.has_commands.notify_one();
     }
@@ -69,7 +84,7 @@ impl GroupQueue {
         let mut files = BTreeSet::new();
         let mut total = 0;
         while let Some(next) = waiting.pop_front_if(|it| total == 0 || total + weight(&it.0) <= WEIGHT_MAX) {
-            // Ending a lease raises no counter, and both of the other replicas ask for it.
+            // Ending a lease raises no counter.
             let is_end = matches!(next.0, Command::End { .. });
             if is_end || next.0.leased_file().is_none_or(|file| files.insert(file)) {
                 total += weight(&next.0);
@@ -110,27 +125,35 @@ impl Leader {
             if !group.is_empty() {
                 let leader = self.clone();
                 self.spawn(async move {
-                    leader.commit_group(group).await;
+                    leader.commit_group(pick(&leader.groups), group).await;
                     drop(permit);
                 });
             }
         }
     }
 
-    async fn commit_group(&self, group: Vec<(Command, Proposer)>) {
+    async fn commit_group(&self, queue: &GroupQueue, group: Vec<(Command, Proposer)>) {
         let count = group.len();
         if count > 1 {
             runtime::cover("several leases share an entry");
         }
         let (commands, proposers): (Vec<_>, Vec<_>) =
             group.into_iter().map(|(command, proposer)| ((proposer.token, command), proposer)).unzip();
+        let ends = Vec::from_iter(commands.iter().map(|(token, command)| shared_end(command, *token)));
         let (outcomes, cost) = match self.commit(Command::Group(Added, commands), None).await {
             Ok((Ok(Answer::Group(_, outcomes)), cost)) => (outcomes, cost),
             Ok((other, _)) => unreachable!("a group was answered with {other:?}"),
             Err(refusal) => (vec![Err(refusal); count], Default::default()),
         };
-        for (Proposer { turn, when_done, .. }, outcome) in proposers.into_iter().zip(outcomes) {
+        for ((Proposer { turn, when_done, .. }, outcome), end) in
+            proposers.into_iter().zip(outcomes).zip(ends)
+        {
             turn.into_iter().for_each(|mut turn| turn.charge(cost / count as u32));
+            let others = end.and_then(|lease| queue.repeated_ends.lock().remove(&lease));
+            others
+                .into_iter()
+                .flatten()
+                .for_each(|other| other(self, outcome.clone().and(Err(Refusal::NoLease))));
             when_done(self, outcome);
         }
         self.apply_backpressure();

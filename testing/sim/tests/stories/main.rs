@@ -13,6 +13,7 @@ mod dead_disks;
 mod ended_tokens;
 mod exhausted_servers;
 mod failover_limits;
+mod failover_time;
 mod failure_detection;
 mod failures;
 mod hidden_losses;
