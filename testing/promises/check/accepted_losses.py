@@ -3,9 +3,10 @@ import re
 import signal
 import time
 
-from cluster import Cluster, sh, until
+from cluster import Cluster, flip_bit, sh, until
 from drills import LOUD, one_by_one, read
-from load import Appender
+from frames import HEADER, headers
+from load import Appender, parse
 from probes import fill, probe
 
 
@@ -29,7 +30,7 @@ def resume(c, *kinds):
 
 def give_up_a_frame(p, case, reported=False):
     c = Cluster(p, 3, 1)
-    appender, given = one_by_one(c, "/f", 3), []
+    appender = one_by_one(c, "/f", 3)
     if not reported:
         c.coordinators[0].tell(signal.SIGSTOP)
     image = c.servers[1].image()
@@ -42,18 +43,14 @@ def give_up_a_frame(p, case, reported=False):
         c.servers[0].wipe()
         c.servers[1].restore(image)
     c.start()
-
-    def give_up():
-        for line in re.findall("`tallyfs (repair give-up [^`]+)`", str(c.json("status").get("alarms"))):
-            given.append((line, c.cli(*line.split(), "--yes").rc))
-        return c.whole()
-    whole = until(give_up, 60, 1)
+    whole, given = give_up_when_told(c)
     plain, rest = read(c, "/f"), read(c, "/f", "--allow-repeats")
     what = f"of 20 acknowledged records, number 3 is lost as {case}. After {given}"
     p.expect(70, given, f"{what}, no alarm has named a command")
     p.expect(67, whole, f"{what}, the cluster isn't whole in 60 s")
     p.expect(26, plain == (1, [0, 1, 2]), f"{what}, cat gives {plain}")
-    p.expect(4, rest == (0, [n for n in range(20) if n != 3]), f"{what}, `cat --allow-repeats` gives {rest}")
+    for promise in (4, 114):
+        p.expect(promise, rest == (0, [n for n in range(20) if n != 3]), f"{what}, `cat --allow-repeats` gives {rest}")
     c.discard()
 
 
@@ -188,3 +185,63 @@ def forever_undone(p):
         time.sleep(10)
         rc, got = read(c, "/f")
         p.expect(47, (rc, got) == (0, list(range(40))), f"{case}. After `accept-loss`, cat exits {rc} with {len(got)} of 40")
+
+
+def give_up_when_told(c):
+    """Runs each `repair give-up` that an alarm names, until the cluster is whole. Returns whether it is, and those commands."""
+    given = []
+
+    def give_up():
+        for line in re.findall("`tallyfs (repair give-up [^`]+)`", str(c.json("status").get("alarms"))):
+            given.append((line, c.cli(*line.split(), "--yes").rc))
+        return c.whole()
+    return until(give_up, 60, 1), given
+
+
+@probe
+def giving_up_a_pack(p):
+    """Two writers' compressed packs alternate in an open chunk, beside another file. One pack rots on all three disks."""
+    c = Cluster(p, 3, 1)
+    writers = [Appender(c, path, "--linger", "300ms", text=True) for path in ("/f", "/f", "/other")]
+    assert all(writer.send(300, 10).wait() for _ in range(4) for writer in writers)
+    before = {path: parse(c.must("cat", path, "--format", "json")) for path in ("/f", "/other")}
+    unlucky = before["/f"][0]["writer"]
+    c.kill()
+    for writer in writers:
+        writer.process.kill()
+    for node in c.servers:
+        found = [(path, at + (HEADER + h.length) // 2) for path, data in node.contents() for at, h in headers(data, {unlucky})
+                 if (h.seq, h.records) == (10, 10)]
+        if not sum(flip_bit(*place) for place in found):
+            return p.unchecked(114, "ten records of text weren't found as one pack")
+    c.start()
+    whole, given = give_up_when_told(c)
+    before["/f"] = [r for r in before["/f"] if r["writer"] != unlucky or r["seq"] // 10 != 1]
+    for path, count, args in (("/f", 70, ["--allow-repeats"]), ("/other", 40, [])):
+        r = c.cli("cat", path, "--format", "json", *args)
+        what = f"after {given}, cat {path} exits {r.rc} with {len(parse(r.out))} records, where {count} were sound"
+        p.expect(114, whole and r.rc == 0 and parse(r.out) == before[path] and len(before[path]) == count, what)
+    p.expect(26, (got := read(c, "/f")) == (1, [*range(10)] * 2), f"at a pack that was given up on, cat gives {got}")
+
+
+@probe
+def ruined_tables(p):
+    """As `both_tables`, but both copies of the last table are beyond mending. No frame is harmed."""
+    c = Cluster(p, 3, 1)
+    appender = one_by_one(c, "/f", 19)
+    c.coordinators[0].tell(signal.SIGSTOP)
+    assert appender.send(1000).wait(8)
+    c.kill()
+    appender.process.kill()
+    for node in c.servers:
+        (path, data), = [(path, data) for path, data in node.contents() if appender.head(19) in data]
+        table = (at := data.find(appender.head(19))) // 4096 * 4096
+        if (copy := data.find(data[table:table + 40], at)) < 0:
+            return p.unchecked(67, "the last group's table has no copy after its frames")
+        assert all(flip_bit(path, start + n) for start in (table, copy) for n in range(30, 60))
+    c.start()
+    clean, (rc, got) = until(c.clean, 45), read(c, "/f")
+    what = f"the last table is ruined on all three disks, and no frame is. cat exits {rc} with {len(got)} of 20"
+    p.expect(26, rc in LOUD or got == list(range(20)), what)
+    p.expect(69, (rc, got) == (0, list(range(20))), what)
+    p.expect(67, clean, f"{what}, and the cluster isn't clean in 45 s")

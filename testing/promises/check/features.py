@@ -355,3 +355,13 @@ def separate_log(p):
             clean, got = until(c.clean, 60), read(c, "/f")
             p.expect(98, clean and got == (0, [*range(20), 0]), f"{case}, and the logs then move back. cat gives {got}")
         c.discard()
+
+
+@probe
+def refused_first_record(p):
+    c = Cluster(p, 3, 1)
+    for size in (c.chunk_size // 4 + 1, (1 << 20) + 1):
+        rc = c.cli("append", f"/{size}", "--format", "raw", stdin=b"x" * size).rc
+        status = c.http("POST", f"/v1/files/{size}.posted?oversized=refuse", b"x" * size).status
+        left = [entry["path"] for entry in c.json("ls", "/") if str(size) in entry["path"]]
+        p.expect(126, (rc, status, left) == (1, 413, []), f"first records of {size} bytes get {rc} and {status}, and leave {left}")

@@ -50,7 +50,8 @@ def expect_late_records(p, c, case, appender, bring_back):
     copies = sum(bool(node.holding([appender.record(19)])) for node in c.servers)
     p.expect(67, healthy and copies >= 3, f"{case}. After 60 s, {copies} disks have the last, and {c.cli('status').out[-600:]}")
     rc = follower.wait(21, 120)
-    p.expect(28, rc == 1 or len(set(follower.got)) == 21, f"{case}. After 120 s, a follower has {len(follower.got)} of 21: {rc}")
+    is_told = rc == 1 and "--allow-repeats" in follower.stderr.read_text()
+    p.expect(28, is_told or len(set(follower.got)) == 21, f"{case}. After 120 s, a follower has {len(follower.got)} of 21: {rc}")
     follower.process.kill()
 
 

@@ -1,0 +1,30 @@
+"""Which promises each open bug breaks. None of those is ever reported as held, whatever the probes saw."""
+import pathlib
+import re
+
+ROOT = pathlib.Path(__file__).resolve().parents[3]
+BREAKS = {
+    "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H60": [14, 15], "H63": [67], "H126": [15],
+    "H180": [67], "H230": [126], "X10": [89], "X11": [89],
+}
+
+
+def open_bugs():
+    """The names of the bugs whose files the README or the known issues link to."""
+    text = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
+    return sorted(set(re.findall(r"journal/bugs/([A-Z]\d+)-", text)))
+
+
+def against(promise):
+    return [bug for bug in open_bugs() if promise in BREAKS.get(bug, [])]
+
+
+def is_named(promise):
+    """Whether the known issues name it, as they do for a miss that was seen once and has no bug's file."""
+    lists = re.findall(r"promises? ([\d, and]+)", (ROOT / "docs/known-issues.md").read_text())
+    return str(promise) in re.findall(r"\d+", " ".join(lists))
+
+
+def unmapped():
+    """The open bugs that nobody has yet entered in BREAKS."""
+    return [bug for bug in open_bugs() if bug not in BREAKS]
