@@ -1883,3 +1883,7 @@ Whether a reopening is due is read from the disks at the power cut, and not from
 
 A transcript of the lease manager demanded that a lease be skipped at once when its primary and one secondary had restarted. That was [a wrong answer](bugs/W260-copies-of-two-running-replicas.md).
 `a_lease_need_not_run_out_once_all_its_replicas_have_restarted` now demands a wait in that case, and the skip after three restarts. Its other cases are the same.
+
+## The follower in `returning_disk`
+
+The probes `returning_disk` and `two_new_images` accepted a follower that exited 1 for any reason. Its message must now name `--allow-repeats`, so they are stricter. Nothing else in them changed.

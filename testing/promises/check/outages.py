@@ -122,3 +122,54 @@ def same_address(p):
         got = read(c, "/old"), read(c, "/f")
         p.expect(4, got == ((0, list(range(15))), (0, list(range(25)))), f"{case}. cat gives {got}")
         c.discard()
+
+
+def clone_a_lease(p, count):
+    """A lease's servers and its writer lose the rest of the network, where copies of some of them start at the same addresses."""
+    c = Cluster(p, 6, 1)
+    c.must("append", "/f")
+    c.must("width", "/f", "--max", 1)
+    stranded = Appender(c, "/f", host=c.add_host("w")[0])
+    assert stranded.send(1000).wait()
+    originals, clones = c.holders("/f"), []
+
+    def attach(names, bridge):
+        sh("; ".join(f"ip link set n{c.net}{name} master {bridge}" for name in names))
+    sh("ip link add island type bridge; ip link set island up")
+    attach(["w", *(node.name for node in originals)], "island")
+    for node in originals[:count]:
+        clones.append(clone := Node(c, f"{node.name}copy", "chunkserver", node.args))
+        clone.ip, clone.addr, ip = node.ip, node.addr, f"ip -n n{c.net}{clone.name}"
+        mac = f"$(ip -n n{c.net}{node.name} -br link show eth0 | awk '{{ print $3 }}')"
+        sh(f"{ip} addr flush eth0; {ip} addr add {node.ip}/24 dev eth0; {ip} link set eth0 address {mac}")
+        clone.restore(node.image())
+    c.start(clones)
+    other, end = Appender(c, "/f").send(1000), now() + 15
+    while now() < end and stranded.send(1000).wait(3):
+        time.sleep(0.2)
+    stranded.process.kill()
+    assert other.close() == 0 and len(stranded.acked) > 1, "one side had nothing acknowledged"
+    case, judge = f"{count} of a lease's running servers are cloned across a partition", p.limit if count == 3 else p.expect
+    late = sum(1 for _, _, t0, t1, _ in stranded.sent if t1 and t0 > other.sent[0][3])
+    judge(23, not late, f"{case}. The old lease acknowledges {late} records that were sent after the new one's first")
+    until(lambda: records(c, "/f")[0] == 0, 40, 1)
+    rc, got = records(c, "/f")
+    what = f"{len(stranded.acked) + 1} records were acknowledged"
+    p.limit(26, rc == 3 or is_complete(got, [stranded, other]), f"{case}. {what}, and cat exits {rc} with {len(got)}")
+    c.kill(clones)
+    attach([clone.name for clone in clones], "island")
+    attach([node.name for node in originals], f"br{c.net}")
+    until(lambda: c.clean() and is_complete(records(c, "/f")[1], [stranded, other]), 90, 1)
+    (rc, got), status = records(c, "/f"), c.cli("status")
+    what = f"{case}, and the originals return. {what}, cat exits {rc} with {len(got)}, and status says {status.out[-500:]}"
+    p.expect(11, rc == 0 and is_complete(got, [stranded, other]), what)
+
+
+@probe
+def two_clones(p):
+    clone_a_lease(p, 2)
+
+
+@probe
+def three_clones(p):
+    clone_a_lease(p, 3)
