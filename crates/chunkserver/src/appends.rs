@@ -14,10 +14,11 @@ use replication::frames::{ReceivedBatch, Records};
 use replication::primary::IncomingAppend;
 use rpc::{Account, InOrder, Responder};
 
+use crate::config::COORDINATOR_TIMEOUT;
 use crate::credits::Credit;
 use crate::driver::{AppendCall, BatchCall, now};
 use crate::replica::Replica;
-use crate::server::{COORDINATOR_TIMEOUT, Server};
+use crate::server::Server;
 
 impl InOrder<Append> for Server {
     /// The lease's replica, the append's memory, and when it began to wait for that.

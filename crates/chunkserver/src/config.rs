@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
+pub(crate) const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub replication: replication::Config,

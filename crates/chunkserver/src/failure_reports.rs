@@ -3,21 +3,15 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use protocol::level::{Added, Feature};
 use protocol::messages::heartbeat::{Cause, ReportFailure, ReportFailures};
 use protocol::{Incarnation, LeaseId};
 use tokio::sync::oneshot;
 
-use crate::server::{COORDINATOR_TIMEOUT, Server};
+use crate::config::COORDINATOR_TIMEOUT;
+use crate::server::{Server, UnsentReport};
 
 const REPORTS_PER_REQUEST_MAX: usize = 1024;
-
-/// A report, and where to say whether it was accepted.
-type Unsent = (ReportFailure, oneshot::Sender<bool>);
-
-#[derive(Default)]
-pub(crate) struct UnsentReports(Mutex<Vec<Unsent>>);
 
 impl Server {
     /// Reports that another replica has failed, so that the coordinator ends the lease. Returns whether it accepted that.
@@ -30,7 +24,7 @@ impl Server {
         tracing::debug!(%lease, %suspect, ?cause, "reporting a replica's failure");
         let (reply, is_accepted) = oneshot::channel();
         let is_first = {
-            let mut unsent = self.unsent_reports.0.lock();
+            let mut unsent = self.unsent_reports.lock();
             unsent.push((ReportFailure { lease, reporter: self.incarnation, suspect, cause }, reply));
             unsent.len() == 1
         };
@@ -44,13 +38,13 @@ impl Server {
 async fn send_unsent(server: Arc<Server>) {
     // The other leases' tasks were woken by the same failure, and are waiting for a thread.
     runtime::yield_now().await;
-    let mut unsent = std::mem::take(&mut *server.unsent_reports.0.lock()).into_iter();
+    let mut unsent = std::mem::take(&mut *server.unsent_reports.lock()).into_iter();
     let size = if server.identity.level().has(Feature::LeaseGroups) { REPORTS_PER_REQUEST_MAX } else { 1 };
     let calls = (0..unsent.len().div_ceil(size)).map(|_| send(&server, unsent.by_ref().take(size).collect()));
     join_all(calls).await;
 }
 
-async fn send(server: &Server, unsent: Vec<Unsent>) {
+async fn send(server: &Server, unsent: Vec<UnsentReport>) {
     let (reports, replies): (Vec<_>, Vec<_>) = unsent.into_iter().unzip();
     let outcomes = match &reports[..] {
         [report] => server.coordinators.call(report, COORDINATOR_TIMEOUT).await.map(|()| vec![true]),

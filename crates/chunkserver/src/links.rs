@@ -13,9 +13,10 @@ use replication::read_barrier::Round;
 use rpc::{CallError, Connection, Payload};
 use runtime::{FailureDetector, Task};
 
+use crate::config::COORDINATOR_TIMEOUT;
 use crate::driver::{Driver, now};
 use crate::peers::{Lane, Peer};
-use crate::server::{COORDINATOR_TIMEOUT, Server};
+use crate::server::Server;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 

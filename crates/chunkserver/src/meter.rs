@@ -5,17 +5,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::FileId;
-use protocol::messages::heartbeat::DiskHealth;
 use protocol::messages::traffic::{AppendTally, RecentAppends};
-use protocol::stats::ChunkserverStats;
 use runtime::Instant;
-
-use crate::server::Server;
 
 const BUSIEST_REPORTED: usize = 8;
 
 pub(crate) struct AppendMeter {
-    total: AppendTally,
+    pub total: AppendTally,
     recent: AppendTally,
     recent_bytes: BTreeMap<FileId, u64>,
     recent_since: Instant,
@@ -41,25 +37,5 @@ impl AppendMeter {
         busiest.truncate(BUSIEST_REPORTED);
         let tally = std::mem::take(&mut self.recent);
         (!busiest.is_empty()).then(|| Box::new(RecentAppends { over, tally, busiest }))
-    }
-}
-
-impl Server {
-    pub fn stats(&self) -> ChunkserverStats {
-        let disks = self.disks.reports();
-        let has_working_disk =
-            disks.iter().filter_map(|(_, report)| report.as_ref()).any(|it| it.health != DiskHealth::Failed);
-        let (primary_replicas, secondary_replicas) = self.leases.count_replicas();
-        ChunkserverStats {
-            health: if has_working_disk { self.heartbeat.health() } else { Err("every disk has failed") },
-            appends: self.meter.lock().total.clone(),
-            coding: *self.coding.stats.lock(),
-            primary_replicas,
-            secondary_replicas,
-            primary_queue_bytes: self.append_credits.held_bytes(),
-            secondary_queue_bytes: self.batch_credits.held_bytes(),
-            disks,
-            stores: self.disks.iter().map(|store| (store.dir().to_owned(), store.stats())).collect(),
-        }
     }
 }

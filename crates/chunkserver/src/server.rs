@@ -1,34 +1,31 @@
 //! What all of a chunkserver's tasks share.
+//!
+//! Imports go one way. Tasks and request handlers import [`Server`], and the modules that define its parts do not.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use coordinator_client::CoordinatorClient;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::messages::data::{MAX_READ_BYTES, Read};
+use protocol::messages::heartbeat::{DiskHealth, ReportFailure};
+use protocol::stats::ChunkserverStats;
 use protocol::{Addr, DiskId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal};
 use rpc::{Identity, MemoryBudget};
 use store::Store;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::authorizer::FileTokenAuthorizer;
-use crate::coding::CodingState;
-use crate::coding::read::read_chunk;
+use crate::coding::state::CodingState;
 use crate::credits::Credits;
 use crate::disks::Disks;
-use crate::failure_reports::UnsentReports;
 use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
 use crate::meter::AppendMeter;
 use crate::peers::Peers;
-use crate::repair::RepairState;
+use crate::repair::state::RepairState;
 use crate::stamps::CheckedDisks;
 use crate::{Config, StartOptions};
-
-/// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
-pub(crate) const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A log position that was noted only in memory is saved within this time.
 const SAVE_DELAY_MAX: Duration = Duration::from_secs(30);
@@ -44,6 +41,9 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// when it accepts a loss.
 const LOG_POSITION_LAG_MAX: u64 = 1 << 16;
 
+/// A report of a failure, and where to say whether it was accepted.
+pub(crate) type UnsentReport = (ReportFailure, oneshot::Sender<bool>);
+
 pub(crate) struct Server {
     pub addr: Addr,
     pub rack: String,
@@ -56,7 +56,7 @@ pub(crate) struct Server {
     pub authorizer: Arc<FileTokenAuthorizer>,
     pub leases: Leases,
     pub peers: Peers,
-    pub unsent_reports: UnsentReports,
+    pub unsent_reports: Mutex<Vec<UnsentReport>>,
     pub heartbeat: HeartbeatState,
     pub repair: RepairState,
     pub coding: CodingState,
@@ -86,7 +86,7 @@ impl Server {
             authorizer: Arc::default(),
             leases: Leases::default(),
             peers: Peers::new(identity.clone(), &options.config),
-            unsent_reports: UnsentReports::default(),
+            unsent_reports: Mutex::default(),
             heartbeat: HeartbeatState::default(),
             repair: RepairState::new(identity.clone(), &options.config),
             coding: CodingState::new(identity.clone()),
@@ -106,12 +106,22 @@ impl Server {
         Ok(&self.disks.driver(disk)?.store)
     }
 
-    pub async fn read(self: Arc<Self>, request: Read) -> Result<((), Bytes), Refusal> {
-        let Read { disk, handle, version, position, length } = request;
-        if length > MAX_READ_BYTES {
-            return Err(Refusal::Invalid(format!("a read may ask for {MAX_READ_BYTES} bytes at most")));
+    pub fn stats(&self) -> ChunkserverStats {
+        let disks = self.disks.reports();
+        let has_working_disk =
+            disks.iter().filter_map(|(_, report)| report.as_ref()).any(|it| it.health != DiskHealth::Failed);
+        let (primary_replicas, secondary_replicas) = self.leases.count_replicas();
+        ChunkserverStats {
+            health: if has_working_disk { self.heartbeat.health() } else { Err("every disk has failed") },
+            appends: self.meter.lock().total.clone(),
+            coding: *self.coding.stats.lock(),
+            primary_replicas,
+            secondary_replicas,
+            primary_queue_bytes: self.append_credits.held_bytes(),
+            secondary_queue_bytes: self.batch_credits.held_bytes(),
+            disks,
+            stores: self.disks.iter().map(|store| (store.dir().to_owned(), store.stats())).collect(),
         }
-        Ok(((), read_chunk(&self, self.disk(disk)?, (handle, version), position, length).await?))
     }
 
     /// Whether this process has a replica in the lease, and hasn't learned of its seal.

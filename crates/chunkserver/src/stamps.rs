@@ -7,7 +7,7 @@ use protocol::level::Feature;
 use protocol::messages::heartbeat::{DiskHealth, Heartbeat, HeartbeatReply};
 use protocol::{DiskId, Refusal};
 
-use crate::server::Server;
+use crate::disks::Disks;
 
 /// How often a disk that has no lease is stamped. Until a new lease's first stamp is in the catalog, an image can be this
 /// old and not be known for one.
@@ -30,9 +30,9 @@ impl CheckedDisks {
 }
 
 /// Stamps the disks that worked when `heartbeat` was sent. A failed one may have been forgotten, and so left unchecked.
-pub(crate) fn raise(server: &Server, heartbeat: &Heartbeat, reply: &HeartbeatReply) {
+pub(crate) fn raise(disks: &Disks, heartbeat: &Heartbeat, reply: &HeartbeatReply) {
     let working = heartbeat.disks.iter().filter(|report| report.health != DiskHealth::Failed);
-    let drivers = working.filter_map(|report| server.disks.driver(report.disk).ok());
+    let drivers = working.filter_map(|report| disks.driver(report.disk).ok());
     // A disk's format rises a moment after its server's level, and the old format has no stamp.
     for driver in drivers.filter(|driver| driver.store.level().has(Feature::DiskAges)) {
         // That is every routine heartbeat, and few of those that only fetch a lease.

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use protocol::coding::{self, Cells, CodedChunk, DATA_PIECES, Footer, PieceNumber};
 use protocol::level::Added;
 use protocol::messages::coding::{FetchFooter, FetchPiece, PieceFault, Purpose};
-use protocol::{DiskId, Holder, Refusal};
+use protocol::{Holder, Refusal};
 use rpc::CallError;
 use runtime::Instant;
 
@@ -24,29 +24,8 @@ const SLOW_FACTOR: u32 = 4;
 const SLOW_DELAY_MIN: Duration = Duration::from_millis(50);
 /// Repair's reads wait behind other work by design, so they get longer.
 const SLOW_DELAY_MAX: Duration = Duration::from_secs(3);
-/// A disk that was slow or out of reach is asked last for this long.
-const AVOID_DURATION: Duration = Duration::from_secs(5);
 
 type Source = (PieceNumber, Holder);
-
-#[derive(Default)]
-pub(super) struct Latencies {
-    /// Of the fetches for readers.
-    average: Duration,
-    avoided_until: BTreeMap<DiskId, Instant>,
-}
-
-impl Latencies {
-    fn avoid(&mut self, disk: DiskId) {
-        let now = runtime::now();
-        self.avoided_until.retain(|_, until| *until > now);
-        self.avoided_until.insert(disk, now + AVOID_DURATION);
-    }
-
-    fn is_avoided(&self, disk: DiskId) -> bool {
-        self.avoided_until.get(&disk).is_some_and(|until| *until > runtime::now())
-    }
-}
 
 /// Fewer than six pieces could be read.
 pub struct Shortfall {

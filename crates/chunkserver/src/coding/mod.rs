@@ -5,42 +5,16 @@
 
 pub mod gather;
 pub mod read;
+pub mod state;
 pub mod verify;
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use protocol::messages::coding::{FetchFooter, FetchPiece};
 use protocol::messages::data::MAX_READ_BYTES;
-use protocol::stats::CodingStats;
-use rpc::{Identity, Pool, Router};
-use tokio::sync::Semaphore;
+use rpc::Router;
 
 use crate::server::Server;
-
-/// Each decoding for a reader takes up to 9 MiB of cells, and six other disks' time.
-const DECODINGS_AT_ONCE: usize = 8;
-
-pub(crate) struct CodingState {
-    /// Readers' fetches have connections of their own, so that none waits behind a copy, and no batch behind them.
-    holders: Pool,
-    locations: read::Locations,
-    latencies: Mutex<gather::Latencies>,
-    decoding_permits: Semaphore,
-    pub stats: Mutex<CodingStats>,
-}
-
-impl CodingState {
-    pub fn new(identity: Identity) -> Self {
-        Self {
-            holders: Pool::new(identity),
-            locations: read::Locations::default(),
-            latencies: Mutex::default(),
-            decoding_permits: Semaphore::new(DECODINGS_AT_ONCE),
-            stats: Mutex::default(),
-        }
-    }
-}
 
 pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
     router

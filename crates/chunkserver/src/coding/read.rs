@@ -1,30 +1,35 @@
 //! Answering a read of a chunk of which this server has only a piece.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use protocol::coding::{PieceName, Slice};
 use protocol::level::Added;
 use protocol::messages::coding::{LocatePieces, LocatedPieces, Purpose};
+use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::{Handle, Refusal, Version};
-use runtime::Instant;
 use store::{Store, StoreError};
 
 use super::gather::{PieceSet, Shortfall};
-use crate::server::{COORDINATOR_TIMEOUT, Server};
+use crate::config::COORDINATOR_TIMEOUT;
+use crate::server::Server;
 
 /// The leader is asked again about a chunk after this long, or as soon as its last answer has failed.
 const LOCATION_LIFETIME: Duration = Duration::from_secs(10);
 const LOCATIONS_MAX: usize = 1024;
 
-/// Where the leader last said that the pieces of each chunk are.
-#[derive(Default)]
-pub(super) struct Locations(Mutex<BTreeMap<Handle, (Instant, Arc<LocatedPieces>)>>);
+impl Server {
+    pub async fn read(self: Arc<Self>, request: Read) -> Result<((), Bytes), Refusal> {
+        let Read { disk, handle, version, position, length } = request;
+        if length > MAX_READ_BYTES {
+            return Err(Refusal::Invalid(format!("a read may ask for {MAX_READ_BYTES} bytes at most")));
+        }
+        Ok(((), read_chunk(&self, self.disk(disk)?, (handle, version), position, length).await?))
+    }
+}
 
 /// Reads a range of a chunk at exactly `version` (S14), whether the disk has a replica of it or a piece.
 pub async fn read_chunk(

@@ -1,27 +1,23 @@
 //! The other servers that this one shares leases with: connections to them, keepalives, and failure detection.
 
 mod keepalive;
+pub mod watching;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::BytesMut;
 use parking_lot::Mutex;
-use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Cause;
-use protocol::messages::reach::Echo;
 use protocol::{Incarnation, LeaseId, ReplicaSlot};
-use rpc::{Connection, Identity, InOrder, Keepalive, Pool, Responder};
+use rpc::{Connection, Identity, Keepalive, Pool};
 use runtime::{FailureDetector, Task};
 use tokio::sync::watch;
 
 pub(crate) use self::keepalive::KeepaliveMode;
 use self::keepalive::KeepaliveSchedule;
 use crate::Config;
-use crate::replica::Replica;
-use crate::server::Server;
 
 /// Leases share this many connections to a peer. Each is read by one core, and holds up only its own leases.
 const LANES: usize = 4;
@@ -71,27 +67,6 @@ struct Link {
     schedule: KeepaliveSchedule,
     /// The peer's batches and its replies to ours, which show as well as a keepalive does that it is alive.
     messages: Arc<AtomicU64>,
-}
-
-/// A ping is answered on its connection's task. A task of its own would have to wait for a thread a second time.
-impl InOrder<Ping> for Server {
-    type Admission = ();
-
-    async fn admit(&self, _: &Ping, _: usize) {}
-
-    fn take(&self, _: Ping, _: BytesMut, (): (), responder: Responder<Ping>) {
-        responder.reply(Ok(self.incarnation));
-    }
-}
-
-impl InOrder<Echo> for Server {
-    type Admission = ();
-
-    async fn admit(&self, _: &Echo, _: usize) {}
-
-    fn take(&self, Echo(padding): Echo, _: BytesMut, (): (), responder: Responder<Echo>) {
-        responder.reply(Ok(padding));
-    }
 }
 
 impl Peers {
@@ -183,27 +158,5 @@ impl Link {
         // These connections may be stuck in TCP's back-off long after the peer returns, so later leases open their own.
         *self.lanes.lock() = Default::default();
         self.failure.send_replace(Some(cause));
-    }
-}
-
-pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, mode: KeepaliveMode) {
-    tokio::select! {
-        biased;
-        () = report_failures(&server, &replica, &peer) => {}
-        _ = peer.link.schedule.track_lease(&replica, mode) => {}
-    }
-}
-
-/// Reports the peer's failures to the coordinator, until a report gets through. Appends carry on meanwhile, in case it
-/// is a false alarm and the coordinator is unreachable.
-async fn report_failures(server: &Arc<Server>, replica: &Replica, peer: &Peer) {
-    let mut failure = peer.link.failure.subscribe();
-    while failure.changed().await.is_ok() && !replica.is_fenced() {
-        let Some(cause) = *failure.borrow_and_update() else { continue };
-        match server.report_failure(replica.lease, peer.link.peer.incarnation, cause).await {
-            _ if cause == Cause::Late => {}
-            true => return,
-            false => runtime::sleep(peer.link.schedule.interval).await,
-        }
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use protocol::messages::chunkserver_control::{Scrub, Scrubbed};
 use protocol::{Handle, Refusal};
-use runtime::Instant;
 use store::Store;
 
 use crate::server::Server;
@@ -14,13 +13,6 @@ use crate::server::Server;
 /// The place is saved this often, so a restart repeats at most this much of a pass. It is also saved at the end of a pass, or
 /// a restart would end that pass again, and the leader would pause twice.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
-pub struct Place {
-    /// The last replica that was scrubbed.
-    last: Option<Handle>,
-    saved_at: Option<Instant>,
-}
 
 pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refusal> {
     let store = server.disk(request.disk)?;

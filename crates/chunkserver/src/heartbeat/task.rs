@@ -1,105 +1,30 @@
 //! Registering with the coordinator, sending it heartbeats, and applying its replies.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use protocol::frame::FrameKey;
 use protocol::level::Level;
 use protocol::messages::chunkserver_control::{NotifyLease, NotifyLeases, Witness};
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
-use protocol::{Addr, ChunkSize, LeaderEpoch, LeaseId, Refusal};
+use protocol::{ChunkSize, LeaseId, Refusal};
 use replication::Renewal;
 use replication::lease_reports::Reported;
 use rpc::{CallError, Connection, Identity};
 use runtime::Instant;
 use store::Store;
-use tokio::sync::Notify;
 
 use crate::StartError;
+use crate::config::COORDINATOR_TIMEOUT;
 use crate::driver::now;
-use crate::server::{COORDINATOR_TIMEOUT, Server};
+use crate::server::Server;
 
 /// The wait after a refusal, which asking again at once wouldn't change.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// No heartbeat is sent while a registration waits for a disk.
 const REREAD_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A server calls itself unhealthy after this long without a heartbeat reply, which is longer than an election.
-const UNHEALTHY_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// What the heartbeat task shares with the rest of the server.
-#[derive(Default)]
-pub(crate) struct HeartbeatState {
-    send_requested: Notify,
-    /// The next heartbeat is to report on the leases, even if that isn't due.
-    report_requested: AtomicBool,
-    reply_applied: Notify,
-    leaving: AtomicBool,
-    last_reply: Mutex<Option<Instant>>,
-    /// The coordinators that the last reply named.
-    members: Mutex<Vec<Addr>>,
-    frame_key: Mutex<Option<FrameKey>>,
-    /// The leader epoch of the last heartbeat reply. That leader has checked that its log includes our newest log
-    /// position (S19).
-    trusted: Mutex<Option<LeaderEpoch>>,
-}
-
-impl HeartbeatState {
-    /// Asks for a heartbeat, and waits for the next reply. That may answer a heartbeat that was already on its way.
-    async fn next_reply(&self) {
-        let followed = self.reply_applied.notified();
-        self.send_requested.notify_one();
-        followed.await;
-    }
-
-    /// Sends the next heartbeat at once, with its report on the leases.
-    pub fn send_now(&self) {
-        self.report_requested.store(true, Ordering::Relaxed);
-        self.send_requested.notify_one();
-    }
-
-    pub fn health(&self) -> Result<(), &'static str> {
-        match *self.last_reply.lock() {
-            _ if self.leaving.load(Ordering::Relaxed) => Err("it is stopping"),
-            None => Err("it has yet to join its cluster"),
-            Some(at) if at.elapsed() > UNHEALTHY_TIMEOUT => Err("it is out of touch with the coordinator"),
-            Some(_) => Ok(()),
-        }
-    }
-
-    pub fn members(&self) -> Vec<Addr> {
-        self.members.lock().clone()
-    }
-
-    /// `None` before the first reply.
-    pub fn frame_key(&self) -> Option<FrameKey> {
-        *self.frame_key.lock()
-    }
-
-    pub fn trusts(&self, epoch: LeaderEpoch) -> bool {
-        *self.trusted.lock() == Some(epoch)
-    }
-
-    /// Waits for a heartbeat reply from the leader of `epoch`, whose first request can arrive before our first
-    /// heartbeat to it.
-    pub async fn until_trusted(&self, epoch: LeaderEpoch) -> Result<(), Refusal> {
-        for _ in 0..2 {
-            if !self.trusts(epoch) {
-                let _ = runtime::timeout(COORDINATOR_TIMEOUT, self.next_reply()).await;
-            }
-        }
-        let untrusted = || {
-            Refusal::Unavailable(
-                "this server isn't in touch with the leader that sent the command".to_owned(),
-            )
-        };
-        self.trusts(epoch).then_some(()).ok_or_else(untrusted)
-    }
-}
 
 /// Registers and sends heartbeats. Returns only if the server can't be part of this cluster.
 pub(crate) async fn run(server: Arc<Server>) -> StartError {
@@ -215,7 +140,7 @@ async fn send_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
                     report_at = asked + runtime::jitter(reply.interval);
                 }
                 apply_reply(server, &mut reply, asked, is_report, chunk_size);
-                crate::stamps::raise(server, &heartbeat, &reply);
+                crate::stamps::raise(&server.disks, &heartbeat, &reply);
                 in_touch = true;
                 report_at
             }

@@ -1,52 +1,21 @@
-//! Which disk each of this process's leases is on. The leases themselves are in the disks' shards.
+//! Following the leases that a heartbeat reply grants and ends.
 
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use protocol::Lease;
 use protocol::level::Feature;
-use protocol::{Lease, LeaseId, Refusal};
 use replication::Renewal;
 use runtime::Task;
-use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use super::{Entry, Leases};
 use crate::driver::{Driver, now};
-use crate::peers::{self, KeepaliveMode};
+use crate::peers::KeepaliveMode;
+use crate::peers::watching::watch;
 use crate::replica::Replica;
 use crate::server::Server;
 
-#[derive(Default)]
-pub(crate) struct Leases(RwLock<Table>);
-
-#[derive(Default)]
-struct Table {
-    entries: FxHashMap<LeaseId, Entry>,
-    /// The server has been dropped, and must start no more tasks.
-    is_closed: bool,
-}
-
-struct Entry {
-    replica: Arc<Replica>,
-    /// A primary watches both secondaries, and each of them watches the primary.
-    _watches: Vec<Task>,
-}
-
 impl Leases {
-    pub fn get(&self, lease: LeaseId) -> Result<Arc<Replica>, Refusal> {
-        self.0.read().entries.get(&lease).map(|entry| entry.replica.clone()).ok_or(Refusal::NoLease)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.read().entries.is_empty()
-    }
-
-    /// In how many leases this server is the primary, and in how many a secondary.
-    pub fn count_replicas(&self) -> (usize, usize) {
-        let entries = &self.0.read().entries;
-        let primary = entries.values().filter(|entry| entry.replica.primary.is_none()).count();
-        (primary, entries.len() - primary)
-    }
-
     /// Gives a heartbeat reply to each disk's shard, and follows the changes that it makes.
     pub fn renew(&self, server: &Arc<Server>, renewal: &Renewal) {
         if !renewal.reply.assignments.is_empty() {
@@ -76,11 +45,6 @@ impl Leases {
             }
         }
     }
-
-    /// Stops every lease's tasks for good, as the server is dropped.
-    pub fn close(&self) {
-        *self.0.write() = Table { entries: FxHashMap::default(), is_closed: true };
-    }
 }
 
 impl Entry {
@@ -95,9 +59,9 @@ impl Entry {
             synced: Notify::new(),
         });
         let mode = if is_ours(1) { KeepaliveMode::Always } else { KeepaliveMode::WhileInUse };
-        let watch =
-            |slot| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(slot), mode));
+        let spawn_watch =
+            |slot| Task::spawn(watch(server.clone(), replica.clone(), server.peers.get(slot), mode));
         let watched = if is_ours(0) { &lease.replicas[1..] } else { &lease.replicas[..1] };
-        Self { _watches: watched.iter().map(watch).collect(), replica }
+        Self { _watches: watched.iter().map(spawn_watch).collect(), replica }
     }
 }

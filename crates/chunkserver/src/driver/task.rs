@@ -1,107 +1,19 @@
-//! One disk's shard, and the task that carries out what it decides.
-//!
-//! As in Quinn, whichever task has an input applies it, under the shard's one lock. Only the disk's own task takes the
-//! results, so all that arrives between two of its turns shares batches, packets and one write to the disk.
+//! The task that carries out what one disk's shard decides.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::Fuse;
-use parking_lot::Mutex;
-use protocol::messages::data::Append;
-use protocol::messages::replication::Replicate;
-use protocol::{DiskId, FileId, Incarnation, LeaseId};
-use replication::{Action, Instant, Write};
-use rpc::Responder;
+use protocol::LeaseId;
+use replication::{Action, Instant};
 use rustc_hash::FxHashMap;
-use store::{Appended, Store};
-use tokio::sync::Notify;
+use store::Appended;
 
-use crate::Config;
-use crate::batch_lists::BatchLists;
-use crate::credits::Credit;
+use super::{AppendCall, Driver, now};
 use crate::links::Links;
 use crate::server::Server;
-use crate::summaries::Summaries;
-
-pub(crate) type Shard = replication::Shard<AppendCall, BatchCall>;
-
-/// An append that has yet to be answered.
-pub(crate) struct AppendCall {
-    pub responder: Responder<Append>,
-    pub file: FileId,
-    pub records: u32,
-    pub payload_bytes: u64,
-    pub arrived: Instant,
-    pub _credit: Credit<LeaseId>,
-}
-
-/// A batch that a secondary has yet to answer.
-pub(crate) struct BatchCall {
-    pub responder: Responder<Replicate>,
-    pub _credit: Credit<DiskId>,
-}
-
-pub(crate) struct Driver {
-    pub disk: DiskId,
-    pub store: Store,
-    pub summaries: Summaries,
-    pub batch_lists: BatchLists,
-    shard: Mutex<Shard>,
-    has_work: Notify,
-}
-
-pub(crate) fn now() -> Instant {
-    Instant(runtime::now().since_boot)
-}
 
 impl Driver {
-    pub fn new(store: Store, incarnation: Incarnation, config: &Config) -> Arc<Self> {
-        let shard = Shard::new(incarnation, store.disk(), config.replication, config.keepalive_interval);
-        Arc::new(Self {
-            disk: store.disk(),
-            store,
-            summaries: Summaries::default(),
-            batch_lists: BatchLists::default(),
-            shard: Mutex::new(shard),
-            has_work: Notify::new(),
-        })
-    }
-
-    /// Applies an input to the shard, or asks it something.
-    pub fn with<T>(&self, step: impl FnOnce(&mut Shard) -> T) -> T {
-        let mut shard = self.shard.lock();
-        let timeout = shard.poll_timeout();
-        let result = step(&mut shard);
-        let has_work = shard.has_output() || shard.poll_timeout() != timeout;
-        self.queue_writes(&mut shard);
-        drop(shard);
-        if has_work {
-            self.has_work.notify_one();
-        }
-        result
-    }
-
-    /// S4: a write joins the store's queue before the shard is unlocked, so no fence falls between its check and that.
-    fn queue_writes(&self, shard: &mut Shard) {
-        while let Some(write) = shard.poll_write() {
-            match write {
-                Write::Append { handle, position, frames, digest } => {
-                    self.summaries.handle_append(handle, position, &frames, &digest);
-                    self.batch_lists.handle_append(handle, position, &frames, &digest);
-                    self.store.append(handle, position, frames, digest)
-                }
-                Write::Close(handle) => {
-                    self.store.close(handle);
-                    if self.store.is_stalled() {
-                        // Its batches hold memory that the server's other disks need, and may never be written.
-                        self.store.cancel_waiting(handle.lease);
-                    }
-                }
-            }
-        }
-    }
-
     pub async fn run(self: Arc<Self>, server: Arc<Server>) {
         let mut links = FxHashMap::default();
         let (mut actions, mut acks) = (Vec::new(), Vec::new());

@@ -2,8 +2,9 @@
 //!
 //! A list is made while appending. If it has been evicted, or the process has restarted, one scan of the replica makes it again.
 
+pub mod request;
+
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,13 +13,8 @@ use protocol::messages::kafka_batches::{
     BatchList, FOUND_BATCHES_MAX, LATEST_BATCHES, ListBatches, StoredBatch, keep_latest,
 };
 use protocol::messages::numbers::ChunkOrdinal;
-use protocol::messages::places::SEARCH_READ_BYTES;
-use protocol::{ChunkDigest, ChunkIndex, Handle, Refusal, WriterId};
+use protocol::{ChunkDigest, ChunkIndex, Handle, WriterId};
 use rpc::WeakMap;
-
-use crate::coding::read::read_chunk;
-use crate::frame_search::refusal_for;
-use crate::server::Server;
 
 /// A list keeps this many of its chunk's last batches, whoever wrote them. So it can leave out those beyond a commit mark or a seal.
 const RECENT_BATCHES: usize = 4096;
@@ -26,27 +22,6 @@ const RECENT_BATCHES: usize = 4096;
 const WRITERS_MAX: usize = 16 << 10;
 /// What one disk's lists may weigh in all. A unit of weight is about 40 bytes.
 const WEIGHT_MAX: usize = 256 << 10;
-
-pub(crate) async fn list_batches(server: Arc<Server>, request: ListBatches) -> Result<BatchList, Refusal> {
-    let ListBatches { disk, handle, version, length, .. } = request;
-    let driver = server.disks.driver(disk)?;
-    let lists = &driver.batch_lists;
-    if let Some(answer) = lists.answer(Origin::Appending, &request) {
-        return Ok(answer);
-    }
-    let scanning = lists.scanning.get(handle);
-    let _turn = scanning.lock().await;
-    loop {
-        if let Some(answer) = lists.answer(Origin::Scanning, &request) {
-            return Ok(answer);
-        }
-        runtime::cover("a replica is scanned for Kafka's batches");
-        let position = lists.scan_position(handle, length);
-        let wanted = SEARCH_READ_BYTES.min(length - position);
-        let bytes = read_chunk(&server, &driver.store, (handle, version), position, wanted).await?;
-        lists.handle_scanned(handle, position, &bytes).map_err(refusal_for)?;
-    }
-}
 
 /// The Kafka batches in a prefix of one chunk.
 #[derive(Default)]

@@ -1,0 +1,50 @@
+//! Which disk each of this process's leases is on. The leases themselves are in the disks' shards.
+
+mod renewal;
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use protocol::{LeaseId, Refusal};
+use runtime::Task;
+use rustc_hash::FxHashMap;
+
+use crate::replica::Replica;
+
+#[derive(Default)]
+pub(crate) struct Leases(RwLock<Table>);
+
+#[derive(Default)]
+struct Table {
+    entries: FxHashMap<LeaseId, Entry>,
+    /// The server has been dropped, and must start no more tasks.
+    is_closed: bool,
+}
+
+struct Entry {
+    replica: Arc<Replica>,
+    /// A primary watches both secondaries, and each of them watches the primary.
+    _watches: Vec<Task>,
+}
+
+impl Leases {
+    pub fn get(&self, lease: LeaseId) -> Result<Arc<Replica>, Refusal> {
+        self.0.read().entries.get(&lease).map(|entry| entry.replica.clone()).ok_or(Refusal::NoLease)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.read().entries.is_empty()
+    }
+
+    /// In how many leases this server is the primary, and in how many a secondary.
+    pub fn count_replicas(&self) -> (usize, usize) {
+        let entries = &self.0.read().entries;
+        let primary = entries.values().filter(|entry| entry.replica.primary.is_none()).count();
+        (primary, entries.len() - primary)
+    }
+
+    /// Stops every lease's tasks for good, as the server is dropped.
+    pub fn close(&self) {
+        *self.0.write() = Table { entries: FxHashMap::default(), is_closed: true };
+    }
+}
