@@ -139,6 +139,9 @@ impl SealInput {
     }
 
     fn sealed_chunks(&self, chunks: Vec<ChunkDigest>, commit: Offset) -> Vec<SealedChunk> {
+        let is_contiguous = chunks.iter().rev().skip(1).all(|chunk| chunk.padded);
+        assert!(is_contiguous, "a seal leaves no hole before its last chunk");
+        assert!(commit <= self.end_of(&chunks), "a seal never cuts below a commit mark");
         // A chunk that no one replica holds whole has yet to be finalized, and provisional chunks are consecutive.
         let mut all_held = true;
         let describe = |(nth, digest): (usize, ChunkDigest)| {
