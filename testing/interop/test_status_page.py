@@ -142,6 +142,18 @@ def test_the_page_shows_a_consumers_lag(page, cluster, path):
     photograph(page, "consumers")
 
 
+def test_the_page_shows_each_nodes_version_and_a_directorys_size(page, cluster):
+    cluster.run("append", "/sized/logs/a", input=b"x\n" * 1000)
+    cluster.run("append", "/sized/logs/deeper/b", input=b"x\n" * 234)
+    page.goto(f"{cluster.http}/#path=/sized")
+    cells = page.locator("#files tr", has_text="logs/").locator("td")
+    expect(cells.nth(1)).to_contain_text("1.2")
+    expect(cells.nth(2)).to_have_text("1,234")
+    version = cluster.run("--version").decode().split()[1]
+    expect(page.locator(".server").first).to_contain_text(f"version {version}")
+    expect(page.locator("#members")).to_contain_text(version)
+
+
 def test_a_large_directory_comes_a_page_at_a_time(page, cluster):
     for number in range(130):
         assert cluster.gateway.post(f"/many/{number:03}", b"record\n").status == 200
