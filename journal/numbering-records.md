@@ -54,7 +54,7 @@ Numbering an old catalog of 2.4 million chunks in 1.2 million leases took 361 en
 
     cargo test --workspace --test coordinator catalog::numbers
     cargo test --workspace --test stories leaps
-    cargo test --workspace --test slow_numbers
+    cargo test --workspace --test slow_model numbers::
 
 ## Seeds 367 and 2401, and a wrong guess
 

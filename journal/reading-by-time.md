@@ -45,6 +45,6 @@ The cold searches took 12 to 62 ms, in an unoptimized build on a busy machine, w
 
 ## Tests
 
-    cargo test --workspace --test slow_times
+    cargo test --workspace --test slow_model times::
     cargo test --workspace --test stories -- times::
     python -m pytest testing/interop/test_times.py

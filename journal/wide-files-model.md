@@ -79,8 +79,8 @@ record. The switch in brackets puts the failure back. The mends were reasoned ou
 ## Scopes
 
 ```sh
-cargo test -p tallyfs-model --test slow_wide -- --nocapture            # the first four columns, and all 29 breaches: about a CPU-minute
-cargo test -p tallyfs-model --test slow_wide -- --ignored --nocapture  # the rest
+cargo test -p tallyfs-model --test slow_model wide:: -- --nocapture            # the first four columns, and all 29 breaches: about a CPU-minute
+cargo test -p tallyfs-model --test slow_model wide:: -- --ignored --nocapture  # the rest
 ```
 
 A scope is a number of leases granted in all, a maximum width, and each of two writers' records. A range is two chunks of one record, and an exclusive lease's can be raised to three.
