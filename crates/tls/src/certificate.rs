@@ -51,17 +51,6 @@ impl Certificate {
     }
 }
 
-/// Shows one authority's certificate to the nodes of another, as an attacker would. It is for testing those nodes.
-#[doc(hidden)]
-pub fn impostor(own_pem: &str, their_authority_pem: &str) -> Option<Credentials> {
-    let key = PrivateKeyDer::from_pem_slice(own_pem.as_bytes()).ok()?;
-    let chain = CertificateDer::pem_slice_iter(own_pem.as_bytes()).map_while(Result::ok).collect();
-    let theirs = CertificateDer::from_pem_slice(their_authority_pem.as_bytes()).ok()?;
-    let client_config =
-        transport::client_config_for(Fingerprint::of(&theirs)).with_client_auth_cert(chain, key).ok()?;
-    Some(Credentials { transport: Arc::new(Tls::new(client_config, None)), token: None })
-}
-
 pub fn role_of(certificate: &CertificateDer) -> Option<Role> {
     let parsed = ParsedCertificate::try_from(certificate).ok()?;
     Role::ALL.into_iter().find(|role| verify_server_name(&parsed, &name_of(*role)).is_ok())

@@ -12,7 +12,7 @@ use protocol::Role;
 use rustls::pki_types::ServerName;
 
 pub use authority::Authority;
-pub use certificate::{Certificate, impostor};
+pub use certificate::Certificate;
 pub use transport::for_token;
 
 /// No real host can be in this domain.

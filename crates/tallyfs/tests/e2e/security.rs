@@ -1,6 +1,7 @@
 //! A secured cluster, from the side of those whom it must keep out. `testing/interop/test_security.py` has the gateway's port.
 
 mod access_matrix;
+mod impostor;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -321,11 +322,16 @@ fn nobody_can_act_above_their_role() {
 fn every_node_refuses_a_node_from_another_cluster() {
     let secured = Secured::start();
     let ours = std::fs::read_to_string(secured.cluster.plan().credentials_dir().join("ca.pem")).unwrap();
+    // With one of our certificates the same caller is let in, so it is the certificate that is refused below.
+    let insider =
+        impostor::credentials(&std::fs::read_to_string(secured.pem(Role::Operator)).unwrap(), &ours);
+    let answers = secured.ask_all(Kind::Coordinator, Some(insider), &stat("/"));
+    assert!(answers.iter().any(|it| matches!(it, Ok(_) | Err(CallError::Refused(_)))), "{answers:?}");
     let theirs = Authority::generate().unwrap();
     for role in [Role::Coordinator, Role::Chunkserver, Role::Operator] {
         let pem = theirs.issue(role, &[]).unwrap();
         // An honest outsider hangs up first. This one trusts us, and it is for us to hang up.
-        let pushy = tls::impostor(&pem, &ours).unwrap();
+        let pushy = impostor::credentials(&pem, &ours);
         let honest = Certificate::from_pem(&pem).unwrap().credentials;
         for kind in [Kind::Coordinator, Kind::Chunkserver] {
             all_say(secured.ask_all(kind, Some(honest.clone()), &stat("/")), "different clusters");
