@@ -38,7 +38,7 @@ pub(super) struct CodedRow {
 const _: () = assert!(size_of::<CodedRow>() == 28);
 
 impl Page {
-    pub fn disks(&self) -> impl Iterator<Item = DiskNumber> {
+    fn disks(&self) -> impl Iterator<Item = DiskNumber> {
         let holders = self.rows.iter().flat_map(|row| row.holders.iter());
         holders.chain(self.coded.iter().flat_map(|it| it.pieces.disks()))
     }
@@ -59,6 +59,31 @@ impl Page {
 
     fn pieces(&self, index: ChunkIndex) -> Option<Pieces> {
         Some(self.coded[self.find_coded(index).ok()?].pieces)
+    }
+}
+
+/// A page of a snapshot, with what the table needs to know of its rows. Many threads count pages, and only one adds them.
+pub(super) struct CountedPage {
+    page: Arc<Page>,
+    pub last_disk: Option<DiskNumber>,
+    /// What each run of rows with the same holders comes to. `None` unless every row has three holders and no pieces.
+    runs: Option<Vec<(Holders, Usage)>>,
+}
+
+impl From<Page> for CountedPage {
+    fn from(page: Page) -> Self {
+        let count = |rows: &[Row]| {
+            let bytes = rows.iter().map(|row| u64::from(row.digest().length)).sum();
+            (rows[0].holders.count() == 3)
+                .then_some((rows[0].holders, Usage { chunks: rows.len() as u64, bytes }))
+        };
+        let runs: Option<Vec<_>> = page.rows.chunk_by(|a, b| a.holders == b.holders).map(count).collect();
+        let runs = runs.filter(|_| page.coded.is_empty());
+        let last_disk = match &runs {
+            Some(runs) => runs.iter().flat_map(|(holders, _)| holders.iter()).max(),
+            None => page.disks().max(),
+        };
+        Self { page: Arc::new(page), last_disk, runs }
     }
 }
 
@@ -181,7 +206,7 @@ struct Aggregates {
 impl Aggregates {
     /// `sign` is 1 for rows that come, and -1 for rows that go.
     fn count(&mut self, file: FileId, row: &Row, pieces: Option<Pieces>, sign: i64) {
-        self.count_replicas(std::slice::from_ref(row), sign);
+        self.count_replicas(row.holders, sign, sign * i64::from(row.digest().length));
         if let Some(pieces) = pieces {
             let length = row.digest().length;
             self.coded.count(sign, sign * i64::from(length));
@@ -194,21 +219,9 @@ impl Aggregates {
         }
     }
 
-    /// A shortcut for a cold start, which counts neighbours that have the same holders together.
-    fn count_page(&mut self, file: FileId, page: &Page) {
-        if page.coded.is_empty() && page.rows.iter().all(|row| row.holders.count() == 3) {
-            page.rows.chunk_by(|a, b| a.holders == b.holders).for_each(|rows| self.count_replicas(rows, 1));
-        } else {
-            page.with_pieces().for_each(|(row, pieces)| self.count(file, row, pieces, 1));
-        }
-    }
-
-    /// The rows all have the same holders.
-    fn count_replicas(&mut self, rows: &[Row], sign: i64) {
-        let chunks = sign * rows.len() as i64;
-        let bytes = sign * rows.iter().map(|row| i64::from(row.digest().length)).sum::<i64>();
+    fn count_replicas(&mut self, holders: Holders, chunks: i64, bytes: i64) {
         self.total.count(chunks, bytes);
-        self.count_on(rows[0].holders.iter(), chunks, bytes);
+        self.count_on(holders.iter(), chunks, bytes);
     }
 
     fn count_on(&mut self, disks: impl Iterator<Item = DiskNumber>, chunks: i64, bytes: i64) {
@@ -333,9 +346,14 @@ impl ChunkTable {
         Some(row)
     }
 
-    pub(super) fn restore_page(&mut self, id: PageId, page: Page) {
-        self.aggregates.count_page(id.0, &page);
-        self.pages.insert(id, Arc::new(page));
+    pub(super) fn restore_page(&mut self, id: PageId, CountedPage { page, runs, .. }: CountedPage) {
+        match runs {
+            Some(runs) => runs.into_iter().for_each(|(holders, Usage { chunks, bytes })| {
+                self.aggregates.count_replicas(holders, chunks as i64, bytes as i64)
+            }),
+            None => page.with_pieces().for_each(|(row, pieces)| self.aggregates.count(id.0, row, pieces, 1)),
+        }
+        self.pages.insert(id, page);
     }
 }
 

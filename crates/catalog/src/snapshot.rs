@@ -5,7 +5,7 @@ use consensus::{BadPart, PartId, PreparedPart, StateMachine};
 use protocol::level::{Feature, Level};
 use protocol::{FileId, LogIndex};
 
-use super::chunk_table::{Page, PageId};
+use super::chunk_table::{CountedPage, PageId};
 use super::parts::{Diff, PartBytes, Parts, Table, differences, encode, restore_entry};
 use super::{Catalog, Outcome, Proposal, page_format};
 
@@ -125,7 +125,7 @@ impl StateMachine for Catalog {
         let PartId(PAGE, file, page) = id else {
             return Box::new(move |catalog| catalog.restore_part(id, &bytes));
         };
-        let rows = page_format::decode(&bytes);
+        let rows = page_format::decode(&bytes).map(CountedPage::from);
         Box::new(move |catalog| catalog.restore_page((FileId(file), page as u32), rows?))
     }
 
@@ -168,7 +168,9 @@ impl Catalog {
             STAMP => restore_entry(&mut self.old_images.stamps, id, bytes)?,
             OLD_IMAGES => restore_entry(&mut self.old_images.by_lease, id, bytes)?,
             RESTARTS => restore_entry(&mut self.old_images.restarts, id, bytes)?,
-            PAGE => self.restore_page((FileId(major), minor as u32), page_format::decode(bytes.raw())?)?,
+            PAGE => {
+                self.restore_page((FileId(major), minor as u32), page_format::decode(bytes.raw())?.into())?
+            }
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())
@@ -193,9 +195,8 @@ impl Catalog {
     }
 
     /// The table sizes an array by the disk numbers in its rows, so those are checked before it sees them.
-    fn restore_page(&mut self, id: PageId, page: Page) -> Result<(), BadPart> {
-        let last = self.servers.last_disk();
-        if page.disks().any(|disk| disk > last) {
+    fn restore_page(&mut self, id: PageId, page: CountedPage) -> Result<(), BadPart> {
+        if page.last_disk > Some(self.servers.last_disk()) {
             return Err(BadPart("a chunk is on a disk that never registered".to_owned()));
         }
         self.table.restore_page(id, page);
