@@ -50,7 +50,7 @@ no record was missing, and the longest append took 44 s, of which the site was d
 ## Appends needn't wait for the seal
 
 A lease that couldn't be sealed was skipped only once it had run out, which a new leader takes to be 11.25 s after its election. After a power cut, writers waited that long whenever a server was absent or was still verifying large open chunks.
-The wait is for a primary that may be running. So a lease is now skipped a second after its fence, if new processes have the addresses and the disks of its primary and of one other replica.
+The wait is for a primary that may be running. So a lease is now skipped a second after its fence, if new processes have the addresses and the disks of all three replicas. At first the primary and one other were enough, which [gave a wrong answer](bugs/W260-copies-of-two-running-replicas.md).
 
 Two restarted secondaries would be enough to stop acknowledgements. We didn't go that far, because a primary that is only cut off could still store records, which its seal might then keep, with times later than the next lease's.
-So a lease whose primary never boots still has to run out. The gain wasn't measured on real processes.
+So a lease with any server that never boots still has to run out. The gain wasn't measured on real processes.
