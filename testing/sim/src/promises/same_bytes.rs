@@ -80,7 +80,7 @@ fn on_coded_read(cluster: &Cluster, exchange: &Exchange, handle: Handle, positio
 /// A replica that takes a seal's version is as long as the seal, so a stale one never passes for current (S11).
 pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt) {
     let &Adopt { disk, handle, version, digest, .. } = adopt;
-    let server = cluster.node(&exchange.callee).expect("a command goes to a server");
+    let server = cluster.node_or_twin(&exchange.callee).expect("a command goes to a server");
     // Only at its lease's version can a replica on the server's other disk be short by right.
     let ordered = server.length_on(disk, handle, version).filter(|_| version == handle.lease.version);
     for length in ordered.map_or_else(|| server.lengths(handle, version).collect(), |length| vec![length]) {

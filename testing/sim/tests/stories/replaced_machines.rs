@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use runtime::sleep;
+use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, Node, Stop};
 
-use crate::hidden_losses::story::{PATH, SECOND, append, usual};
+use crate::hidden_losses::story::{PATH, SECOND, append, read, usual};
 
 /// Appends until a record goes unanswered for three seconds, and returns when the last one that was acknowledged was sent.
 async fn append_until_stalled(cluster: Rc<Cluster>) -> Duration {
@@ -24,25 +25,35 @@ async fn append_until_stalled(cluster: Rc<Cluster>) -> Duration {
     }
 }
 
-/// Cuts a lease's three servers and its writer off from the rest, and has copies take the addresses of the first two.
+/// Cuts a lease's three servers and its writer off from the rest, and has copies take the addresses of the first `count`.
+fn cut_off_and_replace(
+    cluster: &Cluster,
+    originals: &[Rc<Node>],
+    writer: &Machine,
+    count: usize,
+) -> Vec<Rc<Node>> {
+    let network = cluster.world.network();
+    let twins = Vec::from_iter(
+        (0..count).map(|slot| cluster.start_twin(&format!("twin{slot}"), &originals[slot], true)),
+    );
+    for (original, twin) in originals.iter().zip(&twins) {
+        network.set_stale_name(&original.machine, Some(&twin.machine));
+    }
+    let is_outside = |node: &&Rc<Node>| originals.iter().all(|it| it.addr != node.addr);
+    let outside = cluster.nodes().chain(&twins).filter(is_outside).map(|it| it.machine.clone());
+    let inside = originals.iter().map(|it| it.machine.clone()).chain([writer.clone()]);
+    network.partition(&Vec::from_iter(inside), &Vec::from_iter(outside.chain([cluster.operator.clone()])));
+    twins
+}
+
 fn replace_two_running_replicas(meanwhile: fn(&Cluster)) {
     usual().tell(async move |cluster, client| {
         let (lease, originals) = append(cluster, &client, "a").await;
-        let (network, writer) = (cluster.world.network(), cluster.world.machine("writer"));
+        let writer = cluster.world.machine("writer");
         let on_old_lease = writer.run(append_until_stalled(cluster.clone()));
         let on_new_lease = async {
             sleep(2 * SECOND).await;
-            let twins = [0, 1].map(|slot| cluster.start_twin(&format!("twin{slot}"), &originals[slot], true));
-            for (original, twin) in originals.iter().zip(&twins) {
-                network.set_stale_name(&original.machine, Some(&twin.machine));
-            }
-            let is_outside = |node: &&Rc<Node>| originals.iter().all(|it| it.addr != node.addr);
-            let outside = cluster.nodes().chain(&twins).filter(is_outside).map(|it| it.machine.clone());
-            let inside = originals.iter().map(|it| it.machine.clone()).chain([writer.clone()]);
-            network.partition(
-                &Vec::from_iter(inside),
-                &Vec::from_iter(outside.chain([cluster.operator.clone()])),
-            );
+            let twins = cut_off_and_replace(cluster, &originals, &writer, 2);
             meanwhile(cluster);
             let appending = async {
                 let appender = cluster.client().appender(PATH).await.unwrap();
@@ -80,5 +91,34 @@ fn a_new_leader_that_has_heard_only_the_copies_waits_for_the_lease_too() {
         let leader = cluster.leader();
         leader.stop(Stop::Crash);
         leader.restart();
+    });
+}
+
+/// This is the limit: to the leader, the three copies look just like a power cut.
+#[test]
+fn copies_of_all_three_seal_a_running_lease_whose_later_records_return_with_the_originals() {
+    usual().tell(async |cluster, client| {
+        let (lease, originals) = append(cluster, &client, "a").await;
+        let (writer, on_writer) = (cluster.world.machine("writer"), cluster.clone());
+        let appending = writer.run(async move {
+            let appender = on_writer.client().appender(PATH).await.unwrap();
+            for letter in ["b", "c"] {
+                on_writer.append(&appender, letter.into()).await.unwrap().await.unwrap();
+                sleep(5 * SECOND).await;
+            }
+        });
+        let replacing = async {
+            sleep(SECOND).await;
+            let twins = cut_off_and_replace(cluster, &originals, &writer, 3);
+            sleep(3 * SECOND).await;
+            assert!(cluster.leaders_catalog().lease(lease.id).is_none(), "it is sealed before c is sent");
+            twins
+        };
+        let ((), twins) = futures::join!(appending, replacing);
+
+        twins.iter().for_each(|twin| twin.stop(Stop::Crash));
+        cluster.world.network().heal();
+        sleep(30 * SECOND).await;
+        assert_eq!(read(&client).await, ("abc".to_owned(), None));
     });
 }
