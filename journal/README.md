@@ -25,6 +25,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Reachability](reachability.md): a server is up only while its peers can move data to it.
 - [What healthy means](what-healthy-means.md): nothing known to be wrong, and nothing left to hear.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
+- [Where a kill's time goes](where-a-kill-goes.md): the kernel's teardown of the process, and nine syncs that became six.
 - [Failing leases over together](failing-over-together.md): thousands of leases share a few log entries and calls, and the leader's periodic work at 48,000 disks.
 - [Rotation interval](rotation-interval.md): a lease stays put for a minute.
 - [Placing leases by rate and delay](placing-by-delay.md): rates decide how wide a file is, and delay beside its peers' decides which disks are used.
@@ -122,6 +123,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sealing from the log](sealing-from-the-log.md): seals that wait together share one pass over it, and a short replica fetches only its end.
 - [Sharing the leader](sharing-the-leader.md): a fair queue charges each request what it cost, and the Raft log pushes back.
 - [50,000 clients](fifty-thousand-clients.md): 3 GB/s for ten minutes on 214 VMs, a leader swamped by moves, and a check that fell behind.
+- [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table.
 - [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.
 - [Crowds of clients](crowds-of-clients.md): what 12,000 secured clients cost, and why they connected to every coordinator.
 - [Monitoring](monitoring.md): HTTP on a node's own port, and metrics that cost nothing until asked for.

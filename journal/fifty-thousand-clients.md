@@ -64,15 +64,4 @@ The quiet files' load failed to start, so this run also lacked their calls, and 
 1. Price a move by the writers that it disturbs. The balancer's budget counts leases, so thousands of nearly idle ones raise it.
 2. Have a client ask once whether the leader still leads, and not once for each stalled file. Have it wait longer before it polls a leader that is slow.
 3. Have `follow` hold retention back while it is behind, so that such a run can pass. Have the report give latencies for each client machine.
-4. Profile a coordinator's start with 300 million chunks. It took 75 s, and we don't know how much of that was the snapshot, the log, or the 4,000 fake servers on the same eight cores.
-
-## How a client finds and calls the leader, as of 0.2.0
-
-A follower names a leader to callers only while it hears from that leader. A caller follows such hints, but also tries every member in turn, so that a wrong
-hint hides nobody. A chunkserver gets the members' addresses with each heartbeat's reply, and a client asks for them every five seconds from its first call on.
-A caller that has found no leader for three seconds also asks the last eight chunkservers that it has met, in turn, since every member that it knew may have been replaced.
-
-A client limits its calls to the leader with a congestion window, as TCP does. After a timeout it makes one call at a time, and its timeout, which all its calls share,
-doubles from 1 s up to 8 s. Each answer within 250 ms lets one more call through, and each later one halves the window, though not below four. While there is no leader, the window is at most 16.
-Calls that a user waits on and background calls, such as requests for leases, wait in two lines that take turns. A background call keeps its place for as long as the leader is answering.
-Chunkservers' calls, and long polls that only read, don't wait for the window.
+4. Shorten [a large coordinator's restart](restarting-a-large-coordinator.md).

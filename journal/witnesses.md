@@ -102,6 +102,8 @@ The wait may account for a part of the rise: without it the longest append's med
 The experiment removes only the wait. A grant still starts a round of witnesses, whose syncs share the one disk with the appends, so they aren't ruled out.
 0.1.0 wasn't run again, so its 82 ms comes from three runs on another VM, and can't be compared exactly with these figures.
 
+[A later trace](where-a-kill-goes.md) found where the time goes, and a lease that follows a failover no longer waits for its witnesses.
+
 ## Wrong guesses
 
 - The check used to end when all but two servers had reported. That is too early if only one or two witnesses are running, so it now waits for every server that isn't missing. That takes 3 s whenever a server is dead.

@@ -26,10 +26,11 @@ After a power cut, a lease with a dead secondary now has to run out, as one with
 
 ## The limit
 
-Copies of all three running servers, at their addresses, look exactly like a power cut, in 0.1.0 too. Closing that would add ten seconds to every restart of a lease's three servers. This was reasoned, and not run.
+Copies of all three running servers, at their addresses, look exactly like a power cut, in 0.1.0 too. Closing that would add ten seconds to every restart of a lease's three servers.
+The copies seal the lease at once, and what the originals acknowledge afterwards is missing until one of them returns. The check of the promises found that two copies do the same after 15 s, since two disks may then seal without the third.
 
 ## Tests
 
     cargo test --workspace --test stories replaced_machines
 
-Both stories failed in the checker `one_primary` before the fix. One has an election between the cut and the copies' registration.
+The two stories with two copies failed in the checker `one_primary` before the fix. One has an election between the cut and the copies' registration. The third story shows the limit, and that the records come back.
