@@ -37,6 +37,12 @@ impl<T: Copy, const KIND: u8> Rules<T, KIND> {
         self.0.iter()
     }
 
+    /// Moves a node's rule, if it has one, to another.
+    pub fn transfer(&mut self, from: FileId, to: FileId) {
+        let rule = self.set(from, None);
+        self.set(to, rule);
+    }
+
     /// Sets or clears a node's rule, and returns the one that it had.
     pub fn set(&mut self, node: FileId, rule: Option<T>) -> Option<T> {
         match rule {

@@ -40,8 +40,11 @@ impl Catalog {
         let files = self.missing_partitions(path, partitions)?;
         if self.file(node).is_some() {
             let directory = self.wrap_in_directory(node, "0");
-            let limits = self.width_rules.set(node, None);
-            self.width_rules.set(directory, limits);
+            // What was set on the topic now covers all its partitions.
+            self.width_rules.transfer(node, directory);
+            self.retentions.transfer(node, directory);
+            self.coding_rules.transfer(node, directory);
+            self.byte_rules.transfer(node, directory);
         }
         files.iter().try_for_each(|file| self.create(file).map(drop))
     }

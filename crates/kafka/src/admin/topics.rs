@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 };
 use protocol::Nonce;
 use protocol::level::Added;
-use protocol::messages::housekeeping::{GetRetention, ListTrash, SetRetention};
+use protocol::messages::housekeeping::ListTrash;
 use protocol::messages::topics::{AddPartitions, PARTITIONS_MAX};
 
 use super::configs::Changes;
@@ -125,22 +125,10 @@ async fn grow(session: &Session, asked: &CreatePartitionsTopic, validate_only: b
     if validate_only {
         return Ok(());
     }
-    let rule = client.call(&GetRetention { path: old.path.clone() }).await?;
     let nonce = Nonce(runtime::random());
     client
         .change(&AddPartitions { added: Added, nonce, path: old.path.clone(), node: old.node, partitions })
         .await?;
-    let new = topics.fresh(&asked.name).await?;
-    // A file has become a directory, and its retention moves there to cover the new partitions.
-    if let Some(rule) =
-        rule.filter(|rule| new.partitions[0].opened.file == old.node && rule.set_on == old.path)
-    {
-        client
-            .change(&SetRetention { path: new.path.clone(), node: new.node, retention: Some(rule.retention) })
-            .await?;
-        client
-            .change(&SetRetention { path: new.partitions[0].path.clone(), node: old.node, retention: None })
-            .await?;
-    }
+    topics.forget(&asked.name);
     Ok(())
 }

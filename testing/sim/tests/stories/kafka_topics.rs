@@ -1,6 +1,6 @@
 //! Kafka's consumers and administrators, behind two gateways. Each letter is a record, and four fill a chunk.
 
-use client::Client;
+use client::{Client, ConsumeOptions};
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
@@ -11,13 +11,17 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
     ListOffsetsRequest, MetadataRequest, MetadataResponse, TopicName,
 };
-use protocol::RecordNumber;
+use protocol::level::Added;
+use protocol::messages::coding::{CodingRule, GetCoding, SetCoding};
 use protocol::messages::housekeeping::GetRetention;
+use protocol::messages::quotas::{ByteLimit, SetByteQuota};
+use protocol::{FilePath, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::Stop;
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_produce::{Gateway, at, batch, tell};
+use crate::snapshots::read_snapshot;
 
 fn topic(name: &'static str) -> TopicName {
     TopicName(name.into())
@@ -182,6 +186,32 @@ fn a_topic_that_gets_more_partitions_keeps_its_records_and_its_producers() {
         assert_eq!(gateway.metadata().await.topics[0].partitions.len(), 3);
         assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
         assert_eq!(client.numbers("/queues/0/0").await.unwrap().end.0, 3);
+    });
+}
+
+#[test]
+fn a_files_quota_and_coding_rule_cover_later_partitions_and_its_consumers_and_snapshots_last() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("ab").await;
+        let path: FilePath = PATH.parse().unwrap();
+        let rule = CodingRule::After(3600 * SECOND);
+        client.change(&SetCoding { added: Added, path: path.clone(), rule: Some(rule) }).await.unwrap();
+        let mut consumer = client.consumer("c", PATH, ConsumeOptions::default()).await.unwrap();
+        consumer.next().await.unwrap().unwrap().commit().await.unwrap();
+        client.create_snapshot(PATH, "nightly").await.unwrap();
+        let limit = Some(ByteLimit::Bytes(1));
+        client.change(&SetByteQuota { added: Added, path: Some(path.clone()), limit }).await.unwrap();
+        sleep(2 * SECOND).await;
+        assert_eq!(gateway.grow("0", 2).await, Ok(()));
+
+        let mut request = gateway.0.produce_request(batch("a"));
+        request.topic_data[0].partition_data[0].index = 1;
+        gateway.0.send(&request).await.unwrap();
+        assert_eq!(gateway.0.receive_produced().await.unwrap(), Err(KafkaStorageError));
+        let coding = client.call(&GetCoding { added: Added, path: path.join("1").unwrap() }).await.unwrap();
+        assert_eq!((coding.rule, coding.set_on), (rule, Some(path)));
+        assert_eq!(client.consumer_info("c", "/queues/0/0").await.unwrap().place.0, 2);
+        assert_eq!(read_snapshot(&client, PATH).await.unwrap(), "ab");
     });
 }
 

@@ -13,7 +13,7 @@ use tallyfs_sim::{Settings, Stop, Story};
 use crate::hidden_losses::story::*;
 use crate::witnesses::set_retention;
 
-async fn read_snapshot(client: &Client, path: &str) -> Result<String, Error> {
+pub async fn read_snapshot(client: &Client, path: &str) -> Result<String, Error> {
     let client = client.at_snapshot("nightly");
     let letters = read_letters(&client, path, ReadOptions::default()).await?;
     assert_eq!(
