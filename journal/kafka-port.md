@@ -18,6 +18,18 @@ An independent check removed a topic's file and wrote it again, under a consumer
 
 The first fix had each connection remember which file each partition was. That missed a consumer that also reconnected, so [a name's files now have separate offsets](bugs/W240-a-replaced-topic-and-a-new-connection.md).
 
-## What a consumer isn't told
+## A consumer stops at a loss
 
-Kafka has no error that reports a gap and lets a consumer go on from just beyond it. `OFFSET_OUT_OF_RANGE` would send it to the end by default, which loses more. So a consumer passes an accepted loss, or a pack that can't be decoded, and only the gateway's log says so.
+At first a consumer passed an accepted loss, or a pack that can't be decoded, with only a line in the gateway's log. Native readers stop there, so that was a wrong answer.
+
+| Option | Verdict |
+|---|---|
+| `OFFSET_OUT_OF_RANGE` | By default the client jumps to the end, which loses more |
+| An error only at the gap's first offset, so that seeking one further passes it | A consumer that had read some of the records before they were lost is already inside the gap, and wouldn't be told |
+| `CORRUPT_MESSAGE`, which Kafka sends for a damaged log | franz-go's table marks it as retriable, and that client keeps such errors from its user |
+| **`INVALID_RECORD` at every offset of the gap** | Chosen. Clients report it and keep their place. A fetch's reply has no room for text, so the log says where to go on |
+
+## A lost wake-up after a failover
+
+A story stalled for 1.03 s once an extra log entry had shifted its timing. A producer's new session waits for the old lease to settle, and the leader woke such waiters only when the file's next number rose.
+If all the lease's records had numbers already, the request sat out its whole long poll. Any change in the unsettled leases now wakes it.

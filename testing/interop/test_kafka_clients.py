@@ -2,10 +2,12 @@
 
 import json
 import os
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+import wire
 from confluent_kafka import KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from harness import TIMEOUT, Cluster, eventually, running, tool
@@ -140,6 +142,43 @@ def test_sparks_kafka_source_reads_a_native_file_to_its_end(cluster, tmp_path, m
     output = output_of([sys.executable, "-c", SPARK_JOB, cluster.kafka, ":".join(jars), " ".join(JVM_FLAGS)])
     expected = [[number, line.decode()] for number, line in enumerate(LINES * 2)]
     assert [json.loads(line) for line in output.splitlines()] == [expected, expected]
+
+
+def test_each_client_stops_at_a_pack_that_cant_be_decoded_until_it_is_moved_past_it(cluster):
+    cluster.run("append", "/queues/faulty", input=b"before")
+    writer = wire.Tenant(cluster, None)
+    lease = writer.lease(file := writer.create("/queues/faulty"))
+    faulty = wire.frame(1, 0, b"not zstd", wire.crc(b"not zstd"), flags=wire.ZSTD_PACK)
+    writer.connect(lease.primary, file).call(wire.APPEND, lease.id + wire.numbers(1, 0), faulty)
+    beyond = produce(cluster.settings, "faulty", [{"value": b"after"}])[0].offset()
+
+    flags = ["--bootstrap-server", cluster.kafka, "--topic", "faulty", "--group", "faulty-java"]
+    for argv, words in [
+        (java_tool("consumer.ConsoleConsumer", *flags, "--from-beginning"), b"error code 87 while fetching at offset 1 "),
+        (["kcat", "-b", cluster.kafka, "-t", "faulty", "-C", "-e"], b"failed to validate record"),
+        ([installed("franz"), cluster.kafka, "faulty", "faulty-go"], b"INVALID_RECORD"),
+    ]:
+        stopped = subprocess.run(argv, input=b"two\nmore\n", capture_output=True, timeout=2 * TIMEOUT, check=False)
+        assert words in stopped.stderr and b"after" not in stopped.stdout, stopped
+    with consumer(cluster.settings, "faulty", "faulty") as member:
+        before, stop = take(member, 2)
+        assert (before.value(), stop.error().code()) == (b"before", KafkaError.INVALID_RECORD)
+        member.seek(TopicPartition("faulty", 0, beyond))
+        eventually("the consumer goes on", lambda: take(member, 1)[0].value() == b"after")
+    output_of(java_tool("consumer.group.ConsumerGroupCommand", *flags, "--reset-offsets", "--to-offset", beyond, "--execute"))
+    assert output_of(java_tool("consumer.ConsoleConsumer", *flags, "--max-messages", 1)) == b"after\n"
+
+
+def test_a_consumer_with_an_offset_in_a_deleted_topic_gets_all_of_the_new_one(cluster):
+    cluster.run("append", "/queues/again", input=TEXT)
+    kcat = ["kcat", "-q", "-b", cluster.kafka, "-t", "again", "-C", "-e", "-f", "%o\n", "-X", "auto.offset.reset=earliest", "-o"]
+    assert tool(*kcat, "0", "-c", "2").split() == ["0", "1"]
+    cluster.run("rm", "/queues/again")
+    cluster.run("append", "/queues/again", input=TEXT)
+    with consumer(cluster.settings, "again") as reader:
+        eventually("the gateway has the new file", lambda: reader.get_watermark_offsets(TopicPartition("again", 0), TIMEOUT)[0])
+    for offset in ["2", "0"]:
+        assert tool(*kcat, offset).split() == [str(10**12 + number) for number in range(len(LINES))]
 
 
 def test_transactions_and_compaction_are_refused(cluster):

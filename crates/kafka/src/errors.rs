@@ -12,6 +12,7 @@ pub fn for_topic(error: &Error) -> ResponseError {
         Error::Unauthenticated(_) | Error::Forbidden(_) => ResponseError::TopicAuthorizationFailed,
         Error::Trimmed { .. } | Error::NumberTrimmed { .. } => ResponseError::OffsetOutOfRange,
         Error::Full | Error::OverQuota(_) | Error::Damaged { .. } => ResponseError::KafkaStorageError,
+        Error::Lost { .. } => ResponseError::InvalidRecord,
         Error::Invalid(_) => ResponseError::InvalidRequest,
         _ if error.kind() != ErrorKind::Failed => ResponseError::NotLeaderOrFollower,
         _ => {

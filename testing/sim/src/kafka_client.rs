@@ -142,7 +142,20 @@ impl KafkaConnection {
         to: RecordNumber,
     ) -> io::Result<Vec<(RecordNumber, Bytes)>> {
         let mut records = Vec::new();
-        while from < to {
+        match self.fetch_into(&mut records, &mut from, to).await? {
+            Some(error) => Err(io::Error::other(format!("a fetch from {from} gives {error}"))),
+            None => Ok(records),
+        }
+    }
+
+    /// Moves `from` towards `to`, and gives the error that stops it, if one does.
+    pub(crate) async fn fetch_into(
+        &mut self,
+        records: &mut Vec<(RecordNumber, Bytes)>,
+        from: &mut RecordNumber,
+        to: RecordNumber,
+    ) -> io::Result<Option<ResponseError>> {
+        while *from < to {
             let partition = FetchPartition::default()
                 .with_fetch_offset(from.0.cast_signed())
                 .with_partition_max_bytes(1 << 20);
@@ -153,16 +166,16 @@ impl KafkaConnection {
             .await?;
             let partition = self.receive::<FetchRequest>().await?.responses.remove(0).partitions.remove(0);
             if let Some(error) = ResponseError::try_from_code(partition.error_code) {
-                return Err(io::Error::other(format!("a fetch from {from} gives {error}")));
+                return Ok(Some(error));
             }
             let mut batches = partition.records.unwrap_or_default();
             while !batches.is_empty() {
                 let (end, batch) = take_batch(&mut batches);
-                records.extend(batch.into_iter().filter(|(number, _)| from <= *number));
-                from = from.max(end);
+                records.extend(batch.into_iter().filter(|(number, _)| *from <= *number));
+                *from = end.max(*from);
             }
         }
-        Ok(records)
+        Ok(None)
     }
 }
 

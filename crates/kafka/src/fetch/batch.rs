@@ -100,15 +100,23 @@ pub struct Recipient {
     pub knows_zstd: bool,
 }
 
+pub struct Undecodable {
+    pub numbers: std::ops::Range<RecordNumber>,
+    pub cause: BadPack,
+}
+
 impl Recipient {
-    /// The batches for these frames. A pack that can't be decoded is left out, as other readers leave it out.
-    pub fn convert(self, frames: Vec<StoredFrame>) -> Vec<Batch> {
+    /// The batches for these frames, up to any pack that can't be decoded.
+    pub fn convert(self, frames: Vec<StoredFrame>) -> (Vec<Batch>, Option<Undecodable>) {
         let mut frames = frames.into_iter().peekable();
         let mut batches = Vec::new();
         while let Some(frame) = frames.next() {
             match frame.pack.map(|pack| self.convert_pack(&frame, pack)) {
                 Some(Ok(batch)) => batches.push(batch),
-                Some(Err(cause)) => tracing::warn!(number = %frame.number, %cause, "a fetch skips a pack"),
+                Some(Err(cause)) => {
+                    let numbers = frame.number..frame.number + frame.wanted.len() as u64;
+                    return (batches, Some(Undecodable { numbers, cause }));
+                }
                 None => {
                     let mut builder = PackBuilder::default();
                     builder.push(&NewRecord::of(&frame.payload));
@@ -120,7 +128,7 @@ impl Recipient {
                 }
             }
         }
-        batches
+        (batches, None)
     }
 
     fn convert_pack(self, frame: &StoredFrame, pack: Pack) -> Result<Batch, BadPack> {
@@ -135,7 +143,7 @@ impl Recipient {
         if !may_send_all || (pack.codec == Codec::Zstd && !self.knows_zstd) {
             return Ok(Batch::new(outline, pack::unpack(pack, payload.clone())?.slice(wanted.clone())));
         }
-        // A Kafka producer's batch was checked on its way in. Any other bad pack would stop each consumer for good.
+        // A Kafka producer's batch was checked on its way in.
         if !pack.is_kafka {
             pack::unpack(pack, payload.clone())?;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,11 +10,13 @@ use client::{Client, Error, FileNumbers, ReadOptions, Reader, Start};
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use protocol::RecordNumber;
+use protocol::level::Added;
+use protocol::messages::numbers::ListRuns;
 use rpc::{Account, MemoryBudget, Reservation};
 use runtime::{Instant, Task};
 use tokio::sync::Notify;
 
-use super::batch::{Batch, Recipient};
+use super::batch::{Batch, Recipient, Undecodable};
 use crate::topics::Partition;
 use crate::{Context, errors};
 
@@ -221,7 +224,7 @@ impl Shared {
                 filled: None,
             });
         }
-        let mut reader = self.open_reader(false).await?;
+        let mut reader = self.open_reader().await?;
         loop {
             let is_full = self.adjust_memory(&mut turn)?;
             let read = tokio::select! {
@@ -232,23 +235,41 @@ impl Shared {
             };
             match read {
                 Ok(frames) => {
-                    let batches = self.recipient.convert(frames.ok_or(Error::Removed)?);
+                    let (batches, undecodable) = self.recipient.convert(frames.ok_or(Error::Removed)?);
+                    if let Some(Undecodable { numbers, cause }) = undecodable {
+                        self.push(batches, numbers.start);
+                        return Err(self.stop_at_loss(numbers.end, cause));
+                    }
                     self.push(batches, reader.next_number().expect("the read is numbered"));
                 }
-                // Kafka has no way to tell a consumer of a gap and let it go on from there.
-                Err(error @ (Error::Leapt { .. } | Error::Lost { .. } | Error::Missed { .. })) => {
-                    tracing::warn!(path = %self.partition.path, %error, "a Kafka consumer goes on past a loss");
-                    reader = self.open_reader(true).await?;
+                Err(Error::Leapt { to, cause, .. }) => {
+                    return Err(self.stop_at_loss(self.first_stored_from(to).await?, cause));
                 }
                 Err(error) => return Err(error.into()),
             }
         }
     }
 
-    async fn open_reader(&self, allow_repeats: bool) -> Result<Reader, Error> {
-        let from = Start::Number(self.state.lock().read_to);
-        let options =
-            ReadOptions { from, follow: true, at_least_once: true, allow_repeats, ..ReadOptions::default() };
+    /// Clients report this error to their users and stay where they are, whereas franz-go retries `CORRUPT_MESSAGE` in
+    /// silence. The reply has no room for the place to go on from.
+    fn stop_at_loss(&self, resume_at: RecordNumber, cause: impl Display) -> Stopped {
+        let Partition { path, offsets, .. } = &self.partition;
+        let offset = offsets.offset_of(self.state.lock().read_to);
+        let resume_at = offsets.offset_of(resume_at);
+        tracing::warn!(%path, offset, resume_at, %cause, "a Kafka consumer stops where records may be missing; to go on, move it to the offset resume_at");
+        Stopped::Failed(ResponseError::InvalidRecord)
+    }
+
+    /// Withdrawn numbers and leaps can follow each other, and one seek should pass them all.
+    async fn first_stored_from(&self, from: RecordNumber) -> Result<RecordNumber, Error> {
+        let request = ListRuns { added: Added, file: self.partition.opened.file, from, limit: 1 };
+        let page = self.client.call(&request).await?;
+        Ok(page.runs.first().map_or(page.numbers.next, |run| run.first).max(from))
+    }
+
+    async fn open_reader(&self) -> Result<Reader, Error> {
+        let from = Start::Number(self.recipient.from);
+        let options = ReadOptions { from, follow: true, at_least_once: true, ..ReadOptions::default() };
         self.client.reader_of(self.partition.opened.clone(), self.partition.path.as_str(), options).await
     }
 

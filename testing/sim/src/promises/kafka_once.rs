@@ -5,12 +5,15 @@
 //! The frames also enter the ordinary history, where the other checkers hold native readers to them.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError;
 use protocol::messages::amendments::AmendmentKind;
+use protocol::messages::numbers::{Leap, LeapCause};
 use protocol::{FileId, Offset, RecordNumber};
 
+use super::one_number::runs_from;
 use super::{Contents, frames};
 use crate::history::RecordId;
 use crate::kafka_client::values_in;
@@ -109,8 +112,7 @@ pub(crate) async fn at_the_end(cluster: &Cluster, file: &QueueFile, contents: &C
     let numbers = cluster.leaders_catalog().file_numbers(file.id);
     let from = numbers.first.max(numbers.trimmed_below);
     let port = cluster.start_kafka_port(&cluster.operator).await;
-    let fetch =
-        async || KafkaConnection::open(&cluster.operator, file).await?.fetch(from, numbers.next).await;
+    let fetch = async || consume(cluster, file, from, numbers.next).await;
     let fetched = eventually("a Kafka consumer to reach the end", fetch).await;
     port.leave().await;
 
@@ -144,6 +146,46 @@ pub(crate) async fn at_the_end(cluster: &Cluster, file: &QueueFile, contents: &C
             file.id
         );
     }
+}
+
+/// Fetches a range of offsets, and seeks past each loss that it is told of. It must be told of each, and of nothing else.
+async fn consume(
+    cluster: &Cluster,
+    file: &QueueFile,
+    mut from: RecordNumber,
+    to: RecordNumber,
+) -> io::Result<Vec<(RecordNumber, Bytes)>> {
+    let mut connection = KafkaConnection::open(&cluster.operator, file).await?;
+    let mut records = Vec::new();
+    while from < to {
+        let began = from;
+        let error = connection.fetch_into(&mut records, &mut from, to).await?;
+        let (runs, leaps) = runs_from(&cluster.leaders_catalog(), file.id, began);
+        let is_loss = |leap: &&Leap| {
+            began < leap.numbers.end && !leap.cause.is_harmless() && leap.cause != LeapCause::Reopened
+        };
+        let loss = leaps.iter().find(is_loss).map(|leap| leap.numbers.start.max(began));
+        require!(
+            loss.is_none_or(|loss| from <= loss),
+            "a consumer of file {} passed the loss at {loss:?} in silence",
+            file.id
+        );
+        match error {
+            None => {}
+            Some(ResponseError::InvalidRecord) => {
+                let next_run = runs.iter().find(|run| from < run.first + u64::from(run.count));
+                let next = next_run.map_or(to, |run| run.first);
+                require!(
+                    loss.is_some() && from < next,
+                    "a consumer of file {} is stopped at {from}, where nothing is lost",
+                    file.id
+                );
+                from = next;
+            }
+            Some(error) => return Err(io::Error::other(format!("a fetch from {from} gives {error}"))),
+        }
+    }
+    Ok(records)
 }
 
 /// A second copy is stored only if a seal lacked the first, and has been reopened since (S11).

@@ -176,7 +176,7 @@ fn note_numbers_from_bases(cluster: &Cluster, file: FileId) {
     }
 }
 
-fn runs_from(catalog: &Catalog, file: FileId, mut from: RecordNumber) -> (Vec<Run>, Vec<Leap>) {
+pub(super) fn runs_from(catalog: &Catalog, file: FileId, mut from: RecordNumber) -> (Vec<Run>, Vec<Leap>) {
     let (mut runs, mut leaps) = (Vec::new(), Vec::new());
     while let Ok(page) = catalog.run_page(ClusterId(0), &ListRuns { added: Added, file, from, limit: 64 })
         && from < page.until

@@ -11,7 +11,7 @@ use protocol::messages::numbers::{AwaitNumbered, AwaitRuns, ListRuns};
 use protocol::messages::width::{Bucket, WidthLimits};
 use protocol::{RecordNumber, Version};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Settings, Stop, Story};
+use tallyfs_sim::{Cluster, KafkaConnection, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 use crate::numbered_reads::{expect_by_number, numbered, read_numbered};
@@ -119,6 +119,18 @@ fn the_records_after_a_void_get_new_numbers() {
         assert_eq!(leaps_at_rest(cluster).await, [GivenUp]);
         assert_eq!(count_numbered(cluster, &client).await, 3);
         expect_leap(&client, 0, "a", GivenUp, "acd").await;
+
+        // A Kafka consumer stops there too, even from inside the gap, until it is moved beyond it.
+        let gateway = &cluster.operator;
+        cluster.serve_kafka(gateway);
+        sleep(2 * SECOND).await;
+        let mut kafka = KafkaConnection::open(gateway, &cluster.files()[0]).await.unwrap();
+        let beyond = client.call(&runs_from(cluster, 1)).await.unwrap().runs[0].first;
+        for (from, stop) in [(0, 1), (1, 1), (2, 2)] {
+            let error = kafka.fetch(RecordNumber(from), beyond + 2).await.unwrap_err();
+            assert_eq!(error.to_string(), format!("a fetch from {stop} gives InvalidRecord"));
+        }
+        assert_eq!(kafka.fetch(beyond, beyond + 2).await.unwrap().len(), 2);
     });
 }
 
