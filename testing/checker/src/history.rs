@@ -55,6 +55,8 @@ pub struct WriterHistory {
     id: WriterId,
     /// The bucket that it keeps to (W2).
     pub bucket: Option<Bucket>,
+    /// Its records may share packs, though the file's framing is plain. That is so for a Kafka producer that doesn't compress.
+    pub packs: bool,
     pub(crate) appends: Vec<Append>,
     /// By sequence. Empty if the appends have no times, which means that all came before every read.
     times: Vec<AppendTimes>,
@@ -135,7 +137,7 @@ impl Append {
 
 impl WriterHistory {
     pub fn new(id: WriterId) -> Self {
-        Self { id, bucket: None, appends: Vec::new(), times: Vec::new() }
+        Self { id, bucket: None, packs: false, appends: Vec::new(), times: Vec::new() }
     }
 
     /// Records an append, and returns its sequence. Either all of a writer's appends have times, or none has.
@@ -257,7 +259,7 @@ impl History {
     /// Whether `later` is where a pack that has `earlier` would put it: an offset further for each append between them.
     #[inline]
     pub(crate) fn may_share_a_pack(&self, earlier: Ack, later: Ack) -> bool {
-        let is_candidate = self.framing != Framing::Plain
+        let is_candidate = (self.framing != Framing::Plain || self.writers[earlier.id.writer as usize].packs)
             && earlier.id.writer == later.id.writer
             && earlier.id.sequence < later.id.sequence
             && later.offset <= earlier.offset + u64::from(later.id.sequence - earlier.id.sequence);

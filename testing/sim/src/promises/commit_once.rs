@@ -22,10 +22,19 @@ pub(crate) struct ConsumerHistory {
     sent_commits: BTreeMap<RecordId, u32>,
     /// When the latest lone consumer to have been opened began its opening.
     last_opening: Duration,
-    /// The numbers of each batch, and when it was asked for.
-    batches: Vec<(std::ops::Range<RecordNumber>, Duration)>,
-    /// Some client has asked to go on past trimmed records. Until one does, the others are told of them, and stop.
-    has_allowed_gaps: bool,
+    batches: Vec<SeenBatch>,
+    /// How many clients that asked to go on past trimmed records may still be running. The others are told of them, and stop.
+    allowing_gaps: u32,
+    /// How much of the file an operator had asked to trim when the last such client finished.
+    gaps_allowed_below: Offset,
+}
+
+struct SeenBatch {
+    numbers: std::ops::Range<RecordNumber>,
+    asked: Duration,
+    offsets: Vec<Offset>,
+    /// It may lack trimmed records below this, since its client allowed gaps.
+    gaps_allowed_below: Offset,
 }
 
 fn id_of(record: &Record) -> RecordId {
@@ -41,7 +50,16 @@ fn with_history<T>(cluster: &Cluster, key: ConsumerKey, work: impl FnOnce(&mut C
 }
 
 pub(crate) fn on_gaps_allowed(cluster: &Cluster, key: ConsumerKey) {
-    with_history(cluster, key, |history| history.has_allowed_gaps = true);
+    with_history(cluster, key, |history| history.allowing_gaps += 1);
+}
+
+/// A client that allowed gaps has closed its consumer, with no request abandoned.
+pub(crate) fn on_gaps_ended(cluster: &Cluster, key: ConsumerKey) {
+    let released_below = cluster.wire_state.borrow_mut().file(key.0).released_below;
+    with_history(cluster, key, |history| {
+        history.allowing_gaps -= 1;
+        history.gaps_allowed_below = released_below;
+    });
 }
 
 pub(crate) fn on_opening(cluster: &Cluster, key: ConsumerKey, began: Duration, is_shared: bool) {
@@ -53,8 +71,21 @@ pub(crate) fn on_opening(cluster: &Cluster, key: ConsumerKey, began: Duration, i
 }
 
 /// Judges a batch whose consumer was opened, or whose worker asked for it, no earlier than `asked`.
-pub(crate) fn on_batch(cluster: &Cluster, key @ (file, name): ConsumerKey, batch: &Batch, asked: Duration) {
-    with_history(cluster, key, |history| history.batches.push((batch.numbers(), asked)));
+pub(crate) fn on_batch(
+    cluster: &Cluster,
+    key @ (file, name): ConsumerKey,
+    batch: &Batch,
+    asked: Duration,
+    allows_gaps: bool,
+) {
+    let released_below = cluster.wire_state.borrow_mut().file(file).released_below;
+    let seen = SeenBatch {
+        numbers: batch.numbers(),
+        asked,
+        offsets: batch.records.iter().map(|record| record.offset).collect(),
+        gaps_allowed_below: if allows_gaps { released_below } else { Offset(0) },
+    };
+    with_history(cluster, key, |history| history.batches.push(seen));
     for record in &batch.records {
         read_once::on_delivery(cluster, file, record);
         let number = number_of(record);
@@ -114,7 +145,7 @@ fn may_have_lost_a_first_copy(cluster: &Cluster, file: FileId) -> bool {
 }
 
 /// Whether a pool's worker rightly dropped the copy at `offset`, since the first copy was still stored when it asked for its
-/// batch. A trim may then overtake the worker that has the first copy, and the pool is told of that.
+/// batch. A trim may then overtake the worker that has the first copy, and only a worker that allows gaps may pass it.
 fn was_left_to_a_trimmed_range(
     cluster: &Cluster,
     file: FileId,
@@ -123,18 +154,31 @@ fn was_left_to_a_trimmed_range(
     record: RecordId,
 ) -> bool {
     let wire_state = cluster.wire_state.borrow();
-    let has_copy = |bytes| {
-        super::frames(bytes).any(|(header, _)| RecordId::all_in(&header, offset).any(|(_, id)| id == record))
-    };
-    let first =
-        wire_state.chunks.iter().find(|(handle, chunk)| handle.lease.file == file && has_copy(&chunk.bytes));
-    let first_end =
-        first.map_or(Offset(u64::MAX), |(handle, _)| cluster.chunk_size().start_of(handle.index + 1));
+    let chunks = wire_state.chunks.iter().filter(|(handle, _)| handle.lease.file == file);
+    let mut copies = chunks.flat_map(|(handle, chunk)| {
+        let mut end = cluster.chunk_size().start_of(handle.index);
+        let records = super::frames(&chunk.bytes).flat_map(move |(header, _)| {
+            let start = end;
+            end = end + header.frame_bytes() as u64;
+            Vec::from_iter(RecordId::all_in(&header, start))
+        });
+        records.filter(|(_, id)| *id == record).map(|(at, _)| (at, handle.index))
+    });
+    let Some((first, first_chunk)) = copies.next() else { return false };
+    let first_end = cluster.chunk_size().start_of(first_chunk + 1);
     let file = &wire_state.files[&file];
     let trimmed_at = file.starts.range(first_end..).map(|(_, shown_at)| *shown_at).min();
     let Some((trimmed_at, number)) = trimmed_at.zip(file.numbers.number_of(offset)) else { return false };
-    history.has_allowed_gaps
-        && history.batches.iter().any(|(numbers, asked)| numbers.contains(&number) && *asked <= trimmed_at)
+    let was_dropped_in_time =
+        history.batches.iter().any(|it| it.numbers.contains(&number) && it.asked <= trimmed_at);
+    let was_gap_allowed = history.allowing_gaps > 0 || first < history.gaps_allowed_below;
+    let first_number = file.numbers.number_of(first);
+    let hid_first_copy = |batch: &SeenBatch| {
+        first_number.is_some_and(|number| batch.numbers.contains(&number))
+            && !batch.offsets.contains(&first)
+            && batch.gaps_allowed_below <= first
+    };
+    first < offset && was_dropped_in_time && was_gap_allowed && !history.batches.iter().any(hid_first_copy)
 }
 
 /// Judges a consumer that has reached the end of its file.

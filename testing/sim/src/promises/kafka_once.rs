@@ -74,6 +74,9 @@ pub(crate) fn on_append(cluster: &Cluster, file: FileId, payload: &Bytes) {
                 require!(known == name, "{id} is both {known:?} and {name:?}");
             }
             cluster.note_append(file, id.writer, id.sequence, value);
+            let mut history = cluster.history.borrow_mut();
+            let writer = history.id_of(file, id).expect("it was just noted").writer;
+            history.file(file).appends.writers[writer as usize].packs = true;
         }
     }
 }

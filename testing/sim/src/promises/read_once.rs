@@ -81,7 +81,7 @@ pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
     for lease in cluster.wire_state.borrow_mut().file(file).concurrent.values() {
         appends.add_concurrent_lease(lease, cluster.chunk_size());
     }
-    if cluster.settings.client.pack_bytes > 0 || cluster.settings.has_kafka {
+    if cluster.settings.client.pack_bytes > 0 {
         // The wiretap and the disks show each frame's true size, and `saved_on_three` holds every record to its place there.
         appends.framing = Framing::Packed { compressible_bytes: u32::MAX };
     }

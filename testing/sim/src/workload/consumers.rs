@@ -48,7 +48,8 @@ impl Cluster {
     ) -> Result<(), Error> {
         let (random, is_shared) = (self.random(), options.shared);
         let key = (file.id, name_of(is_shared));
-        if options.allow_gaps {
+        let allows_gaps = options.allow_gaps;
+        if allows_gaps {
             commit_once::on_gaps_allowed(self, key);
         }
         let mut asked = self.world.now();
@@ -56,6 +57,7 @@ impl Cluster {
         let opened = (!is_shared).then(|| self.world.now());
         commit_once::on_opening(self, key, asked, is_shared);
         let is_careless = batches.is_some();
+        let mut has_timed_out = false;
         for _ in
             (0..batches.unwrap_or(usize::MAX)).take_while(|_| !(is_careless && self.is_liveness_phase.get()))
         {
@@ -66,10 +68,11 @@ impl Cluster {
             };
             let Ok(batch) = runtime::timeout(patience, consumer.next()).await else {
                 assert!(is_careless, "consumer {} of file {} is stuck in a healthy cluster", key.1, file.id);
+                has_timed_out = true;
                 continue;
             };
             let Some(batch) = batch? else { break };
-            commit_once::on_batch(self, key, &batch, asked);
+            commit_once::on_batch(self, key, &batch, asked, allows_gaps);
             if is_careless {
                 self.sleep_between_ms(1, 500).await;
             }
@@ -91,6 +94,9 @@ impl Cluster {
             }
         }
         consumer.close().await;
+        if allows_gaps && !has_timed_out {
+            commit_once::on_gaps_ended(self, key);
+        }
         Ok(())
     }
 
