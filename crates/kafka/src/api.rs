@@ -57,7 +57,7 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         ApiKey::InitProducerId => call.answer(crate::produce::init_producer_id),
         // The cluster, its topics, and reading.
         ApiKey::Metadata => metadata::handle(call),
-        ApiKey::Fetch => call.answer(fetch::handle),
+        ApiKey::Fetch => fetch::handle(call),
         ApiKey::ListOffsets => call.answer(fetch::offsets::handle),
         ApiKey::DescribeCluster => call.answer(metadata::describe_cluster),
         ApiKey::CreateTopics => call.answer(admin::topics::create),
@@ -89,14 +89,15 @@ pub type Reply = BoxFuture<'static, Result<Option<Encoded>, Hangup>>;
 
 /// A response as it is sent, which counts against the gateway's memory until then.
 pub struct Encoded {
-    pub frame: Vec<u8>,
+    pub pieces: Vec<Bytes>,
     _memory: Reservation,
 }
 
 impl Encoded {
-    pub fn new(frame: Vec<u8>, context: &Context) -> Self {
-        context.broker.meter.count_response(frame.len());
-        Self { _memory: context.broker.memory.overdraw(context.account(), frame.len()), frame }
+    pub fn new(pieces: Vec<Bytes>, context: &Context) -> Self {
+        let bytes = pieces.iter().map(Bytes::len).sum();
+        context.broker.meter.count_response(bytes);
+        Self { _memory: context.broker.memory.overdraw(context.account(), bytes), pieces }
     }
 }
 
@@ -168,12 +169,23 @@ impl Call {
         self,
         response: impl Future<Output = Result<Option<R>, Hangup>> + Send + 'static,
     ) -> Reply {
+        self.reply_in_pieces(|id, version| async move {
+            let frame = response.await?.map(|it| wire::encode(id, &it, version)).transpose()?;
+            Ok(frame.map(|frame| vec![frame.into()]))
+        })
+    }
+
+    /// The same for a handler that makes its own frame, given the correlation id and the version.
+    pub fn reply_in_pieces<F>(self, respond: impl FnOnce(i32, i16) -> F) -> Reply
+    where
+        F: Future<Output = Result<Option<Vec<Bytes>>, Hangup>> + Send + 'static,
+    {
         let Self { context, correlation_id, memory, .. } = self;
+        let pieces = respond(correlation_id, context.version);
         Box::pin(async move {
-            let response = response.await?;
+            let pieces = pieces.await?;
             drop(memory);
-            let frame = response.map(|it| wire::encode(correlation_id, &it, context.version)).transpose()?;
-            Ok(frame.map(|frame| Encoded::new(frame, &context)))
+            Ok(pieces.map(|pieces| Encoded::new(pieces, &context)))
         })
     }
 }

@@ -1,6 +1,6 @@
 //! One client's connection. Its requests are read ahead, so that a producer's batches overlap, and are answered in order.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,7 @@ const IN_FLIGHT_MAX: u32 = 256;
 /// A request of this size doesn't wait for memory if it is its connection's only one, so a group's heartbeats never queue
 /// behind records. It is also the limit for a client that has yet to show a token.
 const SMALL_REQUEST_BYTES: usize = 16 << 10;
+const PIECES_PER_WRITE: usize = 128;
 
 /// A reply that is owed, and its place among the connection's requests in flight.
 type Owed = (Reply, OwnedSemaphorePermit);
@@ -138,11 +139,23 @@ async fn write_all(
 ) -> Result<(), Hangup> {
     while let Some((reply, _place)) = owed.recv().await {
         if let Some(encoded) = reply.await? {
-            within(timeout, writer.write_all(&encoded.frame)).await?;
+            within(timeout, write_pieces(&mut writer, &encoded.pieces)).await?;
             within(timeout, writer.flush()).await?;
         }
     }
     within(timeout, writer.shutdown()).await
+}
+
+async fn write_pieces(writer: &mut WriteHalf, pieces: &[Bytes]) -> io::Result<()> {
+    let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)));
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match writer.write_vectored(&rest[..rest.len().min(PIECES_PER_WRITE)]).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
+    }
+    Ok(())
 }
 
 async fn within<T>(limit: Duration, transfer: impl Future<Output = io::Result<T>>) -> Result<T, Hangup> {

@@ -97,7 +97,7 @@ impl Login {
         context: &mut Context,
     ) -> Result<Reply, Hangup> {
         self.log_in(message, context).await?.map_err(Hangup::because)?;
-        Ok(Box::pin(ready(Ok(Some(Encoded::new(vec![0; 4], context))))))
+        Ok(Box::pin(ready(Ok(Some(Encoded::new(vec![vec![0; 4].into()], context))))))
     }
 
     /// The inner error says why the credentials are wrong. Clients take that as final, so if the cluster can't be asked, the

@@ -71,16 +71,13 @@ impl Batch {
         HEADER_BYTES + self.records.len()
     }
 
-    /// Each header begins with a record number, which becomes an offset here. The checksum doesn't cover it.
-    pub fn concat(batches: &[Self], offsets: OffsetRange) -> Bytes {
-        let mut out = Vec::with_capacity(batches.iter().map(Self::bytes).sum());
-        for batch in batches {
-            let mut header = &batch.header[..];
-            out.put_i64(header.get_i64().saturating_add_unsigned(offsets.base));
-            out.extend_from_slice(header);
-            out.extend_from_slice(&batch.records);
-        }
-        out.into()
+    /// Writes the header, and returns the records that follow it. The header begins with a record number, which becomes an
+    /// offset here. The checksum doesn't cover that.
+    pub fn put_header(self, out: &mut impl BufMut, offsets: OffsetRange) -> Bytes {
+        let mut header = &self.header[..];
+        out.put_i64(header.get_i64().saturating_add_unsigned(offsets.base));
+        out.put_slice(header);
+        self.records
     }
 }
 
@@ -151,7 +148,8 @@ impl Recipient {
         // The header counts every record that is sent, wanted or not.
         outline.first = RecordNumber(number.0 - u64::from(wanted.start));
         outline.deltas = 0..pack.records;
-        Ok(Batch::new(outline, payload.slice_ref(stored)))
+        // A slice would keep a whole read's buffer in memory, uncounted, for as long as the consumer takes.
+        Ok(Batch::new(outline, Bytes::copy_from_slice(stored)))
     }
 }
 

@@ -87,6 +87,7 @@ pub struct Status {
     pub is_at_end: bool,
 }
 
+#[derive(Default)]
 pub struct Taken {
     pub batches: Vec<Batch>,
     pub start: Option<RecordNumber>,

@@ -3,17 +3,15 @@
 mod batch;
 mod feed;
 pub mod offsets;
+mod response;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
-use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use kafka_protocol::messages::FetchRequest;
 use parking_lot::Mutex;
-use protocol::messages::topics::OffsetRange;
 use protocol::{FileId, RecordNumber};
 use runtime::Instant;
 use rustc_hash::FxHashSet;
@@ -22,7 +20,9 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use self::batch::Batch;
 pub use self::feed::log_start;
 use self::feed::{Feed, Status, Taken};
+use self::response::Response;
 use crate::Context;
+use crate::api::{Call, Hangup, Reply};
 use crate::topics::Partition;
 
 /// The most partitions that the connections of one token may be reading at once.
@@ -53,10 +53,15 @@ struct Wanted {
     from: RecordNumber,
 }
 
-pub async fn handle(context: Context, request: FetchRequest) -> FetchResponse {
+pub fn handle(mut call: Call) -> Result<Reply, Hangup> {
+    let response = fetch(call.context.clone(), call.decode()?);
+    Ok(call.reply_in_pieces(|id, version| async move { Ok(Some(response.await.encode(id, version))) }))
+}
+
+async fn fetch(context: Context, request: FetchRequest) -> Response {
     // No fetch session is ever begun, so every request names all its partitions.
     if request.session_id != 0 {
-        return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
+        return Response { error: Some(ResponseError::FetchSessionIdNotFound), topics: Vec::new() };
     }
     let began = runtime::now();
     let wanted = resolve(&context, &request).await;
@@ -112,41 +117,25 @@ fn longest_wait(statuses: impl Iterator<Item = Option<Status>>, request: &FetchR
     if is_reading { wait.max(READ_WAIT) } else { wait }
 }
 
-fn respond(
-    context: &Context,
-    request: FetchRequest,
-    wanted: Vec<Result<Wanted, ResponseError>>,
-) -> FetchResponse {
+fn respond(context: &Context, request: FetchRequest, wanted: Vec<Result<Wanted, ResponseError>>) -> Response {
     let room = size(request.max_bytes).min(RESPONSE_BYTES_MAX);
     let mut wanted = wanted.into_iter();
     let mut bytes = 0;
-    let mut response = FetchResponse::default();
+    let mut response = Response::default();
     for topic in request.topics {
-        let mut answers = FetchableTopicResponse::default().with_topic(topic.topic);
+        let mut answers = Vec::new();
         for (asked, wanted) in topic.partitions.iter().zip(&mut wanted) {
             let room = room.saturating_sub(bytes).min(size(asked.partition_max_bytes));
-            let answer = wanted
-                .and_then(|wanted| {
-                    Ok(describe(context.feeds.take(&wanted, room, bytes == 0)?, wanted.partition.offsets))
-                })
-                .unwrap_or_else(|error| {
-                    PartitionData::default().with_error_code(error.code()).with_high_watermark(-1)
-                });
-            bytes += answer.records.as_ref().map_or(0, Bytes::len);
-            answers.partitions.push(answer.with_partition_index(asked.partition));
+            let answer = wanted.and_then(|wanted| {
+                let taken = context.feeds.take(&wanted, room, bytes == 0)?;
+                bytes += taken.batches.iter().map(Batch::bytes).sum::<usize>();
+                Ok((taken, wanted.partition.offsets))
+            });
+            answers.push((asked.partition, answer));
         }
-        response.responses.push(answers);
+        response.topics.push((topic.topic, answers));
     }
     response
-}
-
-fn describe(Taken { batches, start, end }: Taken, offsets: OffsetRange) -> PartitionData {
-    let offset = |number: Option<RecordNumber>| number.map_or(-1, |number| offsets.offset_of(number));
-    PartitionData::default()
-        .with_high_watermark(offset(end))
-        .with_last_stable_offset(offset(end))
-        .with_log_start_offset(offset(start))
-        .with_records(Some(Batch::concat(&batches, offsets)))
 }
 
 fn size(given: i32) -> usize {

@@ -36,7 +36,7 @@ pub struct OpenedTopic {
 }
 
 /// The offsets that Kafka's clients see for one file's records. Earlier files of the same name had lower ones (K5).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OffsetRange {
     /// The offset of record 0.
     pub base: u64,
