@@ -1841,6 +1841,9 @@ The excuse has since been narrowed to pools in which a worker asked to go on pas
 
 The independent check read that too. It is stricter than the first excuse, and still **looser** than the original rule, by that one case.
 
+The excuse now also demands what that check found lacking. No batch may span the first copy's number without the record, unless its worker allowed gaps and the trim had been asked for. And such a worker must have been running after the trim was asked for.
+So a pool that skips the record in silence fails again. The original rule can't come back, since it fails a pool whose user chose to pass the trimmed record. No independent check has read this step.
+
 ## Repeats of Kafka's batches below a trim
 
 `never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before.
@@ -1852,6 +1855,8 @@ to its exact size when it looks for overlaps. That is **looser**, though it is w
 `never_false` now excuses a Kafka batch only if its chunk was complete before the batch was sent, so a first send is judged as a native one is.
 
 The independent check read that too, and finds `never_false` now **as strict** for a first send.
+
+`read_once` again holds native records to their exact sizes in those seeds. Only Kafka's producers may share a pack there, and they are allowed no compression. No independent check has read this step.
 
 ## A reopened seal of a wide file
 
