@@ -2,6 +2,8 @@
 import collections
 import itertools
 import random
+import signal
+import threading
 import time
 
 from accepted_losses import give_up_when_told
@@ -168,3 +170,28 @@ def kafka_accepted_loss(p):
     consumer.assign([TopicPartition("hot", 0, 0)])
     until(lambda: poll(consumer, got, errors) or errors or 19 in got, 60)
     p.expect(128, errors and got == [0, 1, 2], f"record 3 was given up on. A consumer gets {got}, and errors {errors[:3]}")
+
+
+@probe
+def kafka_renamed_topic(p):
+    """A topic's file is moved away, and another takes its name. Its producer goes on at once, or later beside a slow leader."""
+    clients = Clients(p)
+    c, producer = clients.c, Producer(clients.config)
+
+    def produce(topic, name):
+        errors = []
+        producer.produce(topic, payload(name, 0, 50), on_delivery=lambda error, _: errors.append(error))
+        assert producer.flush(60) == 0 and errors == [None], errors
+    for delay in (0, 10):
+        produce(topic := f"t{delay}", "wold")
+        fill(c, "/next", 1, 50)
+        produce(topic, "wold")
+        c.must("mv", f"/{topic}", f"/{topic}.old")
+        c.must("mv", "/next", f"/{topic}")
+        if delay:
+            time.sleep(delay)
+            (leader := c.leader()).tell(signal.SIGSTOP)
+            threading.Timer(0.4, leader.tell, [signal.SIGCONT]).start()
+        produce(topic, "wnew")
+        found = [path for path in (f"/{topic}", f"/{topic}.old") if ("wnew", 0) in records(c, path)[1]]
+        p.expect(100, found == [f"/{topic}"], f"{delay} s after a rotation, a record for {topic} went to {found}")
