@@ -29,10 +29,12 @@ class Row(NamedTuple):
     def is_minute(self) -> bool:
         return self.figures.get("measured_s", 0) >= MINUTE_S
 
+    def is_prompt(self) -> bool:
+        return self.outcome in ("ok", "growing") and self.figures["p99_ms"] <= SLO_MS
+
     def is_held(self) -> bool:
         """Only this build must have levelled off. The others would need longer, so they get the benefit of the doubt."""
-        outcomes = ["ok"] if self.system == "tallyfs" else ["ok", "growing"]
-        return self.outcome in outcomes and self.figures["p99_ms"] <= SLO_MS
+        return self.is_prompt() and (self.system != "tallyfs" or self.outcome == "ok")
 
 
 def outcome_of(step: dict[str, Any], report: dict[str, Any]) -> str:
@@ -48,7 +50,7 @@ def outcome_of(step: dict[str, Any], report: dict[str, Any]) -> str:
 def of_report(turn: Turn, report: dict[str, Any]) -> list[Row]:
     if "p99_ms" in report:
         steps = report.get("steps", [report])
-    else:  # fio and Kafka's own tools give only rates.
+    else:  # fio and Kafka's own tools give only rates. The tools' first row is for producing, and the second for consuming.
         steps = [{"acked_mb_s": rate} for name, rate in report.items() if name.endswith("_mb_s")]
     rows = [
         Row(*turn, outcome_of(step, report), {name: step[name] for name in COLUMNS if step.get(name) is not None})

@@ -22,9 +22,9 @@ class Climb(NamedTuple):
 
 
 # The release begins to drain its log only after a minute, which leaves time for one rate in each round.
-CLIMBS = {"tallyfs": Climb(160, 2, 25), RELEASE: Climb(65, 1, 48), "bookkeeper": Climb(45, 2, 10)}
-SHORT_LADDERS = {BASELINE: [65, 120, 160, 250], "kafka": [10, 30, 65], "kafka-nofsync": [65, 160, 310, 580]}
-TEXT_RATES = [160, 310, 470, 720, 1100]
+CLIMBS = {"tallyfs": Climb(160, 2, 20), RELEASE: Climb(65, 1, 48), "bookkeeper": Climb(120, 2, 20)}
+SHORT_LADDERS = {BASELINE: [65, 120, 160, 250], "kafka": [10, 30, 65], "kafka-nofsync": [120, 200, 310, 470]}
+TEXT_RATES = [160, 310, 470, 720, 1100, 1600]
 BUILDS = ["tallyfs", RELEASE, BASELINE]
 PEERS = ["bookkeeper", "kafka", "kafka-nofsync"]
 BURSTS = {
@@ -50,7 +50,8 @@ def turns(rounds: int) -> Iterator[Turn]:
         yield from (Turn(number, system, workload) for workload in BURSTS for system in rotated(BUILDS, number))
         yield Turn(number, "tallyfs", "lines")
     for number in numbers:
-        yield from (Turn(number, system, "text") for system in rotated(["tallyfs", "kafka-nofsync"], number))
+        for workload in ("text", "text-minute"):
+            yield from (Turn(number, system, workload) for system in rotated(["tallyfs", "kafka-nofsync"], number))
         yield from (Turn(number, system, "kafka-tools") for system in rotated(["tallyfs", "kafka-nofsync", "kafka"], number))
         yield from (Turn(number, system, workload) for system in rotated(PEERS, number) for workload in BURSTS)
 
@@ -69,6 +70,10 @@ def ladder(turn: Turn, earlier: list[Row]) -> list[tuple[int, int]]:
     """Returns each step's MB/s and seconds."""
     if turn.workload == "text":
         return [(rate, STEP_S) for rate in TEXT_RATES]
+    if turn.workload == "text-minute":
+        steps = [row for row in earlier if row[:3] == turn._replace(workload="text") and row.is_prompt()]
+        best = max((int(row.figures["offered_mb_s"]) for row in steps), default=TEXT_RATES[0])
+        return [(best // 2, STEP_S), (best, MINUTE_S)]
     if turn.system in SHORT_LADDERS:
         return [(rate, STEP_S) for rate in SHORT_LADDERS[turn.system]]
     climb, first = CLIMBS[turn.system], first_minute_index(turn.system, earlier)
@@ -85,7 +90,7 @@ def ladder_command(turn: Turn, earlier: list[Row], scale: float) -> list[str]:
         return own_bench(BASELINE, "ladder", *options, "--chunk-size", "4MiB", "--warmup", "2")
     # With timed steps, --seconds is only the rest after the files' first chunks have been staggered.
     options += ["--rate", ",".join(map(":".join, steps)), "--seconds", "2", "--retain", "6"]
-    options += ["--payload", "text" if turn.workload == "text" else "random"]
+    options += ["--payload", "random" if turn.workload == "sustained" else "text"]
     if turn.system in BUILDS:
         options += ["--chunk-size", "4MiB", "--warmup", "2"]
         return ["env", f"TALLYFS_SERVERS={binary_of(turn.system)}", *own_bench("tallyfs", "orchard", *options)]
@@ -102,13 +107,13 @@ def own_bench(system: str, *arguments: str) -> list[str]:
 def command(turn: Turn, earlier: list[Row], scale: float) -> list[str]:
     match turn.workload:
         case "roofline":
-            return own_bench("tallyfs", "roofline", "--seconds", str(max(1, round(24 * scale))))
-        case "sustained" | "text":
+            return own_bench("tallyfs", "roofline", "--seconds", str(max(1, round(20 * scale))))
+        case "sustained" | "text" | "text-minute":
             return ladder_command(turn, earlier, scale)
         case "lines":
             return own_bench(turn.system, "lines", "--warmup", "1", "--seconds", "2")
         case "kafka-tools":
-            options = ["--steps", "defaults", "--seconds", "4", "--binary", str(binary_of("tallyfs"))]
+            options = ["--steps", "large", "consume", "--seconds", "4", "--binary", str(binary_of("tallyfs"))]
             return ["testing/peers/kafka-tools", turn.system, *options]
         case burst if turn.system in BUILDS:
             return own_bench(turn.system, "orchard", *BURSTS[burst].split(), "--warmup", "1")

@@ -1,0 +1,36 @@
+# Comparing six systems in one sitting
+
+**Chosen:** `testing/peers/compare` gives whole minutes to this build, 0.1.0 and BookKeeper, and steps of 6 s to the baseline and Kafka. BookKeeper flushes and deletes in small steps.
+
+## The problem
+
+The disk's speed drifts by a third from one minute to the next, and differs more between VMs, so only alternating runs can be compared. We had one machine for 50 minutes.
+And BookKeeper had held only 20 MB/s in its one sustained run, where it held 200 in a burst. That was more likely our fault than its own.
+
+## Being fair to BookKeeper
+
+Its configuration file advises a separate disk for the journal, which this machine doesn't have. For a shared disk, it says that smaller and more frequent flushes of the entry log reduce spikes.
+Each row is one run on the same VM, in this order, with followers and retention. The steps lasted 7, 16 and 7 s, which is too short for the space to level off.
+
+| Settings | p99 in ms at 45 MB/s | At 90 | At 160 | Seconds that the VM's CPUs waited for their host |
+|---|---|---|---|---|
+| As before: journals of 512 MiB, entry logs of 128, a flush each second, compaction at 100 MB/s, a ledger for each 4 MiB | 50 | 77 | 3,693 | 173 |
+| Direct writes to the entry logs | 99 | 120 | 143 | 77 |
+| Its default collection and file sizes, which delete nothing in so short a run | 13 | 454 | 3,217 | 71 |
+| **Journals and entry logs of 32 MiB, a flush every 300 ms, collection every 2 s** | **9** | **15** | **14** | 20 |
+| Its default group commit of 2 ms, and the journal dropped from the page cache | 34 | 34 | 72 | 1 |
+| Its default flush, every 10 s and all at once | 157 | 94 | 87 | 1 |
+
+From the second row on, a file kept its ledger for at least 2 s, and any compaction was limited to 10 MB/s. The first three rows had a starved host and prove little, but the chosen row beat the last two, which had a better host than it did.
+Its three changes weren't timed separately. A further run of 140 s at 80 MB/s, in memory on a busy machine, showed that this slower compaction keeps the space about level.
+
+So **the 20 MB/s came from our settings and a starved host, and says nothing about BookKeeper.** Reading the driver showed one more unfairness: an append waited for ZooKeeper whenever the next ledger wasn't ready. All six rows have that mended.
+
+Kafka keeps segments of 64 MiB, since it syncs each one that it closes.
+
+## What fits in the time
+
+- **The default chunks of 64 MiB don't fit.** Giving 300 files half a chunk each takes 30 GB and 70 s, and the logs then grow for minutes. The sitting uses chunks of 4 MiB, with which they level off in under a minute.
+- **A ladder of minutes doesn't fit either.** A round has two minutes for this build, two for BookKeeper and one for 0.1.0, which needs a minute to begin draining. The next round moves up one rate if all were held, and down one if none was.
+- We considered climbing in short steps and then confirming the best for a minute. Short steps overestimate, so the number of minutes would have been unknown, and each would have begun with an overload's backlog.
+- **The baseline can't run the same workload.** Its benchmark has no followers or retention, and today's client can't speak to it. It only appends, and reads everything back afterwards, which favours it.
