@@ -34,6 +34,13 @@ The design said that Kafka's producers store no duplicates, and that readers the
    The late disk now names the Kafka producers among its frames, and readers mark those producers' later copies as resent.
 2. **A second seal.** A reader takes a batch from a provisional chunk, a second seal cuts it, and the retry is stored. Two of the first hundred seeds with Kafka producers showed it. The duplicate filter now checks Kafka's frames against what it remembers.
 
+## An abandoned request after a trim
+
+In seed 700728 a client left a request at one gateway, and had that batch and five more records stored through another. A trim then took them before they could be folded, so the producer was forgotten (K4). The first gateway took its stale batch for a new producer's first, and stored it again.
+
+In a file that may have forgotten a producer, a gateway now drops an idempotent batch whose connection has closed. That costs nothing, since a client resends whatever it still needs. It doesn't help a gateway that never sees the close, which stays within K4's stated limit.
+Refusing each unknown producer's first batch once would cover that too, but would cost every new producer of an old file a retry and a warning.
+
 ## Speed
 
 [The figures](performance-during-0.2.0.md#kafkas-own-tools) come from one set of three rounds. The VM's CPUs waited 2 to 6 s for their host in each run of the first round, and 300 to 650 s in the others. By the first round:
@@ -46,8 +53,21 @@ The design said that Kafka's producers store no duplicates, and that readers the
 | Consuming no slower than from Kafka | Met on default batches. Missed on large ones, at 53% |
 | A stall of under 0.5 s | Met in all three rounds |
 
-The misses haven't been profiled. Large batches were no faster than small ones, which suggests that the disk was the limit and not the gateway. That step also runs just after the previous topic's deletion,
-while the native client gets a fresh cluster, so the next try should give each step its own cluster. A fetch copies each byte twice, where Kafka uses `sendfile`.
+The misses were profiled later, on a machine that was too busy for rates, with 1 GB in batches of 256 KiB.
+
+**Producing.** The gateway used 1.3 CPU seconds for each GB, and the chunkservers 7 to 9. They wrote 3.6 GB to their disk. No function took over 11% of the gateway's time, so nothing was changed.
+One pair of runs on one cluster gave about 216 MB/s through the port and 276 natively. The published step ran just after a topic's deletion, while the native client had a fresh cluster, so run `--steps large` by itself.
+
+**Consuming.** Java's consumer fetched about 12 MB at a time, and the gateway copied each reply twice before its first byte left. It now copies each batch once while reading ahead, and sends those buffers.
+Sending slices of the reads' own buffers would save that copy too, but a slow consumer could then hold far more memory than it is charged for. These are three alternating runs of release builds:
+
+| | Before | After |
+|---|---|---|
+| The median wait for a reply's first byte, with its records ready, ms | 9.4, 9.8, 10.2 | 4.2, 3.9, 4.5 |
+| The gateway's CPU seconds for each GB | 1.23, 1.09, 1.29 | 1.02, 1.07, 1.13 |
+| ConsumerPerformance, in MB/s, which mostly shows the machine's other load | 143, 203, 301 | 337, 282, 315 |
+
+Kafka also answers from the page cache, while our chunkservers read every byte from the disk.
 
 A seal's finalizing usually waits 100 ms, to leave the disks to the next lease's writers. A file with Kafka producers skips that wait, since they are waiting for the seal. Its gain wasn't measured by itself.
 

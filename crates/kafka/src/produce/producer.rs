@@ -32,7 +32,7 @@ pub struct Submission {
     pub batch: Batch,
     pub deadline: Instant,
     pub answer: oneshot::Sender<Outcome>,
-    /// The batch is appended even if its connection closes, and takes memory until then.
+    /// The batch may be appended even if its connection closes, and takes memory until then.
     pub _memory: RequestMemory,
 }
 
@@ -116,9 +116,19 @@ impl Producer {
         while let Some(session) = &mut self.session
             && let Some(next) = self.unanswered.get(session.in_flight.len())
         {
-            let Submission { batch, deadline, .. } = &next.submission;
+            let Submission { batch, deadline, answer, .. } = &next.submission;
             let sequence = self.sequences.extend(next.claim);
+            let is_abandoned = self.own_claim.is_none() && answer.is_closed();
             match self.sequences.judge(sequence, batch.pack.records) {
+                // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted. If
+                // not, that client will send it again.
+                Verdict::Next | Verdict::NewEpoch if is_abandoned && self.sequences.may_have_forgotten() => {
+                    if !session.in_flight.is_empty() {
+                        return;
+                    }
+                    self.answer_oldest(Err(ResponseError::RequestTimedOut.into()));
+                    continue;
+                }
                 Verdict::Next => {}
                 _ if !session.in_flight.is_empty() => return,
                 Verdict::NewEpoch => session.writer = None,

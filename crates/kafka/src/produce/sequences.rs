@@ -79,6 +79,11 @@ impl Sequences {
         Verdict::Refused(error)
     }
 
+    /// Whether the leader may have missed some of the file's stored batches (K4).
+    pub fn may_have_forgotten(&self) -> bool {
+        self.may_have_forgotten
+    }
+
     pub fn handle_sent(&mut self, sequence: Sequence, records: u32) {
         assert!(
             matches!(self.judge(sequence, records), Verdict::Next | Verdict::NewEpoch),

@@ -273,6 +273,23 @@ fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed()
 }
 
 #[test]
+fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        cluster.clients[1].machine.pause();
+        other.send(batch("a")).await;
+        drop(other);
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
+        replicas(cluster).iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        crate::kafka_topics::write_each(&client, PATH, "X").await;
+        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
+        cluster.clients[1].machine.resume();
+        sleep(10 * SECOND).await;
+        assert_eq!(read(&client).await, ("X".to_owned(), None));
+    });
+}
+
+#[test]
 fn producers_share_a_wide_file_and_each_is_told_its_numbers() {
     tell(async |cluster, client, [mut gateway, mut consumer]| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 4, max: 4 })).await.unwrap();
