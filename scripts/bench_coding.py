@@ -15,6 +15,7 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +53,12 @@ class Cluster:
 
     def allocated_bytes(self, pattern: str) -> int:
         return sum(path.stat().st_blocks * 512 for path in self.directory.rglob(pattern))
+
+    def evict(self) -> None:
+        """Takes the nodes' files out of the page cache, where cold chunks wouldn't be."""
+        for path in self.directory.rglob("*"):
+            with suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def coded_bytes(self) -> int:
         return int(self.run("coding /cold")["coded_bytes"])
@@ -95,10 +102,13 @@ def measure(cluster: Cluster, rate: int, seconds: int) -> None:
     replicated = time_reads(cluster, hashes)
     print(f"replicated reads: {replicated:.0f} MB/s")
 
+    cluster.evict()
     load = f"--rate {rate} --seconds {seconds} --keep"
     time_appends(cluster, "appends alone", f"{load} --seed 2")
     began = time.monotonic()
     cluster.run("coding /cold --after 1s")
+    # The first chunks are under way by then.
+    time.sleep(2)
     time_appends(cluster, "appends beside coding", f"{load} --seed 3")
     while (info := cluster.run("coding /cold"))["bytes_to_code"] > 0:
         assert time.monotonic() < began + 180, f"coding hasn't finished: {info}"

@@ -4,6 +4,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use protocol::Handle;
@@ -287,11 +288,12 @@ impl Disk {
         .await
     }
 
-    /// Like [`transfer`](Self::transfer) for a read, after which a class that gives way pauses. The pause follows from how long
-    /// the read had the drive, and not from its waits for a turn or a thread, which cost appends nothing.
-    pub async fn read_and_pause<F>(
+    /// Like [`transfer`](Self::transfer), but a class that gives way then pauses. The pause follows from how long
+    /// the transfer had the drive, and not from its waits for a turn or a thread, which cost appends nothing.
+    pub async fn transfer_and_pause<F>(
         self: &Arc<Self>,
         class: Class,
+        access: Access,
         wanted_bytes: usize,
         begin: impl FnOnce(usize) -> F,
     ) -> F::Output
@@ -299,18 +301,22 @@ impl Disk {
         F: Future<Output: Send> + Send + 'static,
     {
         let begin_timed = |granted_bytes| {
-            let reading = begin(granted_bytes);
+            let work = begin(granted_bytes);
             async move {
                 let began = runtime::now();
-                (reading.await, began.elapsed())
+                (work.await, began.elapsed())
             }
         };
-        let (read, read_time) = self.transfer(class, Access::Read, wanted_bytes, begin_timed).await;
-        let pause = self.state().queue.pause_after(class, read_time, runtime::now());
+        let (outcome, time) = self.transfer(class, access, wanted_bytes, begin_timed).await;
+        let pause = match (class, access) {
+            (Class::Conversion, _) => self.state().queue.pause_conversion(time, runtime::now()),
+            (_, Access::Read) => self.state().queue.pause_after(class, time, runtime::now()),
+            _ => Duration::ZERO,
+        };
         if !pause.is_zero() {
             runtime::sleep(pause).await;
         }
-        read
+        outcome
     }
 
     pub fn give_turns(self: &Arc<Self>) {

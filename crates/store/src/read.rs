@@ -233,7 +233,7 @@ pub async fn read_one_turn(
         let reading = begin(wanted_bytes.min(disk.config.piece_bytes() as usize));
         return disk.watch(Access::Read, runtime::on_disk_thread(reading)).await;
     }
-    disk.read_and_pause(class, wanted_bytes, begin).await
+    disk.transfer_and_pause(class, Access::Read, wanted_bytes, begin).await
 }
 
 async fn read_spans(disk: &Disk, spans: &[Span], mode: Mode) -> PartialRead {

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
+use protocol::messages::coding::Purpose;
 use runtime::Instant;
 
 use crate::recovery::GROUPS_IN_FLIGHT_MAX;
@@ -42,6 +43,10 @@ const MEMORY: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE_FACTOR: u32 = 30;
 const DRAIN_PAUSE_FACTOR: u32 = 2;
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// After a turn of this length beside appends, coding pauses for as long again.
+const CONVERSION_TURN_TIME: Duration = Duration::from_millis(5);
+/// A longer pause could make a fetch time out.
+const CONVERSION_PAUSE_MAX: Duration = Duration::from_millis(500);
 
 /// A request moves a limit half-way towards what that request alone suggests, or beside appends an eighth of the way. There
 /// its time depends on whether it met a commit group, and each swing of the window's limit is an append that waits longer.
@@ -81,11 +86,33 @@ pub enum Class {
     Repair,
     Drain,
     Scrub,
+    /// The erasure coding of a cold chunk: reading its replicas, and writing and verifying its pieces.
+    Conversion,
+}
+
+impl From<Purpose> for Class {
+    fn from(purpose: Purpose) -> Self {
+        match purpose {
+            Purpose::Client => Self::Scan,
+            Purpose::Repair => Self::Repair,
+            Purpose::UrgentRepair => Self::Rescue,
+            Purpose::Conversion => Self::Conversion,
+        }
+    }
 }
 
 impl Class {
-    pub const ALL: [Self; 8] =
-        [Self::Rescue, Self::Tail, Self::Seal, Self::Run, Self::Scan, Self::Repair, Self::Drain, Self::Scrub];
+    pub const ALL: [Self; 9] = [
+        Self::Rescue,
+        Self::Tail,
+        Self::Seal,
+        Self::Run,
+        Self::Scan,
+        Self::Repair,
+        Self::Drain,
+        Self::Scrub,
+        Self::Conversion,
+    ];
 
     /// Classes that are waiting together get bytes in inverse proportion to this.
     ///
@@ -97,7 +124,7 @@ impl Class {
             Self::Run => 0,
             Self::Scan => 2,
             Self::Repair => 4,
-            Self::Drain => 8,
+            Self::Drain | Self::Conversion => 8,
             Self::Scrub => 16,
         }
     }
@@ -191,6 +218,7 @@ pub struct Queue<W> {
     bare_sync_time: SyncTime,
     last_turn: Instant,
     last_repair: Option<Instant>,
+    conversion_resumes_at: Instant,
     /// For each class, its waiters with the bytes that each wants.
     waiting: [VecDeque<(W, usize)>; Class::ALL.len()],
     /// The cost of what each class has had. The class that has had least goes next.
@@ -223,6 +251,7 @@ impl<W> Queue<W> {
             bare_sync_time: SyncTime::default(),
             last_turn: Instant::BOOT,
             last_repair: None,
+            conversion_resumes_at: Instant::BOOT,
             waiting: Default::default(),
             served: Default::default(),
             virtual_time: 0,
@@ -370,6 +399,21 @@ impl<W> Queue<W> {
         (factor * turn_time).min(PAUSE_MAX)
     }
 
+    /// How long coding should pause after a turn that took `turn_time`. Beside appends, the pause grows with the square of that
+    /// time. It costs little on a drive with time to spare, and on a busy one it gives appends more than the window can, whose
+    /// floor is as large as a commit group's. A turn's time also shows the load of others that share the drive.
+    ///
+    /// Each pause begins where the last one ends, so that several jobs get no more of the drive than one does.
+    pub fn pause_conversion(&mut self, turn_time: Duration, now: Instant) -> Duration {
+        if !self.shares_drive_with_appends(now) {
+            return Duration::ZERO;
+        }
+        let factor = turn_time.div_duration_f64(CONVERSION_TURN_TIME);
+        let resumes_at = self.conversion_resumes_at.max(now) + turn_time.mul_f64(factor);
+        self.conversion_resumes_at = resumes_at.min(now + CONVERSION_PAUSE_MAX);
+        self.conversion_resumes_at - now
+    }
+
     pub fn push(&mut self, class: Class, wanted_bytes: usize, waiter: W) {
         if self.waiting[class as usize].is_empty() {
             // A class earns nothing by having been idle.
@@ -414,7 +458,7 @@ impl<W> Queue<W> {
             waiting_classes.min_by_key(|class| self.served[*class as usize]).filter(|_| !self.is_paused)?;
         let factor_max = match class {
             _ if !self.shares_drive_with_appends(now) => IDLE_WINDOW_FACTOR_MAX,
-            Class::Repair => REPAIR_WINDOW_FACTOR_MAX,
+            Class::Repair | Class::Conversion => REPAIR_WINDOW_FACTOR_MAX,
             _ => WINDOW_FACTOR_MAX,
         };
         let window_bytes = self.window_rate.bytes_in(self.window_time(now));
@@ -429,7 +473,7 @@ impl<W> Queue<W> {
             return None;
         }
         let (waiter, _) = self.waiting[class as usize].pop_front()?;
-        if matches!(class, Class::Rescue | Class::Repair) {
+        if matches!(class, Class::Rescue | Class::Repair | Class::Conversion) {
             self.last_repair = Some(now);
         }
         self.window_bytes_in_flight += bytes;

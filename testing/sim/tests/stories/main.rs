@@ -6,6 +6,7 @@ mod buckets;
 mod byte_quotas;
 mod cloned_disks;
 mod coding;
+mod coding_beside_appends;
 mod coding_repair;
 mod consumers;
 mod crowded_seals;
