@@ -77,8 +77,35 @@ before records that were acknowledged ahead of the backup. The search for such a
 | A degraded one reads at 40% | **Missed**: 20% to 31% in five runs. The sixth gave 52% only because its replicated reads were slow |
 | Coding keeps pace with appends, whose p99 stays within 50 ms | **Missed** at 300 MB/s. That load was badly chosen, since it overran the shared storage in two of six runs with no coding at all. But in the other four, coding raised the p99 from under 0.1 s to 0.9 s or more |
 
-Each missing cell is decoded by itself, so a stripe that lacks two data cells is fetched and decoded twice. Sharing one decoding among a stripe's reads is the first thing to try.
-Each server's queue sees only its own share of a shared device, which may be why it didn't protect the appends. That wasn't confirmed.
+### Degraded reads
+
+We guessed that a stripe's missing cells had to share one decoding. The cheaper fault was in the decoding itself. The library rebuilds any cell by two transforms over sixteen cells of fresh memory, after evaluating a polynomial at 65,536 points.
+But the code is linear, so a missing cell is a sum of six multiples of the others. `decode_cell` has the library find those factors once for each set of six pieces, and then uses only its multiplication, 4 KiB at a time.
+The stored format and its test vectors are unchanged.
+
+### Giving way to appends
+
+Coding had repair's class in each disk's queue. That queue shrinks its window when requests are late, but not below 256 KiB, which is also the floor of a commit group. So on a drive that twelve servers share, coding kept at least 3 MiB ahead of every durable write, however late the appends were.
+
+The simulator reproduced this, with twelve disks on one modelled drive that serves requests in order and has no page cache. Appends came at 55 MB/s, chunks were of 64 MiB, the budgets were the defaults, and all sizes and rates were divided by four.
+Each cell has the appends' p99 in ms, and then the MB/s that were coded, from one run of 18 simulated seconds. The drive moves seven bytes for each that is coded, so it can't keep pace below about 570 MB/s.
+
+| After a turn that took t, coding pauses for | A drive of 260 MB/s | 400 | 600 | 1,000 |
+|---|---|---|---|---|
+| (No coding at all) | 17 | 3 | 2 | 2 |
+| No time, as before | 126, 0 | 89, 27 | 49, 50 | 24, 67 |
+| 2t, or 16t while appends are queueing | 111, 0 | 50, 22 | 28, 44 | 9, 67 |
+| t² / 2 ms, up to 16t | 68, 0 | 36, 22 | 21, 44 | 9, 67 |
+| t² / 5 ms, after the disk's other such pauses. Chosen | 74, 0 | 42, 22 | 29, 50 | 15, 67 |
+
+The two that lost are in commit `62cf26bf`, with the experiment. They count the wait for a turn and for a thread as part of t, so a busy processor would slow coding for no gain to appends, and each transfer pauses by itself, so a disk's share grows with its jobs.
+We also tried a longer scale for spinning disks. But a disk learns its kind only from probes that need a quiet moment, and beside coding nine disks of twelve never did.
+
+Where appends alone take 70% of the drive, their p99 is still over 50 ms. Deleting the replicas isn't modelled, and may hold up a real file system's syncs.
+
+## Seeds
+
+Seeds that code have fourteen servers and eight more seconds of faults, and take two to three times the steps of others. At first none restored a backup. Now some end by taking one in the middle of a conversion, converting again, and restoring it.
 
 ## Two gaps in `fsck`
 
