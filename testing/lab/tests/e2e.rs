@@ -120,7 +120,7 @@ macro_rules! scenarios {
         #[test]
         fn no_scenario_is_left_out() {
             let files = scenario("any").parent().unwrap().read_dir().unwrap();
-            let run = [$(stringify!($name),)* stringify!(bad_sectors)];
+            let run = [$(stringify!($name),)* stringify!(bad_sectors), stringify!(coding_and_back)];
             assert_eq!(files.filter(|file| file.as_ref().unwrap().path().is_file()).count(), run.len());
         }
     };
@@ -129,9 +129,15 @@ macro_rules! scenarios {
 scenarios! {
     paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss power_loss_while_draining sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
-    power_cut_one_server_gone packed_lines coding coding_and_back
+    power_cut_one_server_gone packed_lines coding
     hung_disk starvation endless_faults hostile_clients restart_with_open_chunks
     wide_failovers wide_partitions wide_power_loss wide_leader_loss wide_by_load
+}
+
+/// Its last old image comes a second before the load ends, and only the scrubber is sure to find the rot in it.
+#[test]
+fn coding_and_back() {
+    is_safe_with(&scenario("coding-and-back"), &[&["--scale", "0.25"], AWAIT_REPAIR].concat());
 }
 
 /// Only the scrubber is sure to meet the last of its sectors, and that gives way to all other work. So the time that it

@@ -76,7 +76,8 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
 
     let await_coded = |cluster: &Cluster| {
         eventually("four chunks are coded", || {
-            (json(cluster, "coding /q")["coded_bytes"].as_u64()? > 4_000_000).then_some(())
+            let info = json(cluster, "coding /q");
+            (info["coded_bytes"].as_u64()? > 4_000_000 && info["bytes_to_code"] == 0).then_some(())
         })
     };
     cluster.tallyfs("repair limit 0").run().ok();
@@ -87,8 +88,7 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     assert!(
         cluster.tallyfs("coding /q/good").run().ok().starts_with("/q/good is coded after 1s, as set on /q")
     );
-    let first_chunk = |cluster: &Cluster| json(cluster, "locate /q/good")["chunks"][0].take();
-    let handle = &first_chunk(&cluster)["handle"].as_str().unwrap().to_owned();
+    let handle = &json(&cluster, "locate /q/good")["chunks"][0]["handle"].as_str().unwrap().to_owned();
     eventually("the replicas are gone", || files_of(&cluster, "chunks", handle).is_empty().then_some(()));
 
     lose_coordinators_and_restore(&mut cluster, &backup_of_replicas);
@@ -98,7 +98,10 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     cluster.tallyfs("repair limit --reset").run().ok();
     await_coded(&cluster);
     assert_readable(&cluster);
-    let chunk = first_chunk(&cluster);
+    let chunk = eventually("the full chunks are coded again", || {
+        let chunks = json(&cluster, "locate /q/good")["chunks"].take();
+        (chunks[0]["state"] == "coded" && chunks[1]["state"] == "coded").then(|| chunks[0].clone())
+    });
     let pieces =
         eventually("nine pieces", || Some(files_of(&cluster, "pieces", handle)).filter(|it| it.len() == 9));
     assert!(
