@@ -1,17 +1,19 @@
 //! Steady work for a cluster to do while something else happens to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use client::Client;
 use futures::future::try_join_all;
+use protocol::level::Added;
 use protocol::messages::admin::FailOver;
+use protocol::messages::consumers::{ChangeConsumer, CommitRange, ConsumerChange};
 use protocol::messages::heartbeat::Release;
 use protocol::messages::layout::{AwaitLease, LeaseOffer, Locate};
 use protocol::messages::namespace::Opened;
-use protocol::{ChunkIndex, FileId, Lease, Version};
+use protocol::{ChunkIndex, FileId, Lease, Nonce, RecordNumber, Version};
 use tokio::task::JoinHandle;
 
 use super::latency::LatencyRecorder;
@@ -116,6 +118,33 @@ impl BackgroundLoad {
             });
         }
         recorder
+    }
+
+    /// Gives each client 100 consumers, which each commit every 2 s.
+    pub async fn commit(&mut self, clients: &[Client], files: &[Opened]) -> Result<LatencyRecorder> {
+        let recorder = LatencyRecorder::default();
+        for (client, &Opened { file, .. }) in clients.iter().zip(files.iter().cycle()) {
+            let open = async |_| {
+                let (nonce, change) = (Nonce(runtime::random()), ConsumerChange::Open { is_shared: false });
+                let name = format!("{:x}", nonce.0).parse()?;
+                let opened = client
+                    .call(&ChangeConsumer { added: Added, nonce, file, name, seen: None, change })
+                    .await?;
+                anyhow::Ok(opened.context("no consumer was opened")?.handle)
+            };
+            for consumer in try_join_all((0..100).map(open)).await? {
+                let (shared, next) = ((client.clone(), recorder.clone()), AtomicU64::new(0));
+                self.add(0.5, move || {
+                    let (client, recorder) = shared.clone();
+                    let number = RecordNumber(next.fetch_add(1, Ordering::Relaxed));
+                    let numbers = number..number + 1;
+                    let commit =
+                        CommitRange { added: Added, consumer, numbers, claim: None, metadata: String::new() };
+                    async move { recorder.time(async { Ok(client.call(&commit).await?) }).await.map(drop) }
+                });
+            }
+        }
+        Ok(recorder)
     }
 
     /// Asks where chunks are, anywhere in files of at least `chunks` each: 1,000 times a second for each client.

@@ -55,6 +55,8 @@ enum Trial {
     Wipe,
     /// 5,000 finished chunks and 50,000 look-ups a second
     Load,
+    /// 10,000 consumers, and 5,000 commits a second
+    Consumers,
     /// So many finished chunks that snapshots are taken
     Snapshot,
     /// A rack of fake chunkservers falls silent, and its replicas are copied
@@ -108,6 +110,7 @@ impl Options {
             Trial::Baseline => table.baseline().await?,
             Trial::Wipe => table.wipe().await?,
             Trial::Load => table.load().await?,
+            Trial::Consumers => table.consumers().await?,
             Trial::Snapshot => table.snapshot().await?,
             Trial::Rack => table.lose_rack().await?,
             Trial::Namespace => table.list_many(self.files).await?,

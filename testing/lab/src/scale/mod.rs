@@ -1,6 +1,7 @@
 //! `tallyfs-lab scale`: the figures for scale in `docs/performance.md` that a scenario can't give.
 
 mod background_load;
+mod batch_jobs;
 mod full_table;
 mod latency;
 mod outages;
@@ -34,6 +35,10 @@ pub enum Measurement {
     Restart(servers::Restart),
     /// Real coordinators with a full table, through failures and under load
     Table(full_table::Options),
+    /// How long a snapshot of many busy files takes, and their appends meanwhile
+    Snapshots(batch_jobs::Snapshots),
+    /// How soon a reader that starts at a number or a time in a large file has its first record
+    Starts(batch_jobs::Starts),
 }
 
 impl Measurement {
@@ -43,6 +48,12 @@ impl Measurement {
             Self::Idle(idle) => idle.measure(&start(idle.cluster())?),
             Self::Restart(restart) => restart.measure(&start(restart.cluster())?),
             Self::Table(table) => table.measure(&start(table.cluster())?),
+            Self::Snapshots(snapshots) => {
+                start(String::new()).and_then(|bench| bench.tokio.block_on(snapshots.measure(&bench)))
+            }
+            Self::Starts(starts) => {
+                start(String::new()).and_then(|bench| bench.tokio.block_on(starts.measure(&bench)))
+            }
         }
     }
 }

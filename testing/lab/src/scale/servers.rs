@@ -112,7 +112,7 @@ async fn append_to_each(bench: &TestCluster, files: usize, bytes: usize) -> Resu
     stream::iter(0..files).map(append).buffer_unordered(FILES_AT_ONCE).try_collect().await
 }
 
-async fn until_no_leases(bench: &TestCluster) -> Result<()> {
+pub(super) async fn until_no_leases(bench: &TestCluster) -> Result<()> {
     let are_gone =
         async || Ok(bench.client.call(&Status).await.map(|it| it.open_leases + it.unsealed_leases == 0)?);
     until(runtime::now(), "the leases are given back", are_gone).await.map(drop)

@@ -103,6 +103,20 @@ impl FullTable<'_> {
         .await
     }
 
+    pub async fn consumers(&self) -> Result<()> {
+        let files = self.open("/ballast", self.synthetic.addrs.len()).await?;
+        let (mut load, clients) =
+            (BackgroundLoad::default(), [(); 100].map(|()| new_client(&self.bench.rig)));
+        let commits = load.commit(&clients, &files).await?;
+        let began = runtime::now();
+        self.baseline().await?;
+        let per_second =
+            commits.during(&[began..runtime::now()]).count() as f64 / began.elapsed().as_secs_f64();
+        load.stop().await?;
+        show("commits", format!("{per_second:.0}/s, {}", commits.all()));
+        Ok(())
+    }
+
     pub async fn snapshot(&self) -> Result<()> {
         let (busy, leader) = (self.open("/busy", BUSY_FILES).await?, self.leader().await?);
         self.time_leases_during(async {
