@@ -29,4 +29,4 @@ That seal never ends below a commit mark, or below the end of a finalized seal t
 
 ## What is left
 
-The chunk can't be read during those 15 s. A seal that a live replica made keeps no range, so it still waits for its one holder. By reading, so does any seal whose one holder's disk fails while its server stays up.
+The chunk can't be read during those 15 s. A seal that a live replica made keeps no range, so it still waits for its one holder. The story `a_primary_that_seals_alone_and_dies_needs_no_operator` is marked as expected to fail. By reading, so does any seal whose one holder's disk fails while its server stays up.

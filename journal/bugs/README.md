@@ -217,7 +217,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H230](H230-a-refused-record-leaves-its-file.md) | Open | With small chunks, a first record that is too large leaves an empty file |
 | [H231](H231-a-spinning-disk-taken-for-flash.md) | Fixed | A spinning disk can be taken for flash |
 | [H210](H210-a-copy-whose-reply-was-lost.md) | Fixed | A seal waited for a frame that an unlisted copy had |
-| [H180](H180-a-server-that-boots-and-dies.md) | Fixed | A server that booted after a power cut and died again left its files waiting for an operator |
+| [H180](H180-a-server-that-boots-and-dies.md) | **Partly open** | A server that booted after a power cut and died again left its files waiting for an operator |
 | [H91](H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
 | [H93](H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
 | [H94](H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |

@@ -90,6 +90,30 @@ fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator(
 }
 
 #[test]
+#[should_panic(expected = "the file can't be read without its holder")] // Known bug H180
+fn a_primary_that_seals_alone_and_dies_needs_no_operator() {
+    usual().tell(async |cluster, client| {
+        let (lease, [primary, secondaries @ ..]) = append(cluster, &client, "ab").await;
+        let (appender, network) = (client.appender(PATH).await.unwrap(), cluster.world.network());
+        // Nobody can copy the chunk from it.
+        cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &primary.machine));
+        secondaries.iter().for_each(|server| server.stop(Stop::PowerCut));
+        let record = vec![b'c'; FRAME_BYTES - HEADER_BYTES];
+        let appended = cluster.append(&appender, record.into()).await.unwrap();
+        until_sealed(cluster, &lease).await;
+        primary.stop(Stop::PowerCut);
+        network.heal();
+        secondaries.iter().for_each(|server| server.restart());
+        appended.await.unwrap();
+        sleep(90 * SECOND).await;
+        let without_holder = read(&client).await;
+        primary.restart();
+        expect_a_healthy_file(&client, "abc").await;
+        assert_eq!(without_holder, ("abc".to_owned(), None), "the file can't be read without its holder");
+    });
+}
+
+#[test]
 fn a_late_disk_that_has_rotted_below_the_seal_still_gives_its_last_frame() {
     usual().tell(async |cluster, client| {
         let (lease, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
