@@ -56,6 +56,7 @@ def test_a_wide_file_has_last_records_and_cursors_in_the_order_of_numbers(cluste
     path, data = wide
     assert cluster.run("tail", "-n", "5", "--order", "number", path).splitlines() == data[-5:]
     assert cluster.gateway.get(f"{path}?last=5&order=number").read().splitlines() == data[-5:]
+    assert cluster.run("tail", path, "-n", "2", "--to-number", "10").splitlines() == data[8:10]
     cursor = tmp_path / "cursor"
     assert cluster.run("cat", path, "--to-number", "10", "--cursor", cursor).splitlines() == data[:10]
     assert pyarrow.table(fs.scan(path, cursor=cursor.read_text()))["data"].to_pylist() == data[10:]

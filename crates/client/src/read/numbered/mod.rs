@@ -98,6 +98,8 @@ impl SourceFile {
                 let numbers = self.file_numbers().await?;
                 options.skip_trimmed_below = numbers.trimmed_below;
                 options.to = Some(Stop::Number(if options.follow { to } else { to.min(end) }));
+                // The last records are those before the stop.
+                let end = if count > 0 { end.min(to.max(numbers.first)) } else { end };
                 self.cursor_at_number(self.start_of_last(count, numbers.first..end).await?)
             }
             Start::Time(time) => {
