@@ -84,6 +84,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sharing a spinning disk](sharing-a-busy-drive.md): commit groups and the drain take turns, and a log on flash is drained a replica at a time.
 - [Comparing six systems in one sitting](one-sitting.md): being fair to BookKeeper, and what fits in an hour.
 - [A sustained rate on flash](sustained-on-flash.md): spacing groups out, cleaning sooner, and a disk that throttles.
+- [What limits the sustained rate](what-limits-the-sustained-rate.md): the first runs on the defaults, the disk's slow spells, and pauses that follow its load.
 - [Two open questions of speed](two-open-questions-of-speed.md): where the logs level off on flash, and which side slowed small records.
 - [A log on another device](a-log-on-another-device.md): an SSD for the logs of spinning disks, and knowing when it is missing or old.
 

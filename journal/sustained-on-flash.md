@@ -1,6 +1,7 @@
 # A sustained rate on flash
 
 **Chosen:** a crowd's commit groups begin at least 2 ms apart and get no filler ahead, and a segment is cleaned as soon as an eighth of it is live, if most of the log is dead.
+[A later entry](what-limits-the-sustained-rate.md) lengthens that interval on a busy disk, and traces why larger chunks do worse.
 
 ## The problem
 
