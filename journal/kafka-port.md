@@ -18,6 +18,14 @@ An independent check removed a topic's file and wrote it again, under a consumer
 
 The first fix had each connection remember which file each partition was. That missed a consumer that also reconnected, so [a name's files now have separate offsets](bugs/W240-a-replaced-topic-and-a-new-connection.md).
 
+## A producer wrote to a file that had been moved away
+
+An independent check rotated a topic with two renames. A connected producer was then acknowledged in the old file, which no consumer of the topic reads. Gateways cache a name for a second, and longer if the leader is slow.
+
+Asking the leader before each batch would double a produce's round trips, and stop producers during elections. So the lease now stands for the name: a rename hands over the leases of any moved file that has Kafka producers, and waits for them to end,
+and a gateway confirms the name whenever it begins on a lease. That adds one call to the leader for each session. An idempotent producer that arrives in the new file in mid-sequence gets `UNKNOWN_PRODUCER_ID`, and begins a new epoch.
+At first the gateway gave a retriable error before that one. librdkafka then took the second as fatal, so now it comes first whenever none of the batches is stored.
+
 ## A consumer stops at a loss
 
 At first a consumer passed an accepted loss, or a pack that can't be decoded, with only a line in the gateway's log. Native readers stop there, so that was a wrong answer.

@@ -181,6 +181,18 @@ def test_a_consumer_with_an_offset_in_a_deleted_topic_gets_all_of_the_new_one(cl
         assert tool(*kcat, offset).split() == [str(10**12 + number) for number in range(len(LINES))]
 
 
+def test_an_idempotent_producer_follows_its_topic_through_a_rotation(cluster):
+    producer = Producer({**cluster.settings, "enable.idempotence": True})
+    cluster.run("append", "/next", input=b"first")
+    producer.produce("rotated", b"old")
+    assert producer.flush(TIMEOUT) == 0
+    cluster.run("mv", "/queues/rotated", "/previous")
+    cluster.run("mv", "/next", "/queues/rotated")
+    producer.produce("rotated", b"new")
+    assert producer.flush(TIMEOUT) == 0
+    assert [cluster.lines(path) for path in ["/previous", "/queues/rotated"]] == [[b"old"], [b"first", b"new"]]
+
+
 def test_transactions_and_compaction_are_refused(cluster):
     with pytest.raises(KafkaException) as refused:
         Producer({**cluster.settings, "transactional.id": "t"}).init_transactions(TIMEOUT)

@@ -30,7 +30,7 @@ pub struct Sessions {
 /// What the connections of one token share, or all those without a token.
 pub struct Session {
     pub client: Client,
-    pub topics: Topics,
+    pub topics: Arc<Topics>,
     pub token: Option<TokenId>,
     pub feed_places: Arc<Semaphore>,
     /// It finishes when the token has expired or been revoked.
@@ -76,7 +76,7 @@ impl Sessions {
 impl Session {
     fn new(client: Client, token: Option<TokenId>, options: &StartOptions) -> Self {
         Self {
-            topics: Topics::new(client.clone(), options.config.root.clone()),
+            topics: Arc::new(Topics::new(client.clone(), options.config.root.clone())),
             token,
             feed_places: Arc::new(Semaphore::new(crate::fetch::FEEDS_MAX)),
             token_watch: token.map(|_| Task::spawn(watch_token(client.clone())).shared()),

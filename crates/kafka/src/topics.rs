@@ -52,6 +52,15 @@ pub struct Partition {
     pub offsets: OffsetRange,
 }
 
+/// A file, as the partition that a client takes it for.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Binding {
+    pub file: FileId,
+    pub topic: TopicName,
+    pub index: i32,
+    pub base: u64,
+}
+
 /// The topics, as one token sees them.
 pub struct Topics {
     client: Client,
@@ -103,6 +112,19 @@ impl Topics {
             return self.partition(name, index).await;
         }
         Ok(partition)
+    }
+
+    /// What the leader says that a binding's partition is now, if it is anything. The cache is only corrected, and never used.
+    pub async fn rebind(&self, old: &Binding) -> Result<Option<Binding>, Error> {
+        let partition = match look_up(self.client.clone(), self.root.join(&old.topic)?).await {
+            Err(Error::NotFound(_)) => None,
+            topic => topic?.partitions.get(old.index as usize).cloned(),
+        };
+        let new = partition.map(|it| Binding { file: it.opened.file, base: it.offsets.base, ..old.clone() });
+        if new.as_ref() != Some(old) {
+            self.forget(&old.topic);
+        }
+        Ok(new)
     }
 
     /// The topic as it was a second ago at most, unless the leader is slow to answer. That it is missing is never cached.

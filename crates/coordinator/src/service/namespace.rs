@@ -97,7 +97,9 @@ impl Leader {
 
     pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {
         let replaced = rename.replace.map(|_| rename.to.clone());
-        self.propose_once(rename.nonce, Command::Rename(rename).by(token)).await?;
+        let Rename { nonce, node, .. } = rename;
+        self.propose_once(nonce, Command::Rename(rename).by(token)).await?;
+        self.end_kafka_sessions_under(node, nonce).await?;
         match replaced {
             Some(path) => self.until_removed_leases_end(&path).await,
             None => Ok(()),

@@ -2,17 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use protocol::level::{Added, Feature};
+use protocol::messages::LONG_POLL;
 use protocol::messages::topics::{
     AddPartitions, CreateTopic, GatewayList, OpenTopic, OpenedTopic, RegisterGateway,
 };
-use protocol::{Addr, FilePath, Refusal, TokenId};
+use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Refusal, TokenId};
 use runtime::Instant;
 
 use super::Leader;
-use crate::catalog::Command;
+use crate::catalog::{Catalog, Command, Stage};
 
+const HAND_OVERS_AT_ONCE: usize = 32;
+const MOVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const GATEWAYS_MAX: usize = 1024;
 /// The longest host name, and a port.
 const ADDR_BYTES_MAX: usize = 260;
@@ -38,7 +43,48 @@ impl Gateways {
     }
 }
 
+/// The leases that each unfinished rename is waiting for, and when it was last tried. A retry mustn't start on their successors.
+#[derive(Default)]
+pub struct Moves(BTreeMap<Nonce, (Vec<LeaseId>, Instant)>);
+
 impl Leader {
+    /// Succeeds once the Kafka producers of the files that a rename has moved can append nothing more under their old leases.
+    /// Gateways look a topic's name up again before they use another (K5).
+    pub(super) async fn end_kafka_sessions_under(
+        self: &Arc<Self>,
+        moved: FileId,
+        rename: Nonce,
+    ) -> Result<(), Refusal> {
+        let earlier = self.topic_moves.lock().0.remove(&rename).map(|(leases, _)| leases);
+        let leases = earlier.unwrap_or_else(|| {
+            let catalog = self.read(Catalog::clone);
+            let files = catalog.leased_files_under(moved).filter(|file| catalog.has_kafka_writers(*file));
+            files.flat_map(|file| catalog.live_leases(file)).map(|grant| grant.lease.id).collect()
+        });
+        let ending = stream::iter(leases.clone())
+            .for_each_concurrent(HAND_OVERS_AT_ONCE, |lease| self.hand_over_fully(lease));
+        // Callers don't expect this request to be held, so they hear well before they would give up on it.
+        runtime::timeout(LONG_POLL / 2, ending).await.map_err(|_| {
+            let Moves(moves) = &mut *self.topic_moves.lock();
+            moves.retain(|_, (_, tried)| tried.elapsed() < MOVE_RETRY_TIMEOUT);
+            moves.insert(rename, (leases, runtime::now()));
+            Refusal::InDoubt
+        })
+    }
+
+    async fn hand_over_fully(self: &Arc<Self>, lease: LeaseId) {
+        loop {
+            let changed = self.file_watchers.changed(lease.file);
+            match self.read(|catalog| catalog.lease(lease).map(|grant| grant.stage)) {
+                None | Some(Stage::Skipped) => return,
+                // If this fails, the rename's next try proposes it again.
+                Some(Stage::Active) => _ = self.propose(Command::hand_over(lease)).await,
+                Some(Stage::HandOver | Stage::Ending { .. }) => {}
+            }
+            changed.await;
+        }
+    }
+
     pub async fn register_gateway(self: Arc<Self>, request: RegisterGateway) -> Result<GatewayList, Refusal> {
         let addrs = self.gateways.lock().register(request, runtime::now())?;
         Ok(GatewayList {

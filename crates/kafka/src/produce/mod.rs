@@ -20,7 +20,7 @@ use kafka_protocol::messages::{
 };
 use parking_lot::Mutex;
 use protocol::messages::topics::OffsetRange;
-use protocol::{FileId, RecordNumber, TokenId};
+use protocol::{RecordNumber, TokenId};
 use rpc::MemoryBudget;
 use tokio::sync::{mpsc, oneshot};
 
@@ -29,7 +29,7 @@ use self::batch::ProducerId;
 use self::producer::{Producer, Submission};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
-use crate::topics::Partition;
+use crate::topics::{Binding, Partition};
 
 /// How many producers a gateway serves at once, each counted once for each of its partitions. One takes about 4 KB.
 const PRODUCERS_MAX: usize = 200_000;
@@ -73,10 +73,10 @@ pub struct Producers {
     room: Arc<MemoryBudget>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct TaskKey {
     token: Option<TokenId>,
-    file: FileId,
+    binding: Binding,
     source: Source,
 }
 
@@ -95,17 +95,29 @@ impl Default for Producers {
 
 impl Producers {
     /// Hands a batch to its producer's task, which is started if there is none.
-    fn submit(&self, context: &Context, file: Opened, submission: Submission) -> Result<(), Failure> {
+    fn submit(
+        &self,
+        context: &Context,
+        file: Opened,
+        binding: Binding,
+        submission: Submission,
+    ) -> Result<(), Failure> {
         let id = submission.batch.producer.map(|(id, _)| id);
         let source = id.map_or(Source::Connection(context.connection), Source::Producer);
-        let key = TaskKey { token: context.session.token, file: file.file, source };
+        let key = TaskKey { token: context.session.token, binding, source };
         let mut tasks = self.tasks.lock();
-        let task = match tasks.entry(key) {
+        let task = match tasks.entry(key.clone()) {
             Entry::Occupied(running) => running.into_mut(),
             Entry::Vacant(place) => place.insert(self.start(
                 context,
-                key,
-                Producer::new(context.session.client.clone(), file, id),
+                key.clone(),
+                Producer::new(
+                    context.session.client.clone(),
+                    context.session.topics.clone(),
+                    file,
+                    key.binding,
+                    id,
+                ),
             )?),
         };
         _ = task.send(Box::new(submission));
@@ -149,6 +161,8 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
     let deadline = runtime::now() + timeout.clamp(TIMEOUT_MIN, TIMEOUT_MAX);
     let mut topics = Vec::with_capacity(request.topic_data.len());
     for topic in &request.topic_data {
+        // The name is copied, since a slice of the request would keep all its records in memory a second time.
+        let name = TopicName(topic.name.to_string().into());
         let mut outcomes = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let submitting = async {
@@ -158,12 +172,21 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 let batch = Batch::parse(partition.records.as_deref().unwrap_or_default(), file.chunk_size)?;
                 let (answer, outcome) = oneshot::channel();
                 let submission = Submission { batch, deadline, answer, _memory: memory.clone() };
-                context.broker.producers.submit(&context, file, submission).map(|()| (outcome, offsets))
+                let binding = Binding {
+                    file: file.file,
+                    topic: name.clone(),
+                    index: partition.index,
+                    base: offsets.base,
+                };
+                context
+                    .broker
+                    .producers
+                    .submit(&context, file, binding, submission)
+                    .map(|()| (outcome, offsets))
             };
             outcomes.push((partition.index, submitting.await));
         }
-        // The name is copied, since a slice of the request would keep all its records in memory a second time.
-        topics.push((TopicName(topic.name.to_string().into()), outcomes));
+        topics.push((name, outcomes));
     }
     let wants_response = request.acks != 0;
     Ok(call.reply_if_any(async move {

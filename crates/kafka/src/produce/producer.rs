@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter};
@@ -21,6 +22,7 @@ use super::sequences::{Sequences, Verdict};
 use super::{Failure, Outcome};
 use crate::api::RequestMemory;
 use crate::errors;
+use crate::topics::{Binding, Topics};
 
 /// A lease that is unused for this long lapses too, so the next batch would need a new session anyway.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -55,7 +57,9 @@ type Appending = BoxFuture<'static, Result<Option<RecordNumber>, Error>>;
 
 pub struct Producer {
     client: Client,
+    topics: Arc<Topics>,
     file: Opened,
+    binding: Binding,
     writer: WriterId,
     /// For a client that isn't idempotent, the gateway is the producer, and this is its next batch's claim.
     own_claim: Option<Claim>,
@@ -69,10 +73,18 @@ pub struct Producer {
 }
 
 impl Producer {
-    pub fn new(client: Client, file: Opened, id: Option<ProducerId>) -> Self {
+    pub fn new(
+        client: Client,
+        topics: Arc<Topics>,
+        file: Opened,
+        binding: Binding,
+        id: Option<ProducerId>,
+    ) -> Self {
         Self {
             client,
+            topics,
             file,
+            binding,
             writer: WriterId(id.map_or_else(runtime::random, |id| id.0)),
             own_claim: id.is_none().then(Claim::default),
             sequences: Sequences::default(),
@@ -165,6 +177,7 @@ impl Producer {
         while runtime::now() < deadline {
             match runtime::timeout_at(deadline, self.try_session()).await {
                 Ok(Ok(Some(session))) => return self.session = Some(session),
+                Ok(Ok(None)) if self.unanswered.is_empty() => return,
                 Ok(Ok(None)) | Err(_) => {}
                 Ok(Err(error))
                     if error.is_transient() && !matches!(error, Error::Full | Error::OverQuota(_)) =>
@@ -190,7 +203,23 @@ impl Producer {
         let Some(lease) = self.client.pin_lease(&self.file, bucket).await? else { return Ok(None) };
         let from = self.unanswered.iter().map(|it| self.sequences.extend(it.claim)).min().unwrap_or_default();
         let request = FindBatches { added: Added, lease: lease.id(), writer: self.writer, from };
-        let Some(found) = self.client.call(&request).await? else { return Ok(None) };
+        let Some(mut found) = self.client.call(&request).await? else { return Ok(None) };
+        // K5: a rename that this doesn't show will end the lease before it returns.
+        let binding = self.topics.rebind(&self.binding).await?;
+        if binding.as_ref() != Some(&self.binding) {
+            let is_same_file = binding.is_some_and(|it| it.file == self.binding.file);
+            let is_in_mid_sequence = self.own_claim.is_none() && self.unanswered[0].claim.sequence > 0;
+            // Another file will need a new epoch, and librdkafka begins one only if that is a batch's first error.
+            let error = if is_in_mid_sequence && !is_same_file && found.next <= from {
+                ResponseError::UnknownProducerId
+            } else {
+                ResponseError::NotLeaderOrFollower
+            };
+            self.give_up(&Failure::new(error, "the topic's file has been moved"));
+            return Ok(None);
+        }
+        // The producer's earlier batches may be in an earlier file of this name.
+        found.may_have_forgotten |= self.binding.base > 0;
         self.sequences.handle_found(found);
         self.unanswered.iter_mut().for_each(|it| it.was_looked_up = true);
         Ok(Some(Session { lease, writer: None, in_flight: VecDeque::new() }))
@@ -235,7 +264,13 @@ impl Producer {
             self.answer_oldest(Err(failure.clone()));
         }
         if self.own_claim.is_some() {
-            *self = Self::new(self.client.clone(), self.file.clone(), None);
+            *self = Self::new(
+                self.client.clone(),
+                self.topics.clone(),
+                self.file.clone(),
+                self.binding.clone(),
+                None,
+            );
         }
     }
 }

@@ -17,7 +17,7 @@ use protocol::messages::housekeeping::GetRetention;
 use protocol::messages::quotas::{ByteLimit, SetByteQuota};
 use protocol::{FilePath, RecordNumber};
 use runtime::sleep;
-use tallyfs_sim::Stop;
+use tallyfs_sim::{KafkaClaim, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_produce::{Gateway, at, batch, tell};
@@ -145,6 +145,7 @@ fn every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic() {
         assert_eq!(gateway.watermarks().await, [0, 1]);
         client.rename(PATH, "/rotated", false).await.unwrap();
         client.rename("/next", PATH, false).await.unwrap();
+        assert_eq!(other.produce(batch("b")).await, Err(UnknownProducerId));
         assert_eq!(other.produce(batch("a")).await, at(STRIDE + 2));
         // This gateway's cache still has the earlier file.
         assert_eq!(gateway.consume(STRIDE + 1, STRIDE + 3).await.unwrap(), "ya");
@@ -155,6 +156,32 @@ fn every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic() {
         assert!(is_out_of_range(gateway.consume(1, 2).await));
         assert_eq!(gateway.delete_below(1).await, Ok(STRIDE as i64));
     });
+}
+
+#[test]
+fn once_a_topic_has_been_moved_no_batch_is_acknowledged_in_its_old_file_or_at_its_old_offsets() {
+    for moved in [PATH, "/queues"] {
+        tell(async move |_, client, [mut gateway, mut other]| {
+            // As a client would, it sends the batch again if it is told to.
+            let mut produce = async |letter: &'static str| {
+                let batch = KafkaClaim::NONE.batch([letter.into()]);
+                match gateway.produce(batch.clone()).await {
+                    Err(error) if error.is_retriable() => gateway.produce(batch).await,
+                    produced => produced,
+                }
+            };
+            assert_eq!(produce("a").await, at(0));
+            client.rename(moved, "/old", false).await.unwrap();
+            write_each(&client, PATH, "x").await;
+            assert_eq!(produce("b").await, at(STRIDE + 1));
+            assert_eq!(other.consume(STRIDE, STRIDE + 2).await.unwrap(), "xb");
+
+            client.rename(PATH, "/queues/away", false).await.unwrap();
+            other.metadata().await;
+            client.rename("/queues/away", PATH, false).await.unwrap();
+            assert_eq!(produce("c").await, at(2 * STRIDE + 2));
+        });
+    }
 }
 
 #[test]
