@@ -33,7 +33,7 @@ Ours writes 3.8 bytes and reads 0.9 for each byte on the defaults. If reads coun
 | C, final | 120 | Level | **1,693, over 60 s** | **3.78** |
 | C | 160 | Level | 10,519, over 30 s | 3.77 |
 
-Another process made a durable write of 4 KiB every 10 ms. Its writes stalled in the same periods in which our p99 was seconds.
+Another process made a durable write of 4 KiB every 10 ms. Its writes stalled in the same periods in which our p99 was seconds, and the device mostly took 420 to 570 MB/s in those.
 
 The logs level off at about 60 GB, of which 22 to 27 GB are live, and that leaves 12 GB free. Each store cleans harder once its own dead bytes pass half of the free space, so six stores on one file system keep six times the dead bytes that one store would.
 This disk is too small for segments to wait until only [an eighth is live](sustained-on-flash.md#why-the-logs-cant-be-both-small-and-written-once), which would take about 80 GB of logs. That is probably why C missed the target of 3.6 bytes.
@@ -53,7 +53,7 @@ These runs have chunks of 4 MiB and level logs, and each window is only 6 or 8 s
 | The same, when a slow spell came | 300 | 3,068, 2,376 | | | 26, 24 |
 
 A's traces were taken at 200 MB/s, as cleaning began, and its logs still gained 0.3 to 0.5 bytes for each byte at 220. A second run on B, which read one segment at a time, met its slow spell at 260 MB/s and had a p99 of 2,218 ms.
-We had suspected discards, since the file system is mounted with them. A least-squares fit of the device's busy time gave them 1 to 5% of it in each of five traces.
+We had suspected discards, since the file system is mounted with them. A least-squares fit of the device's busy time gave them 1 to 6% of it in each of five traces.
 
 **The comparison of the final code with the old settled nothing about the p99.** They alternated on C at 240 MB/s, twice each, and that disk was overloaded in all four runs. The old code had 3.2 and 9.6 s, and the new code 3.3 and 17 s. Flat out for 2 s, they took 523 and 743 MB/s.
 
