@@ -1842,7 +1842,8 @@ The excuse has since been narrowed to pools in which a worker asked to go on pas
 The independent check read that too. It is stricter than the first excuse, and still **looser** than the original rule, by that one case.
 
 The excuse now also demands what that check found lacking. No batch may span the first copy's number without the record, unless its worker allowed gaps and the trim had been asked for. And such a worker must have been running after the trim was asked for.
-So a pool that skips the record in silence fails again. The original rule can't come back, since it fails a pool whose user chose to pass the trimmed record. No independent check has read this step.
+So a pool that skips the record in silence fails again. The original rule can't come back, since it fails a pool whose user chose to pass the trimmed record.
+An independent check read this step, without running it, and finds it **stricter**, since every condition of the earlier excuse remains. A worker that fails or times out still counts as allowing gaps for the rest of its run.
 
 ## Repeats of Kafka's batches below a trim
 
@@ -1856,7 +1857,7 @@ to its exact size when it looks for overlaps. That is **looser**, though it is w
 
 The independent check read that too, and finds `never_false` now **as strict** for a first send.
 
-`read_once` again holds native records to their exact sizes in those seeds. Only Kafka's producers may share a pack there, and they are allowed no compression. No independent check has read this step.
+`read_once` again holds native records to their exact sizes in those seeds. Only Kafka's producers may share a pack there, and they are allowed no compression. An independent check read this step, and finds it **as strict** as the original rule for native records.
 
 ## A reopened seal of a wide file
 
@@ -1892,3 +1893,17 @@ A transcript of the lease manager demanded that a lease be skipped at once when 
 ## The follower in `returning_disk`
 
 The probes `returning_disk` and `two_new_images` accepted a follower that exited 1 for any reason. Its message must now name `--allow-repeats`, so they are stricter. Nothing else in them changed.
+
+## Kafka's replaced topics and losses
+
+- `a_consumer_whose_topic_is_replaced…` now asks for the old file's offsets in that file's own range. It no longer demands that the partition keep its gateway, since any gateway can now tell.
+- `every_call_agrees_on_the_offsets…` gained one request, which must be refused.
+- The simulator's Kafka consumer used to pass a loss in silence. It must now be stopped at each loss and nowhere else, and it seeks only past numbers that have no record.
+
+**An independent check** read these changes, and ran none of them. The first is **as strict**, because the story of a consumer that reconnects is no longer expected to fail. The others are **stricter**.
+
+## The scenario `coding-and-back`
+
+Soon after it was written, its rot was moved to a server that is sure to have a replica, and its test was given up to 120 s more for repair, as `bad_sectors` is.
+
+**An independent check** read both changes, and ran neither. The first is **a change of workload** that removes no check. The second is **looser** about how soon repair ends, and as strict about safety and about whether it ends.
