@@ -22,7 +22,7 @@ class Climb(NamedTuple):
 
 
 # The release begins to drain its log only after a minute, which leaves time for one rate in each round.
-CLIMBS = {"tallyfs": Climb(160, 2, 20), RELEASE: Climb(65, 1, 48), "bookkeeper": Climb(120, 2, 20)}
+CLIMBS = {"tallyfs": Climb(120, 2, 20), RELEASE: Climb(65, 1, 48), "bookkeeper": Climb(120, 2, 20)}
 SHORT_LADDERS = {BASELINE: [65, 120, 160, 250], "kafka": [10, 30, 65], "kafka-nofsync": [120, 200, 310, 470]}
 TEXT_RATES = [160, 310, 470, 720, 1100, 1600]
 BUILDS = ["tallyfs", RELEASE, BASELINE]
