@@ -73,3 +73,11 @@ Two of them hadn't acknowledged every record, nor repaired every chunk, 4 s afte
 In a third, with that detector and at a load of 116 to 174, all six reshuffles left records unacknowledged on both sides, with no failover and for a reason that wasn't traced, and the generator was a limit in every cold start. No run lost or reordered a record.
 
 It isn't known whether closing makes such a collapse likelier. It could: the typical delay is zero until primaries have reported, so at a cold start nothing holds closing back.
+
+## A writer that left a draining primary too soon
+
+In a story with three servers, one with syncs of 1 to 3 s, a record went unanswered for its whole minute. Its server was paused for 20 s of that, and a lease's first append took about 11 s.
+The balancer handed each new lease over within two seconds. After 8 s with no reply, the writer replaced its connection, though the primary answered pings. That lost the answer, which would have come 3 s later, and the resend began again on the next lease.
+
+A writer whose lease has moved now pings on that very connection first, and if that is answered it waits 8 s more, once. A closed lease is fenced after 15 s in any case. One of twenty seeds failed before, and none after.
+Two things made it worse, and are unchanged: the balancer moves leases between equally slow disks, and a paused server forgets how slow its disk was, so that its first leases afterwards are fenced.

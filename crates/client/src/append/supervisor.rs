@@ -6,6 +6,7 @@ use std::sync::Arc;
 use coordinator_client::Purpose;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
+use protocol::messages::data::Ping;
 use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease, CannotReach};
 use protocol::{Lease, LeaseId, Version};
 use rpc::{Connection, HANDSHAKE_TIMEOUT};
@@ -184,6 +185,7 @@ async fn check_primary(sender: &FileSender, version: Version) {
     let shared_check = client.shared.primary_checks.get(lease.primary().incarnation);
     let mut before = ReplyCount::of(sender, version);
     let mut failures: u32 = 0;
+    let mut has_awaited_drain = false;
     wait_while_connecting(sender, &lease, &shared_check, false).await;
     loop {
         let is_stuck =
@@ -202,6 +204,16 @@ async fn check_primary(sender: &FileSender, version: Version) {
             }
             PingOutcome::Failed => false,
         };
+        // A resend to the next lease would start from nothing, so with slow disks and many hand-overs no record would ever be
+        // acknowledged. If the connection itself answers, the silence is counted afresh, which outlasts a closed lease's drain.
+        if let Some(count) =
+            before.as_ref().filter(|it| it.is_unchanged() && it.at.elapsed() >= config.silence_timeout)
+            && answers
+            && has_moved(sender, version)
+            && !std::mem::replace(&mut has_awaited_drain, true)
+        {
+            let _ = count.connection.call(&Ping, config.ping_delay).await;
+        }
         let silent = before.as_ref().filter(|count| count.is_unchanged());
         if let Some(count) = silent
             && (!answers || count.at.elapsed() >= config.silence_timeout)
