@@ -1907,3 +1907,8 @@ The probes `returning_disk` and `two_new_images` accepted a follower that exited
 Soon after it was written, its rot was moved to a server that is sure to have a replica, and its test was given up to 120 s more for repair, as `bad_sectors` is.
 
 **An independent check** read both changes, and ran neither. The first is **a change of workload** that removes no check. The second is **looser** about how soon repair ends, and as strict about safety and about whether it ends.
+
+## A pool that commits before it reaches a trim
+
+The story `a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_is_told_of_the_trim` assumed that an overtaken consumer commits nothing before it stops. That depends on how the leases' records happen to be interleaved.
+After a change of timing, the pool rightly committed 20 records before the first trimmed one, and with `allow_gaps` it then got the other 58 of 78. The story now demands that the two counts add up to exactly what is left. Its seed, workload and timing are unchanged.

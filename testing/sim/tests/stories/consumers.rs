@@ -37,13 +37,17 @@ async fn next(consumer: &mut Consumer) -> Batch {
     consumer.next().await.unwrap().unwrap()
 }
 
-async fn count_to_the_end(mut consumer: Consumer) -> Result<u64, Error> {
-    let mut count = 0;
+async fn commit_to_the_end(mut consumer: Consumer, count: &mut u64) -> Result<(), Error> {
     while let Some(batch) = consumer.next().await? {
-        count += batch.records.len() as u64;
         batch.commit().await?;
+        *count += batch.records.len() as u64;
     }
-    Ok(count)
+    Ok(())
+}
+
+async fn count_to_the_end(consumer: Consumer) -> Result<u64, Error> {
+    let mut count = 0;
+    commit_to_the_end(consumer, &mut count).await.map(|()| count)
 }
 
 #[test]
@@ -170,13 +174,16 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
             let moved = open(&client, path, shared).await;
             let left = trim().await;
             assert!(left.numbers.is_some_and(|it| it.first < it.trimmed_below), "{left:?}");
-            assert_eq!(count_to_the_end(moved).await, Err(Error::Overtaken { name: "c".into() }), "{left:?}");
+            // The leases' records are interleaved, so some may come before the first that was trimmed.
+            let mut committed = 0;
+            let stopped = commit_to_the_end(moved, &mut committed).await;
+            assert_eq!(stopped, Err(Error::Overtaken { name: "c".into() }), "{left:?}");
             assert!(client.consumer_info("c", path).await.unwrap().is_overtaken);
 
             let options = ConsumeOptions { shared, allow_gaps: true, ..ConsumeOptions::default() };
             assert_eq!(
                 count_to_the_end(client.consumer("c", path, options).await.unwrap()).await,
-                Ok(left.records)
+                Ok(left.records - committed)
             );
             client.remove_consumer("c", path).await.unwrap();
             assert_eq!(count_to_the_end(open(&client, path, shared).await).await, Ok(left.records));
