@@ -2,6 +2,7 @@
 import collections
 import itertools
 import random
+import re
 import signal
 import threading
 import time
@@ -157,10 +158,16 @@ def kafka_reused_names(p):
 
 @probe
 def kafka_accepted_loss(p):
-    """An operator gives up on record 3 of 20. A consumer may not pass that gap with no error."""
+    """An operator gives up on record 3 of 20. A consumer may not pass that gap with no error, or lose any other record."""
+    stop_at_a_loss(p, is_reported=True)
+    stop_at_a_loss(p, is_reported=False)
+
+
+def stop_at_a_loss(p, is_reported):
     clients, got, errors = Clients(p, 3), [], []
     c = clients.c
     appender = one_by_one(c, "/hot", 20)
+    time.sleep(4 * is_reported)
     c.kill()
     appender.process.kill()
     assert all(node.flip(appender.head(3), 500) for node in c.servers)
@@ -169,7 +176,16 @@ def kafka_accepted_loss(p):
     consumer = Consumer(clients.config | {"group.id": "none", "enable.auto.commit": False})
     consumer.assign([TopicPartition("hot", 0, 0)])
     until(lambda: poll(consumer, got, errors) or errors or 19 in got, 60)
-    p.expect(128, errors and got == [0, 1, 2], f"record 3 was given up on. A consumer gets {got}, and errors {errors[:3]}")
+    until(lambda: poll(consumer, got, errors), 5)  # A program may log the error, and go on.
+    # Records of which no coordinator had heard are numbered after the gap.
+    due = [0, 1, 2] if is_reported else [0, 1, 2][:len(got)]
+    p.expect(128, errors and got == due, f"record 3 was given up on. A consumer gets {got}, and errors {errors[:3]}")
+    for offset in re.findall(r"resume_at=(\d+)", "".join(log.read_text() for log in p.out.glob(f"{c.net}-k*.log")))[:1]:
+        consumer.assign([TopicPartition("hot", 0, int(offset))])
+        until(lambda: poll(consumer, got, errors) or 19 in got, 30)
+    p.expect(114, set(got) == set(range(20)) - {3}, f"record 3 was given up on. A consumer that is moved past it has {got}")
+    consumer.close()
+    c.discard()
 
 
 @probe
