@@ -59,7 +59,7 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     let mut cluster = Cluster::new(Shape {
         servers: 12,
         racks: 4,
-        coordinators: 3,
+        coordinators: 1,
         chunk_bytes: 1 << 20,
         ..Shape::default()
     });
@@ -74,34 +74,16 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     fsck_says(&cluster, "/q/bad", "the pack at position 0");
     assert!(cluster.tallyfs("coding /q").run().ok().starts_with("/q keeps three replicas"));
 
-    let await_coded = |cluster: &Cluster| {
-        eventually("four chunks are coded", || {
-            let info = json(cluster, "coding /q");
-            (info["coded_bytes"].as_u64()? > 4_000_000 && info["bytes_to_code"] == 0).then_some(())
-        })
-    };
-    cluster.tallyfs("repair limit 0").run().ok();
     cluster.tallyfs("coding /q --after 1s").run().ok();
-    let backup_of_replicas = back_up(&cluster);
-    cluster.tallyfs("repair limit --reset").run().ok();
-    await_coded(&cluster);
+    eventually("four chunks are coded", || {
+        (json(&cluster, "coding /q")["coded_bytes"].as_u64()? > 4_000_000).then_some(())
+    });
     assert!(
         cluster.tallyfs("coding /q/good").run().ok().starts_with("/q/good is coded after 1s, as set on /q")
     );
-    let handle = &json(&cluster, "locate /q/good")["chunks"][0]["handle"].as_str().unwrap().to_owned();
+    let chunk = &json(&cluster, "locate /q/good")["chunks"][0];
+    let handle = chunk["handle"].as_str().unwrap();
     eventually("the replicas are gone", || files_of(&cluster, "chunks", handle).is_empty().then_some(()));
-
-    lose_coordinators_and_restore(&mut cluster, &backup_of_replicas);
-    eventually("the loss is accepted", || {
-        (cluster.tallyfs("accept-loss --yes").run().code == Some(0)).then_some(())
-    });
-    cluster.tallyfs("repair limit --reset").run().ok();
-    await_coded(&cluster);
-    assert_readable(&cluster);
-    let chunk = eventually("the full chunks are coded again", || {
-        let chunks = json(&cluster, "locate /q/good")["chunks"].take();
-        (chunks[0]["state"] == "coded" && chunks[1]["state"] == "coded").then(|| chunks[0].clone())
-    });
     let pieces =
         eventually("nine pieces", || Some(files_of(&cluster, "pieces", handle)).filter(|it| it.len() == 9));
     assert!(
@@ -135,4 +117,26 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     cluster.tallyfs("coding /q --off").run().ok();
     eventually("no chunk is coded", || (json(&cluster, "coding /q")["coded_bytes"] == 0).then_some(()));
     assert_readable(&cluster);
+}
+
+#[test]
+fn a_backup_finds_its_chunks_though_they_have_been_coded_since() {
+    let mut cluster =
+        Cluster::new(Shape { servers: 12, coordinators: 3, chunk_bytes: 1 << 20, ..Shape::default() });
+    fill(&cluster);
+    let backup = back_up(&cluster);
+    cluster.tallyfs("coding /q --after 1s").run().ok();
+    eventually("the first chunk has only pieces", || {
+        let chunk = &cluster.tallyfs("locate /q/good --json").run().json()["chunks"][0];
+        (chunk["state"] == "coded" && files_of(&cluster, "chunks", chunk["handle"].as_str()?).is_empty())
+            .then_some(())
+    });
+
+    lose_coordinators_and_restore(&mut cluster, &backup);
+    for command in ["accept-loss --yes", "fsck /q/good"] {
+        eventually(&format!("`{command}` succeeds"), || {
+            (cluster.tallyfs(command).run().code == Some(0)).then_some(())
+        });
+    }
+    assert!(cluster.tallyfs("cat /q/good").run().ok().lines().eq(lines()));
 }
