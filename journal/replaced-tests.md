@@ -1881,7 +1881,7 @@ Whether a reopening is due is read from the disks at the power cut, and not from
 
 **An independent check** read these changes, and ran none of them.
 
-- The two checks are **as strict** for replicated chunks, and a coded chunk must decode to the same records. The lab demands nine servers for it, but doesn't check that no rack has over three pieces.
+- The two checks are **as strict** for replicated chunks, and a coded chunk must decode to the same records. The lab demands nine servers for it, but didn't check that no rack has over three pieces. It now does.
 - The nemesis's change removes no assertion, but it is **a change of workload**. A server with several disks is drained or put into maintenance half as often as before.
 - The story's count is **looser**, and the old one was wrong. The rack had three of each chunk's pieces, and the eight survivors could replace only two. The story still waits for every chunk to be wholly coded.
 
