@@ -63,3 +63,7 @@ since 1,024 commits share a log entry that a seal may have to wait behind.
 
 After that fix, franz-go's `TestGroupETL` ran twice, on an unoptimized build and a busy machine. On two cores at the lowest priority, its two cooperative cases failed,
 because seven requests took over 10 s. On twelve cores it passed with no timeout. We take the first for starvation, but didn't prove that.
+
+That guess was wrong: the same cases failed later on a release build, with commits timing out. A follower of an idle file keeps an `AwaitRuns` at the leader, and each set aside 288 KiB of its connection's 9 MiB for the reply.
+So 32 idle partitions blocked all of a token's calls. With 1, 32 and 100 of them, the slowest of three commits took 0.01, 1 and 16 s. The reply now has at most 16 runs and takes 1 KiB, which by arithmetic moves that point to about 4,000.
+Native followers by number had the same limit.

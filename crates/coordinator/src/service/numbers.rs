@@ -44,10 +44,11 @@ impl Leader {
             |page: &RunPage| request.from < page.numbers.next || page.live.is_some_and(|it| it.lease > past);
         let page_with_news =
             |catalog: &Catalog| Ok(Some(catalog.run_page(self.cluster(), &request)?).filter(is_news));
-        match self.await_numbers(request.file, page_with_news).await? {
-            Some(page) => Ok(page),
-            None => self.list_runs(request).await,
-        }
+        let page = match self.await_numbers(request.file, page_with_news).await? {
+            Some(page) => page,
+            None => self.list_runs(request).await?,
+        };
+        Ok(page.shortened(AwaitRuns::RUNS_MAX))
     }
 
     pub async fn await_numbered(

@@ -12,7 +12,7 @@ use crate::{ChunkIndex, ClusterId, FileId, LeaseId, Offset, RecordNumber, Rights
 
 requests! {
     230: ListRuns => RunPage, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
-    231: AwaitRuns => RunPage, |it| File(Rights::READ, it.0.file), waits LONG_POLL, reads super::LAYOUT_BYTES;
+    231: AwaitRuns => RunPage, |it| File(Rights::READ, it.0.file), waits LONG_POLL, reads 1 << 10;
     232: AwaitNumbered => Option<RecordNumber>, |it| File(Rights::READ, it.file), waits LONG_POLL, reads 0;
     233: FindNumber => RecordNumber, |it| File(Rights::READ, it.file), reads 0;
     239: AwaitNumberOf => Option<NumberOf>, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
@@ -65,6 +65,24 @@ pub struct ListRuns {
 /// long poll times out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AwaitRuns(pub ListRuns, pub Version);
+
+impl AwaitRuns {
+    /// The most runs, and the most leaps, in its reply. Room for the reply is set aside for the whole of the wait, so a full
+    /// page would let a few dozen idle files block their connection.
+    pub const RUNS_MAX: usize = 16;
+}
+
+impl RunPage {
+    /// The start of the page, with at most `limit` runs and as many leaps.
+    pub fn shortened(mut self, limit: usize) -> Self {
+        let cuts =
+            [self.runs.get(limit).map(|run| run.first), self.leaps.get(limit).map(|leap| leap.numbers.start)];
+        self.until = cuts.into_iter().flatten().min().unwrap_or(self.until);
+        self.runs.retain(|run| run.first < self.until);
+        self.leaps.retain(|leap| leap.numbers.start < self.until);
+        self
+    }
+}
 
 /// Everything that is known of the numbers from a request's `from` up to `until`. A number in that range which is in no run
 /// names no stored record: it was trimmed, leapt over or withdrawn.

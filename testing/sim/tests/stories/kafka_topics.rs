@@ -5,17 +5,19 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, FetchRequest,
     ListOffsetsRequest, MetadataRequest, MetadataResponse, TopicName,
 };
 use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, GetCoding, SetCoding};
 use protocol::messages::housekeeping::GetRetention;
+use protocol::messages::numbers::{AwaitRuns, ListRuns};
 use protocol::messages::quotas::{ByteLimit, SetByteQuota};
-use protocol::{FilePath, RecordNumber};
+use protocol::{FilePath, RecordNumber, Version};
 use runtime::sleep;
 use tallyfs_sim::{KafkaClaim, Stop};
 
@@ -266,6 +268,38 @@ fn a_topics_retention_covers_later_partitions_and_deleting_it_takes_no_other_fil
         assert_eq!(gateway.delete("new").await, Ok(()));
         assert_eq!(gateway.delete("new").await, Err(UnknownTopicOrPartition));
         assert_eq!(client.list("/queues").await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn the_readers_of_many_idle_partitions_hold_up_no_other_call_to_the_leader() {
+    tell(async |_, _, [mut gateway, _]| {
+        let hour = ["retention.ms", "3600000"];
+        assert_eq!(gateway.create("idle", 256, hour).await, Ok(()));
+        let partitions = (0..256).map(|index| FetchPartition::default().with_partition(index));
+        let topics =
+            vec![FetchTopic::default().with_topic(topic("idle")).with_partitions(partitions.collect())];
+        gateway.0.call(&FetchRequest::default().with_topics(topics)).await.unwrap();
+        sleep(2 * SECOND).await;
+        let began = runtime::now();
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        assert!(began.elapsed() < SECOND / 2, "the first batch took {:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_long_poll_for_runs_gives_a_short_page_that_says_where_to_go_on() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        for _ in 0..80 {
+            gateway.produce(KafkaClaim::NONE.batch([vec![0; 900].into()])).await.unwrap();
+        }
+        sleep(2 * SECOND).await;
+        let request =
+            ListRuns { added: Added, file: cluster.files()[0].id, from: RecordNumber(0), limit: 100 };
+        let all = client.call(&request).await.unwrap().runs;
+        let page = client.call(&AwaitRuns(request, Version(0))).await.unwrap();
+        let (start, rest) = all.split_at(AwaitRuns::RUNS_MAX);
+        assert_eq!((&page.runs[..], page.until), (start, rest[0].first));
     });
 }
 
