@@ -1915,3 +1915,8 @@ After a change of timing, the pool rightly committed 20 records before the first
 
 **An independent check** read the change, without running it. The old assumption was wrong, and the story is **as strict** about the error and about missing or repeated records.
 It is **looser** in one way: it doesn't check that the committed records all come before the first trimmed one, so it would pass a consumer that crossed one gap in silence and stopped at the next.
+
+## One builder for the stories
+
+Every story now starts its cluster through `Story`. **An independent check** read that change, and compared the names of all Rust tests before and after. It found no test gone, and no seed, delay or excuse for a loss changed, so they are **as strict**.
+The stories of packs had never been compiled. They now run, with one count corrected, and no other source file is left out of its crate.

@@ -98,11 +98,10 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     while let Some((read, result)) = reads.next().await {
         outcome = outcome.and(result);
         for (handle, Share { generation, pieces }) in read {
-            shares
-                .entry(handle)
-                .or_insert(Share { generation, pieces: VecDeque::new() })
-                .pieces
-                .extend(pieces);
+            let share = shares.entry(handle).or_insert(Share { generation, pieces: VecDeque::new() });
+            // A later segment may have been read first, and the replica cut since.
+            share.generation = share.generation.min(generation);
+            share.pieces.extend(pieces);
         }
     }
     let writes = stream::iter(shares).map(|(handle, share)| drain_share(disk, &order, handle, share));
