@@ -1,8 +1,8 @@
 # Running the test suite
 
-**Chosen:** the suite builds everything first, and then runs nextest and pytest-xdist in three lanes that share no cores. A test
-target's name says which lane it belongs in. On 32 cores it then took 8 minutes once the third-party crates were built, and 11 from a fresh clone.
-It has since gained many tests and the heavy scenarios, and takes about 19.
+**Chosen:** the suite runs nextest and pytest-xdist in three lanes that share no cores, and a test target's name says which lane it
+belongs in. At first it built everything before it ran anything, as the next sections describe. Each lane now
+[starts when its own builds end](#starting-each-lane-early).
 
 ## The problem
 
@@ -10,7 +10,7 @@ It took 27 minutes on 32 cores. Its stages ran one after another, and so did car
 different packages, so cargo resolved different features, and built the same crates again. `cargo xtask check` had a list of
 quick targets, which new targets never joined.
 
-## What it does now
+## The first design
 
 - **One build serves nearly every stage**, because each asks cargo for the whole workspace. Three other builds remain, each in a
   directory of its own, so that they run side by side. The mutants are other source code. The wheel is built by pip, as a user
@@ -53,3 +53,39 @@ at 2cdf90a (36 to 186). They passed in all five runs on 32 cores. That cap later
 - The tests on real processes looked like the slow part, but they mostly wait: eight clusters keep about five cores busy. Compilers and seeds take
   most of the CPU time.
 - Confining the seeds to half of the cores would have halved their number, without a word, since they are counted by the core.
+
+## Starting each lane early
+
+The suite grew to 35 minutes. Seven builds competed for the first 9.6. The `e2e` lane then took 21, and the computing lane 25, of which
+the seeds took 17. Counting the cores that the real-time lanes reserve, that is about 62,000 core-seconds, and 30 minutes of 32 cores are
+57,600. So a better order was needed, and also less work.
+
+The figures below are CPU times on a busy machine, one run each, or estimates from them.
+
+| Change | Gains |
+|---|---|
+| The common build has priority, and `e2e` starts when it ends. Running builds are moved off the lane's cores | About three minutes of the critical path, by estimate |
+| The seeds run at the lowest priority on every unreserved core | The idle ends of the other stages and lanes: about 2,500 core-seconds, by estimate |
+| No debug information in CI | Not measured alone. The common build then costs 5,800 CPU-seconds |
+| Procedural macros aren't optimised. `package."*"` had overridden cargo's default for them | Up to 300 CPU-seconds in each of four builds |
+| The simulator uses mimalloc | The system's allocator was about a tenth of a seed's profile |
+
+The lanes' shares, and the number of clusters that run at once, did not change. Compilers now run beside the first clusters, on other cores.
+
+These were not taken:
+
+- **Fat LTO for the seeds.** Together with mimalloc, 12 seeds cost 18 CPU-seconds in place of 26, and longer sweeps 1.4 a seed in place of 1.7.
+  The two binaries were of different commits. But the link takes 725 s on one core, which would delay the seeds by more than it saves.
+- **Seeds on the `e2e` lane's idle cores.** Priorities don't cover caches or sibling hyperthreads, so the real-time tests would be slowed.
+- **Tuning the simulator.** Its profile is flat: no function but `memmove` has 3%.
+
+`--quick` leaves out the stories, which were two thirds of its tests' time. One of them alone takes over three minutes.
+With the settings of `cargo retest`, one story reran 21 s after an edit to the coordinator.
+
+## One builder for the stories
+
+`Story` replaced the copies of a story's first lines that most files had. To show that this changed no run, the shortest story of each of 58
+modules was run before and after with `SIM_LOG=debug`, and the logs were identical. Eight modules with no short story were not compared.
+Stories that drive the cluster from outside any machine still call `sim_runtime::run`.
+
+The nine stories in `packs.rs` were in no module, and had never been compiled. Eight passed, and the ninth had miscounted its own records.
