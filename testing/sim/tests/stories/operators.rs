@@ -1,7 +1,6 @@
 //! What an operator is told is true, and what an operator has last asked for stays so.
 
 use std::path::PathBuf;
-use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Client, ReadOptions};
@@ -10,31 +9,19 @@ use protocol::messages::housekeeping::{
     Forget, GetRetention, ListServers, Mode, PreviewDrop, Retention, SetMode, SetRetention, Undelete,
 };
 use protocol::messages::layout::Locate;
-use protocol::{Addr, ChunkIndex, FilePath, Lease, LogIndex, Nonce};
+use protocol::{Addr, ChunkIndex, FilePath, LogIndex, Nonce};
 use runtime::{now, sleep};
 use sim_runtime::{Hang, Volume};
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
-const PATH: &str = "/queues/0";
+use crate::hidden_losses::story::{PATH, append};
+
 const SECOND: Duration = Duration::from_secs(1);
 /// Four frames and a pad fill a chunk.
-const FRAME_BYTES: usize = 1000;
 const CHUNK_BYTES: u32 = 4096;
 
 fn usual() -> Story {
     Story::on(Settings::plain(CHUNK_BYTES)).as_operator().judging_losses()
-}
-
-/// Appends a record for each letter, one at a time.
-async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
-    let appender = client.appender(PATH).await.unwrap();
-    for letter in letters.bytes() {
-        let record = vec![letter; FRAME_BYTES - protocol::frame::HEADER_BYTES];
-        cluster.append(&appender, record.into()).await.unwrap().await.unwrap();
-    }
-    let lease = cluster.lease(cluster.files()[0].id).unwrap();
-    let replicas = cluster.replicas(&lease);
-    (lease, replicas)
 }
 
 async fn read(client: &Client) -> Result<String, String> {
