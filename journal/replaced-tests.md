@@ -1920,3 +1920,8 @@ It is **looser** in one way: it doesn't check that the committed records all com
 
 Every story now starts its cluster through `Story`. **An independent check** read that change, and compared the names of all Rust tests before and after. It found no test gone, and no seed, delay or excuse for a loss changed, so they are **as strict**.
 The stories of packs had never been compiled. They now run, with one count corrected, and no other source file is left out of its crate.
+
+## A resend that the wiretap never saw
+
+`readers_agree` lets readers differ about a second copy once the first has been trimmed. It learnt which frames were resends only from batches that a secondary had answered, so it failed a right run (seed 710865), in which a seal had kept an unanswered resend.
+It now also reads the mark from the disks, and counts an earlier delivery of the same record from a trimmed offset. The rule is the same. `a_resend_that_no_secondary_answered_for…` failed in the same words before the change.

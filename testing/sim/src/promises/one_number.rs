@@ -118,6 +118,10 @@ pub(crate) fn on_number(cluster: &Cluster, file: FileId, number: RecordNumber, o
 
 /// The lowest offset that any copy of the record at `offset` may have.
 pub(crate) fn first_sent(cluster: &Cluster, file: FileId, offset: Offset) -> Offset {
+    // A seal from disks can keep a frame that no secondary ever answered for, and so the wiretap never saw.
+    if let Some(&look_back_to) = cluster.wire_state.borrow_mut().file(file).stored_resends.get(&offset) {
+        return look_back_to;
+    }
     let (wire_state, index) = (cluster.wire_state.borrow(), cluster.chunk_size().index_of(offset));
     let chunk =
         wire_state.chunks.iter().rfind(|(handle, _)| handle.lease.file == file && handle.index == index);

@@ -15,7 +15,7 @@ use crate::history::RecordId;
 /// What all of one file's numbered readers have done.
 #[derive(Default)]
 pub(crate) struct NumberedReads {
-    delivered: BTreeMap<RecordNumber, Offset>,
+    delivered: BTreeMap<RecordNumber, (Offset, RecordId)>,
     numbers: BTreeMap<RecordId, (RecordNumber, Offset)>,
     /// The end of each range of numbers that some reader passed without a record, by its start.
     passed: BTreeMap<RecordNumber, RecordNumber>,
@@ -54,9 +54,9 @@ impl<'a> NumberedRead<'a> {
         let delivered = self.with_reads(|reads| {
             let end = reads.passed.entry(numbers.start).or_insert(numbers.end);
             *end = numbers.end.max(*end);
-            Vec::from_iter(reads.delivered.range(numbers).map(|(number, offset)| (*number, *offset)))
+            Vec::from_iter(reads.delivered.range(numbers).map(|(number, copy)| (*number, *copy)))
         });
-        delivered.into_iter().for_each(|(number, offset)| self.check_disagreement(number, offset));
+        delivered.into_iter().for_each(|(number, (offset, id))| self.check_disagreement(number, offset, id));
     }
 
     pub fn deliver(&mut self, record: &Record) {
@@ -75,7 +75,7 @@ impl<'a> NumberedRead<'a> {
         );
         self.delivered.insert(id);
         let ((other_number, other_offset), was_passed) = self.with_reads(|reads| {
-            let is_new = reads.delivered.insert(number, offset).is_none();
+            let is_new = reads.delivered.insert(number, (offset, id)).is_none();
             let was_passed = is_new && reads.passed.range(..=number).any(|(_, end)| number < *end);
             (*reads.numbers.entry(id).or_insert((number, offset)), was_passed)
         });
@@ -84,7 +84,7 @@ impl<'a> NumberedRead<'a> {
             "{id:?} of file {file} was delivered as both number {other_number} and {number}"
         );
         if was_passed {
-            self.check_disagreement(number, offset);
+            self.check_disagreement(number, offset, id);
         }
     }
 
@@ -101,10 +101,11 @@ impl<'a> NumberedRead<'a> {
     }
 
     /// One reader has delivered this number, and another has passed it.
-    fn check_disagreement(&self, number: RecordNumber, offset: Offset) {
+    fn check_disagreement(&self, number: RecordNumber, offset: Offset, id: RecordId) {
         let first_sent = one_number::first_sent(self.cluster, self.file, offset);
+        let first_delivered = self.with_reads(|reads| reads.numbers[&id].1);
         require!(
-            self.may_be_gone(first_sent),
+            self.may_be_gone(first_sent.min(first_delivered)),
             "only some readers of file {} deliver number {number}, at offset {offset}",
             self.file
         );

@@ -298,3 +298,25 @@ fn a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged
         assert!(matches!(reader.next().await, Err(client::Error::OutOfOrder { .. })));
     });
 }
+
+/// The checkers must accept that readers pass its number before the trim, and deliver it afterwards.
+#[test]
+fn a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_copy() {
+    Story::on(Settings::plain(1 << 20)).after(2 * SECOND).as_operator().tell(async |cluster, client| {
+        let old = lease_after(cluster, Version(0)).await;
+        let file = &cluster.files()[0];
+        let _appended = append_by_hand(cluster, &old).await;
+        cluster.replicas(&old)[0].stop(Stop::PowerCut);
+        cluster.replicas(&old)[0].restart();
+        sleep(20 * SECOND).await;
+        let new = lease_after(cluster, old.id.version).await;
+        strand_frames(cluster, &new, &[(0, Kind::Resent { look_back_to: Offset(0) })]).await;
+        cluster.replicas(&new).iter().for_each(|it| it.restart());
+        cluster.run_liveness_phase().await;
+
+        let start = cluster.chunk_size().start_of(new.first);
+        cluster.release(file, start);
+        assert_eq!(client.trim(&file.path, &client::Stop::Seek(start)).await, Ok(start));
+        cluster.run_liveness_phase().await;
+    });
+}
