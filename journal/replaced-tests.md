@@ -1890,6 +1890,15 @@ Whether a reopening is due is read from the disks at the power cut, and not from
 A transcript of the lease manager demanded that a lease be skipped at once when its primary and one secondary had restarted. That was [a wrong answer](bugs/W260-copies-of-two-running-replicas.md).
 `a_lease_need_not_run_out_once_all_its_replicas_have_restarted` now demands a wait in that case, and the skip after three restarts. Its other cases are the same.
 
+**An independent check** read the change, without running it, and finds it **stricter** about safety. The old expectation was wrong.
+
+## A follower that retention overtook
+
+The lab called a chunk lost if retention dropped it before a follower had read it. It now reports that as a breach of its own.
+
+**An independent check** read the change, without running it. It is **as strict** for acknowledged records, since a skipped chunk that has any still fails the run, and **stricter** in failing a record that is trimmed too early.
+It is **looser** in one way: once a read has skipped any chunk, even an empty one, the checker no longer asks whether a frame that the read calls a duplicate had an earlier copy.
+
 ## The follower in `returning_disk`
 
 The probes `returning_disk` and `two_new_images` accepted a follower that exited 1 for any reason. Its message must now name `--allow-repeats`, so they are stricter. Nothing else in them changed.
