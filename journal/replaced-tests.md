@@ -1934,3 +1934,9 @@ The stories of packs had never been compiled. They now run, with one count corre
 
 `readers_agree` lets readers differ about a second copy once the first has been trimmed. It learnt which frames were resends only from batches that a secondary had answered, so it failed a right run (seed 710865), in which a seal had kept an unanswered resend.
 It now also reads the mark from the disks, and counts an earlier delivery of the same record from a trimmed offset. The rule is the same. `a_resend_that_no_secondary_answered_for…` failed in the same words before the change.
+The story now also demands that the consumer committed nothing beyond the first record that the second trim took.
+
+## A read up to a cursor, after a seal is reopened
+
+Seeds 712720 and 713859 failed `read_once` at `6b63f591`. A follower had a record from its second copy, a late disk then put the first copy back, and a scan up to that follower's cursor gave the second copy again.
+That is what the protocol says: such a read sees the file as the cursor's reader did, and `on_read_to_cursor` demands the same offsets. But the checker dated the scan from its own start, and so demanded the first copy too. It now dates it from the follower's start.

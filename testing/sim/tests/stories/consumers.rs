@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Batch, Client, ConsumeOptions, Consumer, Error, Start, Stop, WidthLimits};
+use client::{Batch, Client, ConsumeOptions, Consumer, Error, ReadOptions, Start, Stop, WidthLimits};
 use futures::future::{join, join_all};
 use protocol::level::Added;
 use protocol::messages::admin::{FailOver, Status};
@@ -171,6 +171,16 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
             trim().await;
             assert!(matches!(count_to_the_end(older).await, Err(Error::Overtaken { .. })));
             client.seek_consumer("c", path, Start::Beginning, false).await.unwrap();
+            let options = ReadOptions { number_order: true, ..ReadOptions::default() };
+            let numbers = async || {
+                let (mut reader, mut numbers) =
+                    (client.reader(path, options.clone()).await.unwrap(), Vec::new());
+                while let Some(record) = reader.next().await.unwrap() {
+                    numbers.push(record.number);
+                }
+                numbers
+            };
+            let before_trim = numbers().await;
             let moved = open(&client, path, shared).await;
             let left = trim().await;
             assert!(left.numbers.is_some_and(|it| it.first < it.trimmed_below), "{left:?}");
@@ -178,6 +188,8 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
             let mut committed = 0;
             let stopped = commit_to_the_end(moved, &mut committed).await;
             assert_eq!(stopped, Err(Error::Overtaken { name: "c".into() }), "{left:?}");
+            let before_gap = before_trim.into_iter().zip(numbers().await).take_while(|(was, is)| was == is);
+            assert!(committed <= before_gap.count() as u64, "it passed a trimmed record in silence");
             assert!(client.consumer_info("c", path).await.unwrap().is_overtaken);
 
             let options = ConsumeOptions { shared, allow_gaps: true, ..ConsumeOptions::default() };
