@@ -1934,6 +1934,8 @@ The stories of packs had never been compiled. They now run, with one count corre
 
 `readers_agree` lets readers differ about a second copy once the first has been trimmed. It learnt which frames were resends only from batches that a secondary had answered, so it failed a right run (seed 710865), in which a seal had kept an unanswered resend.
 It now also reads the mark from the disks, and counts an earlier delivery of the same record from a trimmed offset. The rule is the same. `a_resend_that_no_secondary_answered_for…` failed in the same words before the change.
+
+**An independent check** read the change, without running it, and finds it **as strict** as T9. It excuses more runs than the old code did, but only where the resend's own mark, or a delivered copy of that record, lies below a trim.
 The story now also demands that the consumer committed nothing beyond the first record that the second trim took.
 
 ## A read up to a cursor, after a seal is reopened
