@@ -28,7 +28,7 @@ impl Default for Config {
         Self {
             batch_bytes: 1 << 20,
             batches_in_flight: 32,
-            eager_bytes: 32 << 10,
+            eager_bytes: std::env::var("X_EAGER").map_or(32 << 10, |it| it.parse().unwrap()),
             backlog_bytes: 2 << 20,
             writer_table_entries: 1 << 18,
             own_writer_table_entries: 1 << 14,

@@ -86,7 +86,7 @@ impl Pacer {
     /// The time until which a short group should wait for more appends, if it should.
     pub fn pause_end(&self, now: Instant) -> Option<Instant> {
         let is_crowded = self.previous.is_concurrent() && self.previous.files.len() >= CROWD_FILES_MIN;
-        Some(self.last_group + GROUP_INTERVAL).filter(|end| is_crowded && now < *end)
+        Some(self.last_group + GROUP_INTERVAL / 2 * runtime::knob!("X_GI", 2) as u32).filter(|end| is_crowded && now < *end)
     }
 
     /// The end of the present pause, for the first caller alone.

@@ -86,7 +86,7 @@ impl Chunkserver {
             return Err(Exit::Usage.because("say where to keep chunks, with --dir"));
         }
         // One thread alone holds a hot file back, and each further one costs CPU in waking the others.
-        let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
+        let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len() + runtime::knob!("X_THR", 0) as usize).min(THREADS_MAX);
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
         let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
         let builder = |threads| {

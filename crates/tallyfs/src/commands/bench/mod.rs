@@ -207,7 +207,7 @@ impl Bench {
         for &rate in &self.rate {
             let warmup = if steps.is_empty() || self.is_sustained() { self.warmup } else { STEP_WARMUP };
             let mut step = self.step(rig, rate, warmup).await?;
-            for _ in 1..STEP_TRIES_MAX {
+            for _ in 1..STEP_TRIES_MAX / 4 {
                 // A rate that misses while work is being put off would miss afterwards too.
                 if step.is_steady() || step.figures.cut_short || rate > 0.0 && !step.is_prompt(self.slo_ms) {
                     break;
@@ -218,7 +218,7 @@ impl Bench {
                 rig.progress.suspend(|| say!("{} appends failed, such as: {error}", step.figures.errors));
             }
             let missed = |step: &Step| !step.meets(self.slo_ms);
-            let last = step.figures.cut_short || (missed(&step) && steps.last().is_some_and(missed));
+            let last = step.figures.cut_short || (self.slo_ms > 0.0 && missed(&step) && steps.last().is_some_and(missed));
             steps.push(step);
             if last {
                 break;
