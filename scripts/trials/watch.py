@@ -20,4 +20,4 @@ print('t wMB w/s rMB dMB d/s fl/s stall max free steal freeGB recyc',flush=True)
 while True:
     time.sleep(step); b=st(); n=time.time(); x=[(q-p)/(n-t) for p,q in zip(a,b)]; a=b;t=n
     l=lat[:];lat.clear(); v=os.statvfs(d)
-    print(*[int(y) for y in (n-t0,x[6]/1953,x[4],x[2]/1953,x[13]/1953,x[11],x[15],1e3*sum(y for y in l if y>.02),1e3*max(l or [0]),v.f_bavail*v.f_frsize/1e9,x[24],size('log/*.free'),len(glob.glob(d+'/tallyfs-bench.*/**/log/*.old*',recursive=True)))],flush=True)
+    print(*[int(y) for y in (n-t0,x[6]/1953,x[4],x[2]/1953,x[13]/1953,x[11],x[15],1e3*sum(y for y in l if y>.02),1e3*max(l or [0]),v.f_bavail*v.f_frsize/1e9,x[24],size('log/*.free'),len(glob.glob(d+'/tallyfs-bench.*/**/log/*.before',recursive=True)))],flush=True)
