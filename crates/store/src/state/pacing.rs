@@ -41,7 +41,7 @@ impl Period {
 
     fn interval(&self) -> Duration {
         let mean_time = self.write_time / self.group_count.max(1) as u32;
-        (mean_time * INTERVAL_FACTOR).clamp(INTERVAL_MIN, INTERVAL_MAX)
+        (mean_time * runtime::knob!("X_GF", INTERVAL_FACTOR as u64) as u32).clamp(INTERVAL_MIN, Duration::from_millis(runtime::knob!("X_GI", INTERVAL_MAX.as_millis() as u64)))
     }
 }
 

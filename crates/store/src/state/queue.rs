@@ -262,7 +262,7 @@ impl<W> Queue<W> {
 
     /// A commit group of this size gains little by being longer.
     pub fn long_group_bytes(&self) -> usize {
-        8 * self.floor_bytes
+        runtime::knob!("X_LG", 8) as usize * self.floor_bytes
     }
 
     /// When a second commit group may start, if just one is in flight.
@@ -288,7 +288,7 @@ impl<W> Queue<W> {
             return self.groups.is_empty().then(|| bytes.clamp(1, GROUP_FACTOR_MAX * self.floor_bytes));
         }
         // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
-        let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
+        let may_overlap = waiting_bytes >= self.floor_bytes * runtime::knob!("X_OV", 1) as usize && self.overlap_at().is_some_and(|at| at <= now);
         let limit = self.group_rate.bytes_in(self.group_time() * self.turn_factor(now));
         (self.groups.is_empty() || may_overlap)
             .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
@@ -418,7 +418,7 @@ impl<W> Queue<W> {
             _ => WINDOW_FACTOR_MAX,
         };
         let window_bytes = self.window_rate.bytes_in(self.window_time(now));
-        let window_bytes = window_bytes.clamp(self.floor_bytes, factor_max * self.floor_bytes);
+        let window_bytes = window_bytes.clamp(self.floor_bytes, factor_max * self.floor_bytes).max(self.floor_bytes * runtime::knob!("X_WF", 1) as usize);
 
         let wanted_bytes = self.waiting[class as usize].front()?.1;
         let bytes =

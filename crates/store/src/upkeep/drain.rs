@@ -94,7 +94,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     let began = runtime::now();
     let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
     let reads = stream::iter(order.segments.clone()).map(|number| read_segment(disk, &order, number));
-    let mut reads = reads.buffered(CONCURRENT_SEGMENTS);
+    let mut reads = reads.buffered(runtime::knob!("X_CR", CONCURRENT_SEGMENTS as u64) as usize);
     while let Some((read, result)) = reads.next().await {
         outcome = outcome.and(result);
         for (handle, Share { generation, pieces }) in read {

@@ -91,7 +91,12 @@ impl Chunkserver {
         let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
         let builder = |threads| {
             let mut builder = node::runtime_builder(Some(threads));
-            builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(collect_own_heap);
+            builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(|| {
+                collect_own_heap();
+                if runtime::knob!("X_NAP", 0) > 0 {
+                    std::thread::sleep(std::time::Duration::from_micros(runtime::knob!("X_NAP", 0)));
+                }
+            });
             builder
         };
         runtime::disk::on_thread_done(collect_own_heap);
