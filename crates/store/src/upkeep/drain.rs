@@ -27,6 +27,9 @@ use crate::{StoreError, append, lengths, scan};
 
 /// How many replicas' files may be being written at once, so that their syncs overlap.
 const CONCURRENT_REPLICAS: usize = 8;
+/// How many segments are read at once. Only flash has several drained together. Their live extents are short and scattered, and
+/// each read waits behind a commit group, so one read at a time would fall behind the appends.
+const CONCURRENT_SEGMENTS: usize = 4;
 /// How many health checks pass, at the least, before a segment that couldn't be emptied is tried again.
 pub const RETRY_CHECKS: u32 = 10;
 
@@ -90,26 +93,9 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     };
     let began = runtime::now();
     let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
-    for &number in &order.segments {
-        if order.is_forced {
-            let runs_drained = disk
-                .until(|state| (!state.has_due_run_in(number, &disk.config, runtime::now())).then_some(()));
-            let _ = runtime::timeout(disk.config.check_interval * RETRY_CHECKS, runs_drained).await;
-        }
-        let mut failed = Vec::new();
-        if disk.has_separate_log() {
-            for (handle, error) in drain_replicas_of(disk, number, order.is_forced).await {
-                failed.push(handle);
-                outcome = outcome.and(Err(error));
-            }
-        }
-        let chooses = |state: &State, it: &Replica| {
-            let handle = &it.name.handle;
-            !state.locked.contains(handle) && !it.has_gap_before(number) && !failed.contains(handle)
-        };
-        let (read, result) =
-            read_shares(disk, number, class_of(disk, &order), chooses, |it| note_progress(disk, &order, it))
-                .await;
+    let reads = stream::iter(order.segments.clone()).map(|number| read_segment(disk, &order, number));
+    let mut reads = reads.buffered(CONCURRENT_SEGMENTS);
+    while let Some((read, result)) = reads.next().await {
         outcome = outcome.and(result);
         for (handle, Share { generation, pieces }) in read {
             shares
@@ -140,6 +126,33 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
         }
     });
     outcome
+}
+
+/// Reads the shares of a segment that can be drained now.
+async fn read_segment(
+    disk: &Arc<Disk>,
+    order: &DrainOrder,
+    number: u32,
+) -> (BTreeMap<Handle, Share>, Result<(), StoreError>) {
+    if order.is_forced {
+        let runs_drained =
+            disk.until(|state| (!state.has_due_run_in(number, &disk.config, runtime::now())).then_some(()));
+        let _ = runtime::timeout(disk.config.check_interval * RETRY_CHECKS, runs_drained).await;
+    }
+    let (mut failed, mut outcome) = (Vec::new(), Ok(()));
+    if disk.has_separate_log() {
+        for (handle, error) in drain_replicas_of(disk, number, order.is_forced).await {
+            failed.push(handle);
+            outcome = outcome.and(Err(error));
+        }
+    }
+    let chooses = |state: &State, it: &Replica| {
+        let handle = &it.name.handle;
+        !state.locked.contains(handle) && !it.has_gap_before(number) && !failed.contains(handle)
+    };
+    let (shares, result) =
+        read_shares(disk, number, class_of(disk, order), chooses, |it| note_progress(disk, order, it)).await;
+    (shares, outcome.and(result))
 }
 
 pub fn class_of(disk: &Disk, order: &DrainOrder) -> Class {
