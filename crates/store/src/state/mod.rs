@@ -398,7 +398,8 @@ impl<W> State<W> {
         while let Some(group) = self.groups.pop_front_if(|group| group.result.is_some()) {
             let result = group.result.expect("it has returned");
             self.queue.finish_group(group.grant, now);
-            self.pacer.finish_group(self.appends.waiting_bytes() > 0 || !self.groups.is_empty());
+            let are_appends_waiting = self.appends.waiting_bytes() > 0 || !self.groups.is_empty();
+            self.pacer.finish_group(now - group.grant.at, are_appends_waiting);
             match &result {
                 Ok(()) => self.confirm(&group.extents, now),
                 Err(error) => {

@@ -10,8 +10,12 @@ use std::time::Duration;
 use protocol::FileId;
 use runtime::Instant;
 
-/// The least time from the start of one group to the start of the next, in a crowd.
-const GROUP_INTERVAL: Duration = Duration::from_millis(2);
+/// In a crowd, groups start this many times as far apart as each takes. So the busier a drive is, with our work or with that of
+/// others, the fewer syncs it gets for the same bytes.
+const INTERVAL_FACTOR: u32 = 4;
+/// The bounds on the time from the start of one group to the start of the next.
+const INTERVAL_MIN: Duration = Duration::from_millis(2);
+const INTERVAL_MAX: Duration = Duration::from_millis(6);
 /// The appends of each period of this length decide how those of the next are treated.
 const PERIOD: Duration = Duration::from_millis(250);
 const CROWD_FILES_MIN: usize = 48;
@@ -24,6 +28,8 @@ struct Period {
     files: BTreeSet<FileId>,
     bytes: usize,
     group_count: usize,
+    /// How long the groups took in all.
+    write_time: Duration,
     /// How many of the groups had an append that came before the previous group had been confirmed.
     close_group_count: usize,
 }
@@ -31,6 +37,11 @@ struct Period {
 impl Period {
     fn is_concurrent(&self) -> bool {
         self.close_group_count > self.group_count / CLOSE_GROUP_DIVISOR
+    }
+
+    fn interval(&self) -> Duration {
+        let mean_time = self.write_time / self.group_count.max(1) as u32;
+        (mean_time * INTERVAL_FACTOR).clamp(INTERVAL_MIN, INTERVAL_MAX)
     }
 }
 
@@ -68,7 +79,8 @@ impl Pacer {
         self.last_group = now;
     }
 
-    pub fn finish_group(&mut self, are_appends_waiting: bool) {
+    pub fn finish_group(&mut self, time: Duration, are_appends_waiting: bool) {
+        self.current.write_time += time;
         self.current.close_group_count += usize::from(are_appends_waiting);
     }
 
@@ -86,7 +98,7 @@ impl Pacer {
     /// The time until which a short group should wait for more appends, if it should.
     pub fn pause_end(&self, now: Instant) -> Option<Instant> {
         let is_crowded = self.previous.is_concurrent() && self.previous.files.len() >= CROWD_FILES_MIN;
-        Some(self.last_group + GROUP_INTERVAL).filter(|end| is_crowded && now < *end)
+        Some(self.last_group + self.previous.interval()).filter(|end| is_crowded && now < *end)
     }
 
     /// The end of the present pause, for the first caller alone.
@@ -101,21 +113,29 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Whether a pause follows a second of groups, one each millisecond, which take the files in turn.
-    fn pauses_after(pacer: &mut Pacer, file_count: u64, is_concurrent: bool) -> bool {
+    /// The pause that follows a second of groups, one each millisecond, which take the files in turn.
+    fn pause_ms(pacer: &mut Pacer, file_count: u64, group_micros: u64, is_concurrent: bool) -> Option<u128> {
         for step in 0..1000 {
             let now = pacer.last_group + Duration::from_millis(1);
             pacer.start_group([FileId(step % file_count)].into_iter(), 1000, now);
-            pacer.finish_group(is_concurrent);
+            pacer.finish_group(Duration::from_micros(group_micros), is_concurrent);
         }
-        pacer.pause_end(pacer.last_group).is_some()
+        pacer.pause_end(pacer.last_group).map(|end| (end - pacer.last_group).as_millis())
     }
 
     #[test]
     fn only_concurrent_appends_to_many_files_are_made_to_wait() {
         let mut pacer = Pacer::new(Instant::BOOT);
-        assert!(pauses_after(&mut pacer, 100, true));
-        assert!(!pauses_after(&mut pacer, 100, false));
-        assert!(!pauses_after(&mut pacer, 16, true));
+        assert_eq!(pause_ms(&mut pacer, 100, 200, true), Some(2));
+        assert_eq!(pause_ms(&mut pacer, 100, 200, false), None);
+        assert_eq!(pause_ms(&mut pacer, 16, 200, true), None);
+    }
+
+    #[test]
+    fn pauses_lengthen_while_the_drive_is_busy_and_shorten_again() {
+        let mut pacer = Pacer::new(Instant::BOOT);
+        assert_eq!(pause_ms(&mut pacer, 100, 1000, true), Some(4));
+        assert_eq!(pause_ms(&mut pacer, 100, 100_000, true), Some(6));
+        assert_eq!(pause_ms(&mut pacer, 100, 200, true), Some(2));
     }
 }

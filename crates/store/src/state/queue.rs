@@ -112,7 +112,7 @@ pub struct Grant {
     /// The limit held it back. Only then does its time say anything about the limit.
     is_limited: bool,
     pub is_run: bool,
-    at: Instant,
+    pub at: Instant,
 }
 
 /// How many bytes a second the drive has been getting through, in requests of one kind.
@@ -262,7 +262,7 @@ impl<W> Queue<W> {
 
     /// A commit group of this size gains little by being longer.
     pub fn long_group_bytes(&self) -> usize {
-        2 * self.floor_bytes
+        8 * self.floor_bytes
     }
 
     /// When a second commit group may start, if just one is in flight.
