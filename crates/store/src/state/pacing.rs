@@ -12,13 +12,16 @@ use runtime::Instant;
 
 /// In a crowd, groups start this many times as far apart as each takes. So the busier a drive is, with our work or with that of
 /// others, the fewer syncs it gets for the same bytes.
-const INTERVAL_FACTOR: u32 = 4;
+const INTERVAL_FACTOR: u32 = 3;
 /// The bounds on the time from the start of one group to the start of the next.
 const INTERVAL_MIN: Duration = Duration::from_millis(2);
 const INTERVAL_MAX: Duration = Duration::from_millis(6);
 /// The appends of each period of this length decide how those of the next are treated.
 const PERIOD: Duration = Duration::from_millis(250);
 const CROWD_FILES_MIN: usize = 48;
+/// The interval grows only until groups have this many extents. If a crowd's writers each wait for an answer, each of its files
+/// gets an extent for each round trip, so the interval stops at a third of a round trip.
+const WANTED_EXTENTS: u32 = CROWD_FILES_MIN as u32 / 3;
 /// Appends count as concurrent if at least one group in this many follows closely on the one before.
 const CLOSE_GROUP_DIVISOR: usize = 4;
 
@@ -27,6 +30,7 @@ struct Period {
     /// No more are kept than it takes to make a crowd.
     files: BTreeSet<FileId>,
     bytes: usize,
+    extent_count: usize,
     group_count: usize,
     /// How long the groups took in all.
     write_time: Duration,
@@ -41,7 +45,8 @@ impl Period {
 
     fn interval(&self) -> Duration {
         let mean_time = self.write_time / self.group_count.max(1) as u32;
-        (mean_time * INTERVAL_FACTOR).clamp(INTERVAL_MIN, INTERVAL_MAX)
+        let filling_time = PERIOD * WANTED_EXTENTS / self.extent_count.max(1) as u32;
+        (mean_time * INTERVAL_FACTOR).min(filling_time).clamp(INTERVAL_MIN, INTERVAL_MAX)
     }
 }
 
@@ -65,12 +70,14 @@ impl Pacer {
         }
     }
 
-    pub fn start_group(&mut self, files: impl Iterator<Item = FileId>, bytes: usize, now: Instant) {
+    /// `files` has the file of each of the group's extents.
+    pub fn start_group(&mut self, files: impl ExactSizeIterator<Item = FileId>, bytes: usize, now: Instant) {
         if now - self.period_began >= PERIOD {
             let ended = std::mem::take(&mut self.current);
             self.previous = if now - self.last_group < PERIOD { ended } else { Period::default() };
             self.period_began = now;
         }
+        self.current.extent_count += files.len();
         if self.current.files.len() < CROWD_FILES_MIN {
             self.current.files.extend(files);
         }
@@ -134,8 +141,19 @@ mod tests {
     #[test]
     fn pauses_lengthen_while_the_drive_is_busy_and_shorten_again() {
         let mut pacer = Pacer::new(Instant::BOOT);
-        assert_eq!(pause_ms(&mut pacer, 100, 1000, true), Some(4));
+        assert_eq!(pause_ms(&mut pacer, 100, 1000, true), Some(3));
         assert_eq!(pause_ms(&mut pacer, 100, 100_000, true), Some(6));
         assert_eq!(pause_ms(&mut pacer, 100, 200, true), Some(2));
+    }
+
+    #[test]
+    fn writers_that_await_each_answer_get_the_shortest_pause_even_on_a_busy_drive() {
+        let mut pacer = Pacer::new(Instant::BOOT);
+        for _ in 0..100 {
+            let now = pacer.last_group + INTERVAL_MAX;
+            pacer.start_group((0..CROWD_FILES_MIN).map(|file| FileId(file as u64)), 1000, now);
+            pacer.finish_group(INTERVAL_MAX / 2, true);
+        }
+        assert_eq!(pacer.pause_end(pacer.last_group), Some(pacer.last_group + INTERVAL_MIN));
     }
 }
