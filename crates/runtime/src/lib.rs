@@ -18,3 +18,13 @@ pub use failure_detector::FailureDetector;
 pub use host::{Entered, Host, cover, enter, jitter, random, random_below, worker_count};
 pub use linux::overflow_from;
 pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, with_panic_handler, yield_now};
+
+/// A number from the environment, for an experiment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $usual:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($usual, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}

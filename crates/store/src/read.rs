@@ -17,6 +17,8 @@ use crate::span::{self, FailedRead, Place, Span};
 use crate::state::{Access, Class, Replica};
 use crate::upkeep::shelve;
 
+pub static READ_BYTES: parking_lot::Mutex<[usize; 8]> = parking_lot::Mutex::new([0; 8]);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
     /// Whatever is nearest.
@@ -224,6 +226,7 @@ pub async fn read_one_turn(
         async move {
             let began = runtime::now();
             let read = read_spans(&disk, &taken, mode).await;
+            READ_BYTES.lock()[class as usize] += span::covered_bytes(&taken);
             disk.state().watchdog.note_read(span::covered_bytes(&taken), began.elapsed(), &disk.config);
             (taken, read)
         }

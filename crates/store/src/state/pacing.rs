@@ -46,7 +46,7 @@ impl Period {
     fn interval(&self) -> Duration {
         let mean_time = self.write_time / self.group_count.max(1) as u32;
         let filling_time = PERIOD * WANTED_EXTENTS / self.extent_count.max(1) as u32;
-        (mean_time * INTERVAL_FACTOR).min(filling_time).clamp(INTERVAL_MIN, INTERVAL_MAX)
+        (mean_time * INTERVAL_FACTOR).min(filling_time).clamp(INTERVAL_MIN, Duration::from_millis(runtime::knob!("X_GI", INTERVAL_MAX.as_millis() as u64)))
     }
 }
 

@@ -262,7 +262,7 @@ impl<W> Queue<W> {
 
     /// A commit group of this size gains little by being longer.
     pub fn long_group_bytes(&self) -> usize {
-        8 * self.floor_bytes
+        runtime::knob!("X_LG", 8) as usize * self.floor_bytes
     }
 
     /// When a second commit group may start, if just one is in flight.

@@ -94,7 +94,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     let began = runtime::now();
     let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
     let reads = stream::iter(order.segments.clone()).map(|number| read_segment(disk, &order, number));
-    let mut reads = reads.buffered(CONCURRENT_SEGMENTS);
+    let mut reads = reads.buffered(runtime::knob!("X_CR", CONCURRENT_SEGMENTS as u64) as usize);
     while let Some((read, result)) = reads.next().await {
         outcome = outcome.and(result);
         for (handle, Share { generation, pieces }) in read {
@@ -105,12 +105,16 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
                 .extend(pieces);
         }
     }
+    let read_time = began.elapsed();
+    let bytes: usize = shares.values().flat_map(|it| &it.pieces).map(|it| it.1.len()).sum();
     let writes = stream::iter(shares).map(|(handle, share)| drain_share(disk, &order, handle, share));
     let gives_way = disk.state().queue.does_drain_give_way(runtime::now()) && !order.is_forced;
     let mut writes = writes.buffer_unordered(if gives_way { 1 } else { CONCURRENT_REPLICAS });
     while let Some(written) = writes.next().await {
         outcome = outcome.and(written);
     }
+    let line = format!("DRAIN {} {bytes} {} {}\n", order.segments.len(), read_time.as_millis(), began.elapsed().as_millis());
+    eprint!("{line}");
     disk.change(|state| {
         state.is_active = true;
         if outcome == Err(StoreError::Full) {

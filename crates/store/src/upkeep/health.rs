@@ -85,6 +85,14 @@ pub async fn monitor_health(disk: Arc<Disk>) {
             state.tidy_log(config, runtime::now());
             (state.replicas.trim_cache(config.cache_bytes, runtime::now()), state.take_abandoned())
         });
+        {
+            let state = disk.state();
+            let (reads, live) = (crate::read::READ_BYTES.lock().map(|it| it >> 20), state.log.live_bytes() >> 20);
+            let log = state.log.all().map(|it| it.bytes).sum::<u64>() >> 20;
+            let (flash, drained) = (u8::from(state.writes_once()), state.drained_bytes_total >> 20);
+            drop(state);
+            eprintln!("DIAG {flash} {log} {live} {drained} {} {} {} {}", reads[1] + reads[2] + reads[4] + reads[5], reads[3], reads[6], reads[7]);
+        }
         for path in abandoned {
             remove_leftover(&path).await;
         }

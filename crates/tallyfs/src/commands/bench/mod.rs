@@ -212,7 +212,7 @@ impl Bench {
             let settles = self.is_sustained() && !is_timed;
             let warmup = if steps.is_empty() || settles { self.warmup } else { STEP_WARMUP };
             let mut step = self.step(rig, rate, warmup).await?;
-            for _ in 1..STEP_TRIES_MAX {
+            for _ in 1..if self.slo_ms > 0.0 { STEP_TRIES_MAX } else { 1 } {
                 // A rate that misses while work is being put off would miss afterwards too.
                 let is_late = rate.mb_s > 0.0 && !step.is_prompt(self.slo_ms);
                 if !settles || step.is_steady() || step.figures.cut_short || is_late {
@@ -225,9 +225,9 @@ impl Bench {
             }
             let missed = |step: &Step| !step.meets(self.slo_ms);
             let last = if is_timed {
-                !step.is_prompt(self.slo_ms)
+                self.slo_ms > 0.0 && !step.is_prompt(self.slo_ms)
             } else {
-                step.figures.cut_short || (missed(&step) && steps.last().is_some_and(missed))
+                step.figures.cut_short || (self.slo_ms > 0.0 && missed(&step) && steps.last().is_some_and(missed))
             };
             steps.push(step);
             if last {
@@ -239,6 +239,9 @@ impl Bench {
 
     /// Fills each file's first chunk part of the way, and waits for the servers to finish what that has left them to do.
     async fn stagger(&self, rig: &Rig, servers: &Servers) -> Result<()> {
+        if runtime::knob!("X_NOSTAGGER", 0) == 1 {
+            return Ok(());
+        }
         let chunk_bytes = rig.client.open(rig.crowd.hottest_path(), false).await?.chunk_size.bytes();
         let window = Arc::new(Window::starting_now(STAGGER_TIMEOUT, Duration::ZERO));
         tokio::select! {
