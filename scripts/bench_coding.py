@@ -10,6 +10,7 @@ import hashlib
 import json
 import os
 import signal
+import statistics
 import subprocess
 import tempfile
 import time
@@ -33,7 +34,7 @@ class Cluster:
 
     def append(self, arguments: str) -> str:
         """Runs `bench`, which checks what it has written, and gives its report."""
-        command = [*self.command, "bench", "--warmup", "1", "--writers", "300", *arguments.split()]
+        command = [*self.command, "bench", "--warmup", "1", *arguments.split()]
         return subprocess.check_output([*command, "--json"], text=True, stderr=subprocess.DEVNULL)
 
     def hash_of(self, path: str) -> tuple[str, int]:
@@ -52,59 +53,79 @@ class Cluster:
     def allocated_bytes(self, pattern: str) -> int:
         return sum(path.stat().st_blocks * 512 for path in self.directory.rglob(pattern))
 
+    def coded_bytes(self) -> int:
+        return int(self.run("coding /cold")["coded_bytes"])
 
-def time_reads(cluster: Cluster, state: str, hashes: dict[str, tuple[str, int]]) -> None:
+    def drive_bytes(self) -> list[int]:
+        """How much the nodes have read from the drive, and how much they have written to it."""
+        lines = [line for node in self.manifest["nodes"] for line in Path(f"/proc/{node['pid']}/io").open()]
+        return [sum(int(it.split()[1]) for it in lines if it.startswith(key)) for key in ("read_bytes", "write_bytes")]
+
+
+def time_reads(cluster: Cluster, hashes: dict[str, tuple[str, int]]) -> float:
+    """The MB/s of the median of three passes."""
+    times = []
     with ThreadPoolExecutor(len(hashes)) as pool:
-        assert list(pool.map(cluster.hash_of, hashes)) == list(hashes.values()), f"{state} files differ"
-        began = time.monotonic()
-        list(pool.map(cluster.read, hashes))
-    megabytes = sum(length for _, length in hashes.values()) / 1e6
-    print(f"{state} reads: {megabytes / (time.monotonic() - began):.0f} MB/s")
+        assert list(pool.map(cluster.hash_of, hashes)) == list(hashes.values()), "the files have changed"
+        for _ in range(3):
+            began = time.monotonic()
+            list(pool.map(cluster.read, hashes))
+            times.append(time.monotonic() - began)
+    return sum(length for _, length in hashes.values()) / 1e6 / statistics.median(times)
 
 
-def print_latency(label: str, report: str) -> None:
-    print("{}: {acked_mb_s:.0f} MB/s, p50 {p50_ms} ms, p99 {p99_ms} ms".format(label, **json.loads(report)))
+def time_appends(cluster: Cluster, label: str, arguments: str) -> None:
+    """Also reports how fast chunks were coded meanwhile, and what the servers asked of the drive."""
+    began, coded_before, io_before = time.monotonic(), cluster.coded_bytes(), cluster.drive_bytes()
+    report = json.loads(cluster.append(arguments))
+    coded = cluster.coded_bytes() - coded_before
+    read, written = (now - before for now, before in zip(cluster.drive_bytes(), io_before, strict=True))
+    scale = 1e6 * (time.monotonic() - began)
+    print("{}: {acked_mb_s:.0f} MB/s, p50 {p50_ms} ms, p99 {p99_ms} ms".format(label, **report))
+    print(f"  MB/s meanwhile: {coded / scale:.0f} coded, {read / scale:.0f} read, {written / scale:.0f} written")
 
 
 def measure(cluster: Cluster, rate: int, seconds: int) -> None:
-    load = f"--rate {rate} --seconds {seconds}"
-    cluster.append(f"{load} --files 4 --zipf 0 --keep --under /cold")
+    # The backlog outlasts the appends, even if it is coded at twice their rate.
+    cluster.append(f"--rate {4 * rate} --seconds {seconds / 2} --writers 300 --files 4 --zipf 0 --keep --under /cold")
     listing = subprocess.check_output([*cluster.command, "ls", "-R", "/cold"], text=True)
     paths = [line for line in listing.split() if not line.endswith("/")]
     with ThreadPoolExecutor(len(paths)) as pool:
         hashes = dict(zip(paths, pool.map(cluster.hash_of, paths), strict=True))
-        time_reads(cluster, "replicated", hashes)
-        print_latency("appends alone", cluster.append(f"{load} --files 30 --seed 2"))
+    replicated = time_reads(cluster, hashes)
+    print(f"replicated reads: {replicated:.0f} MB/s")
 
-        beside = pool.submit(cluster.append, f"{load} --files 30 --seed 3")
-        began, info = time.monotonic(), cluster.run("coding /cold --after 1s")
-        while info["bytes_to_code"] > 0:
-            assert time.monotonic() < began + 180, f"coding hasn't finished: {info}"
-            time.sleep(0.2)
-            info = cluster.run("coding /cold")
-        elapsed = time.monotonic() - began
-        print(f"coding: {info['coded_bytes'] / 1e6 / elapsed:.0f} MB/s for {elapsed:.1f} s")
-        print_latency("appends beside coding", beside.result())
+    load = f"--rate {rate} --seconds {seconds} --keep"
+    time_appends(cluster, "appends alone", f"{load} --seed 2")
+    began = time.monotonic()
+    cluster.run("coding /cold --after 1s")
+    time_appends(cluster, "appends beside coding", f"{load} --seed 3")
+    while (info := cluster.run("coding /cold"))["bytes_to_code"] > 0:
+        assert time.monotonic() < began + 180, f"coding hasn't finished: {info}"
+        time.sleep(0.2)
 
-    time.sleep(10)
-    info = cluster.run("coding /cold")
-    share = info["coded_bytes"] / sum(length for _, length in hashes.values())
-    print(f"space: {cluster.allocated_bytes('*.piece?') / info['coded_bytes']:.3f} times, with {share:.0%} coded")
-    time_reads(cluster, "coded", hashes)
-    for server in [node for node in cluster.manifest["nodes"] if node["rack"]][:3]:
-        os.kill(server["pid"], signal.SIGKILL)
-    time_reads(cluster, "degraded", hashes)
+    # The last replicas are being discarded.
+    time.sleep(4)
+    share = cluster.coded_bytes() / sum(length for _, length in hashes.values())
+    print(f"space: {cluster.allocated_bytes('*.piece?') / cluster.coded_bytes():.3f} times, with {share:.0%} coded")
+    servers = [node for node in cluster.manifest["nodes"] if node["rack"]]
+    for state, killed in ("coded", []), ("degraded", servers[:3]):
+        for server in killed:
+            os.kill(server["pid"], signal.SIGKILL)
+        speed = time_reads(cluster, hashes)
+        print(f"{state} reads: {speed:.0f} MB/s, {speed / replicated:.0%} of replicated")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
-    parser.add_argument("--rate", type=int, default=300, help="MB/s of appends")
-    parser.add_argument("--seconds", type=int, default=10, help="how long each run of appends lasts")
+    parser.add_argument("--rate", type=int, default=55, help="MB/s of appends")
+    parser.add_argument("--seconds", type=int, default=15, help="how long each run of appends lasts")
+    parser.add_argument("--chunk-size", default="64MiB")
     parser.add_argument("--unlimited", action="store_true", help="turn repair's budgets off")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="tallyfs-coding-", dir=".") as directory:
-        shape = "--servers 12 --racks 4 --coordinators 3 --repair-delay 1h".split()
+        shape = f"--servers 12 --racks 4 --coordinators 3 --repair-delay 1h --chunk-size {options.chunk_size}".split()
         with subprocess.Popen([options.binary, "dev", "--dir", directory, *shape], stdout=subprocess.DEVNULL) as dev:
             try:
                 cluster = Cluster(options.binary, Path(directory))

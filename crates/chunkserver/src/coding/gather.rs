@@ -176,10 +176,12 @@ impl PieceSet<'_> {
 
     async fn decode(self, cells: Cells, wanted: &[PieceNumber]) -> Vec<Bytes> {
         runtime::cover("a piece is decoded");
-        let data = runtime::on_disk_thread(async move { coding::decode(&cells) }).await;
+        let wanted = wanted.to_vec();
+        let decoding = async move { wanted.iter().map(|it| coding::decode_cell(&cells, *it)).collect() };
+        let data: Option<Vec<_>> = runtime::on_disk_thread(decoding).await;
         let data = data.expect("there are six cells");
-        self.server.coding.stats.lock().decoded_bytes_total += (wanted.len() * data[0].len()) as u64;
-        wanted.iter().map(|number| data[number.index()].clone()).collect()
+        self.server.coding.stats.lock().decoded_bytes_total += (data.len() * data[0].len()) as u64;
+        data
     }
 
     pub async fn fetch(self, source: &Source, range: Range<u32>) -> Result<Bytes, PieceFault> {

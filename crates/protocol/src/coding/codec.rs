@@ -1,6 +1,11 @@
 //! Reed–Solomon over a stripe's cells. The code itself notices no error, so whatever it gives is checked against a digest.
 
+use std::sync::OnceLock;
+
 use bytes::{Bytes, BytesMut};
+use reed_solomon_simd::engine::tables::get_exp_log;
+use reed_solomon_simd::engine::utils::xor;
+use reed_solomon_simd::engine::{DefaultEngine, Engine, GfElement};
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +17,12 @@ use crate::frame::{self, Header, Walker};
 /// The same range of each piece that is at hand, by number.
 pub type Cells = [Option<Bytes>; PIECES];
 
+/// For each data cell, one for each of the six cells that it is decoded from.
+type Factors = [[GfElement; DATA_PIECES]; DATA_PIECES];
+
+const WORD_BYTES: usize = CODE_WORD_BYTES as usize;
+/// Decoding takes this much of each cell at a time, so that its sums stay in the processor's first cache.
+const RUN_BYTES: usize = 4096;
 const VALID_SHAPE: &str = "the cells are of one length, and there are enough of them";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,28 +40,59 @@ impl PieceChecksum {
 }
 
 /// The six data cells, from any six cells. `None` if there are fewer.
+pub fn decode(cells: &Cells) -> Option<[Bytes; DATA_PIECES]> {
+    PieceNumber::data().map(|number| decode_cell(cells, number)).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+/// One data cell, from any six cells. `None` if there are fewer.
 ///
 /// The cells must be [whole blocks](super::Layout::blocks_around), since any other range would be silently misdecoded.
-pub fn decode(cells: &Cells) -> Option<[Bytes; DATA_PIECES]> {
-    let length = cells.iter().flatten().nth(DATA_PIECES - 1)?.len();
+pub fn decode_cell(cells: &Cells, wanted: PieceNumber) -> Option<Bytes> {
+    let six: [_; DATA_PIECES] = Vec::from_iter(present(cells).take(DATA_PIECES)).try_into().ok()?;
+    let length = six[0].1.len();
+    assert!(!wanted.is_parity(), "only data cells are decoded");
     assert!(cells.iter().flatten().all(|cell| cell.len() == length), "the cells are of one length");
-    assert!(length.is_multiple_of(CODE_WORD_BYTES as usize), "only whole blocks are decoded");
-    let (data, parity) = cells.split_at(DATA_PIECES);
-    let mut decoded = std::array::from_fn(|nth| data[nth].clone().unwrap_or_default());
-    if length == 0 || data.iter().all(Option::is_some) {
-        return Some(decoded);
+    assert!(length.is_multiple_of(WORD_BYTES), "only whole blocks are decoded");
+    if let Some(cell) = &cells[wanted.index()] {
+        return Some(cell.clone());
     }
-    let mut decoder = ReedSolomonDecoder::new(DATA_PIECES, PARITY_PIECES, length).expect(VALID_SHAPE);
-    for (nth, cell) in present(data) {
-        decoder.add_original_shard(nth, cell).expect(VALID_SHAPE);
+    let (engine, factors) = (DefaultEngine::new(), factors(six.map(|(nth, _)| nth))[wanted.index()]);
+    let (mut decoded, mut term) = (Vec::with_capacity(length), Vec::new());
+    while decoded.len() < length {
+        let run = decoded.len()..length.min(decoded.len() + RUN_BYTES);
+        decoded.resize(run.end, 0);
+        for ((_, cell), factor) in six.iter().zip(factors) {
+            cell[run.clone()].as_chunks().0.clone_into(&mut term);
+            engine.mul(&mut term, factor);
+            xor(decoded[run.clone()].as_chunks_mut().0, &term);
+        }
     }
-    for (nth, cell) in present(parity) {
-        decoder.add_recovery_shard(nth, cell).expect(VALID_SHAPE);
-    }
-    for (nth, cell) in decoder.decode().expect(VALID_SHAPE).restored_original_iter() {
-        decoded[nth] = Bytes::copy_from_slice(cell);
-    }
-    Some(decoded)
+    Some(decoded.into())
+}
+
+/// The code is linear, so each missing data cell is a sum of multiples of the `sources`. This gives the logarithms of those
+/// factors, which it finds by having the library decode an identity matrix. Six multiplications then do the work of the
+/// library's two transforms, which need sixteen cells of memory.
+fn factors(sources: [usize; DATA_PIECES]) -> &'static Factors {
+    static BY_SOURCES: [OnceLock<Factors>; 1 << PIECES] = [const { OnceLock::new() }; 1 << PIECES];
+    BY_SOURCES[sources.iter().map(|nth| 1 << nth).sum::<usize>()].get_or_init(|| {
+        let mut decoder = ReedSolomonDecoder::new(DATA_PIECES, PARITY_PIECES, WORD_BYTES).expect(VALID_SHAPE);
+        for (column, nth) in sources.into_iter().enumerate() {
+            let word: [u8; WORD_BYTES] = std::array::from_fn(|at| (at == column).into());
+            let added = match nth.checked_sub(DATA_PIECES) {
+                None => decoder.add_original_shard(nth, word),
+                Some(parity) => decoder.add_recovery_shard(parity, word),
+            };
+            added.expect(VALID_SHAPE);
+        }
+        let mut factors = Factors::default();
+        for (nth, word) in decoder.decode().expect(VALID_SHAPE).restored_original_iter() {
+            // A word has the low bytes of 32 elements, and then their high bytes.
+            let element = |column: usize| u16::from_le_bytes([word[column], word[WORD_BYTES / 2 + column]]);
+            factors[nth] = std::array::from_fn(|column| get_exp_log().log[usize::from(element(column))]);
+        }
+        factors
+    })
 }
 
 /// Like [`decode`], but it uses every parity cell, and so tests them. It also names the data cells that were left over, and
