@@ -287,6 +287,14 @@ impl Disk {
         .await
     }
 
+    /// Lets other work have the drive for a while, if `class` gives way to it. Its last turn was asked for at `asked_at`.
+    pub async fn pause_after(&self, class: Class, asked_at: runtime::Instant) {
+        let pause = self.state().queue.pause_after(class, asked_at.elapsed(), runtime::now());
+        if !pause.is_zero() {
+            runtime::sleep(pause).await;
+        }
+    }
+
     pub fn give_turns(self: &Arc<Self>) {
         loop {
             let mut state = self.state();

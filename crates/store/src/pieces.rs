@@ -97,8 +97,7 @@ impl Pieces {
         purpose: Purpose,
     ) -> Result<Bytes, StoreError> {
         let blocks = name.layout().blocks_around(&range);
-        let mut bytes =
-            self.disk.unless_hung(self.read_blocks(name, blocks.clone(), class_of(purpose))).await?;
+        let mut bytes = self.disk.unless_hung(self.read_blocks(name, blocks.clone(), purpose.into())).await?;
         bytes.truncate(range.end.saturating_sub(blocks.start) as usize);
         let bytes = bytes.split_off(bytes.len().min((range.start - blocks.start) as usize));
         self.disk.state().read_bytes_total += bytes.len() as u64;
@@ -113,7 +112,7 @@ impl Pieces {
     pub async fn adopt(self: &Arc<Self>, name: PieceName, purpose: Purpose) -> Result<Footer, StoreError> {
         let adopting = async {
             self.sync_directory().await?;
-            self.verify(name, class_of(purpose)).await
+            self.verify(name, purpose.into()).await
         };
         self.disk.unless_hung(adopting).await
     }
@@ -133,7 +132,7 @@ impl Pieces {
             return Err(self.disk.describe(&io::Error::other("its format has yet to be raised")));
         }
         let disk = self.disk.clone();
-        let creating = async move { Draft::create(&disk, name.handle, class_of(purpose)).await };
+        let creating = async move { Draft::create(&disk, name.handle, purpose.into()).await };
         let draft = self.disk.unless_hung(run_to_completion(creating)).await?;
         Ok(IncomingPiece {
             pieces: self.clone(),
@@ -225,10 +224,7 @@ impl Pieces {
             let began = runtime::now();
             let part = self.disk.transfer(class, Access::Read, wanted_bytes, begin).await;
             let part = part.map_err(|error| self.note_read_error(name, &error))?;
-            let pause = self.disk.state().queue.pause_after(class, began.elapsed(), runtime::now());
-            if !pause.is_zero() {
-                runtime::sleep(pause).await;
-            }
+            self.disk.pause_after(class, began).await;
             range.start = if part.is_empty() { range.end } else { position + part.len() as u64 };
             parts.push(part);
         }
@@ -336,13 +332,5 @@ impl IncomingPiece {
             Ok(())
         })
         .await
-    }
-}
-
-fn class_of(purpose: Purpose) -> Class {
-    match purpose {
-        Purpose::Client => Class::Scan,
-        Purpose::Repair => Class::Repair,
-        Purpose::UrgentRepair => Class::Rescue,
     }
 }

@@ -235,10 +235,7 @@ pub async fn read_one_turn(
     }
     let began = runtime::now();
     let read = disk.transfer(class, Access::Read, wanted_bytes, begin).await;
-    let pause = disk.state().queue.pause_after(class, began.elapsed(), runtime::now());
-    if !pause.is_zero() {
-        runtime::sleep(pause).await;
-    }
+    disk.pause_after(class, began).await;
     read
 }
 

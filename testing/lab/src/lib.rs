@@ -21,7 +21,7 @@ pub mod rig;
 pub mod run;
 pub mod scale;
 pub mod scenario;
+mod set_rules;
 pub mod supervise;
 pub mod synthetic;
 pub mod tenants;
-mod width_limits;

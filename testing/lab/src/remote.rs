@@ -16,7 +16,7 @@ use crate::report::{Report, RunContext};
 use crate::retention::RetentionTask;
 use crate::rig::workspace::Workspace;
 use crate::scenario::Scenario;
-use crate::width_limits;
+use crate::set_rules;
 
 /// Runs one share of the clients. The wall clock is read once, to start together; after that it may do anything.
 pub fn load(
@@ -51,14 +51,10 @@ pub fn load(
         clock,
         share,
     };
-    let width_steps = width_limits::take_steps(
-        if share.index == 0 { &sets } else { &[] },
-        &client,
-        clock,
-        scenario.end_s(),
-    );
+    let rule_steps =
+        set_rules::take_steps(if share.index == 0 { &sets } else { &[] }, &client, clock, scenario.end_s());
     let ((), untaken) =
-        tokio.block_on(futures::future::join(retention.run(&sets, scenario.end_s()), width_steps));
+        tokio.block_on(futures::future::join(retention.run(&sets, scenario.end_s()), rule_steps));
     untaken.iter().for_each(|why| eprintln!("{why}"));
     clock.block_until(scenario.end_s());
     let (mut history_files, exits) = worker_pool.finish(clock, scenario.end_s())?;

@@ -24,8 +24,8 @@ use crate::rig::shim::Knob;
 use crate::rig::workspace::{Dirs, free_bytes};
 use crate::rig::{self, Requirements, Rig, SkippedSyncs};
 use crate::scenario::{FaultKind, MB, Metric, Scenario};
+use crate::set_rules;
 use crate::synthetic::SyntheticChunks;
-use crate::width_limits;
 
 pub const ROOT: &str = "/lab";
 /// The exit code of a run that gave no verdict.
@@ -184,14 +184,9 @@ impl Run<'_> {
                 outcome
             });
             scope.spawn(|| self.tokio.block_on(retention.run(replication.sets, scenario.end_s())));
-            let width_steps = scope.spawn(|| {
+            let rule_steps = scope.spawn(|| {
                 let client = &replication.inspector.client;
-                self.tokio.block_on(width_limits::take_steps(
-                    replication.sets,
-                    client,
-                    clock,
-                    scenario.end_s(),
-                ))
+                self.tokio.block_on(set_rules::take_steps(replication.sets, client, clock, scenario.end_s()))
             });
             let lacking = scope.spawn(|| self.follow_repair(clock));
             let lease_ends = scope.spawn(|| self.tokio.block_on(self.count_lease_ends(clock)));
@@ -208,7 +203,7 @@ impl Run<'_> {
                 .then(|| servers.iter().map(|server| disks::allocated_bytes(&server.dir)).sum());
             let lacking_in_time = self.lacking_in_time(clock, earlier.join().expect("no panic"));
             let (faults, mut skipped) = faults.join().expect("no panic");
-            skipped.extend(width_steps.join().expect("no panic"));
+            skipped.extend(rule_steps.join().expect("no panic"));
             let mut lacking = lacking.join().expect("no panic");
             // A server that is being waited for satisfies the safety rule, but its chunks still lack a replica.
             let is_anyone_away =

@@ -266,6 +266,23 @@ fn catches_a_missing_replica_a_short_one_and_a_single_rack() {
 }
 
 #[test]
+fn catches_a_missing_piece_and_a_fourth_in_one_rack() {
+    for (racks, breaches) in [
+        ("aaabbbccc", &[][..]),
+        ("aaabbbcc", &[Breach::TooFewReplicas]),
+        ("aaaabbccd", &[Breach::TooFewReplicas]),
+    ] {
+        let piece = |(server, rack): (usize, char)| Replica {
+            rack: rack.into(),
+            is_piece: true,
+            ..replica(server, 1, &IN_ORDER)
+        };
+        let story = Story { replicas: racks.char_indices().map(piece).collect(), ..Story::new(&IN_ORDER) };
+        assert_eq!(story.breaches(), breaches, "{racks}");
+    }
+}
+
+#[test]
 fn a_resumed_follower_must_reach_the_end_with_every_record() {
     let resumed = |records: usize, last: &[Event]| {
         let all = IN_ORDER.map(|(sequence, offset)| seen(sequence, offset));

@@ -129,7 +129,7 @@ macro_rules! scenarios {
 scenarios! {
     paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss power_loss_while_draining sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
-    power_cut_one_server_gone packed_lines coding
+    power_cut_one_server_gone packed_lines coding coding_and_back
     hung_disk starvation endless_faults hostile_clients restart_with_open_chunks
     wide_failovers wide_partitions wide_power_loss wide_leader_loss wide_by_load
 }

@@ -110,9 +110,17 @@ pub struct StoredPiece<'a> {
 
 impl Node {
     pub fn stored_pieces(&self) -> Vec<StoredPiece<'_>> {
+        self.pieces_named("")
+    }
+
+    pub fn stored_pieces_of(&self, handle: Handle) -> Vec<StoredPiece<'_>> {
+        self.pieces_named(&format!("{handle}."))
+    }
+
+    fn pieces_named(&self, start: &str) -> Vec<StoredPiece<'_>> {
         let mut pieces = Vec::new();
         for (dir, disk) in &self.disks {
-            let names = disk.names(dir.join(store::PIECES), PieceName::parse);
+            let names = disk.names_from(dir.join(store::PIECES), start, PieceName::parse);
             pieces.extend(names.into_iter().map(|name| StoredPiece {
                 disk,
                 name,

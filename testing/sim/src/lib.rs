@@ -94,8 +94,11 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             cluster.run_through_a_site_power_cut().await;
         }
         cluster.expect_no_alarm();
-        if has_witnesses && cluster.permanent_faults.borrow().is_empty() && random.one_in(3) {
+        let may_lose_history = has_witnesses && cluster.permanent_faults.borrow().is_empty();
+        if may_lose_history && random.one_in(3) {
             cluster.run_on_old_images().await;
+        } else if may_lose_history && cluster.settings.codes_chunks && random.one_in(2) {
+            cluster.run_from_a_backup_of_other_forms().await;
         }
         let acknowledged = cluster.history.borrow().acknowledged_count;
         Report {

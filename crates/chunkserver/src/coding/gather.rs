@@ -163,7 +163,7 @@ impl PieceSet<'_> {
         match self.purpose {
             Purpose::Client => (self.server.coding.latencies.lock().average * SLOW_FACTOR)
                 .clamp(SLOW_DELAY_MIN, SLOW_DELAY_MAX),
-            Purpose::Repair | Purpose::UrgentRepair => SLOW_DELAY_MAX,
+            Purpose::Repair | Purpose::UrgentRepair | Purpose::Conversion => SLOW_DELAY_MAX,
         }
     }
 

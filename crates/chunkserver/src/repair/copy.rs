@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::chunkserver_control::{Adopt, CopyState, MakeCopy};
-use protocol::messages::coding::Purpose;
 use protocol::messages::data::MAX_READ_BYTES;
 use protocol::messages::replication::{Fetch, Fetched};
 use protocol::{ChunkDigest, Refusal};
@@ -23,20 +22,13 @@ use crate::server::Server;
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<(Fetched, Bytes), Refusal> {
-    let Fetch { disk, handle, position, length, timeout, is_urgent } = request;
+    let purpose = request.purpose();
+    let Fetch { disk, handle, position, length, timeout, .. } = request;
     let (store, length) = (server.disk(disk)?, length.min(MAX_READ_BYTES));
-    let reading = async {
-        if is_urgent {
-            store.salvage_urgently(handle, position, length).await
-        } else {
-            store.salvage(handle, position, length).await
-        }
-    };
     let busy = |_| Refusal::Unavailable(format!("the disk had no time for the read within {timeout:?}"));
     if store.replica(handle).is_none()
         && let Some(own) = store.pieces().of(handle).pop()
     {
-        let purpose = if is_urgent { Purpose::UrgentRepair } else { Purpose::Repair };
         let reading =
             Box::pin(read_coded(&server, store, own, position..position.saturating_add(length), purpose));
         return Ok((
@@ -44,6 +36,7 @@ pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<(Fetched, Byte
             runtime::timeout(timeout, reading).await.map_err(busy)??,
         ));
     }
+    let reading = store.salvage(purpose, handle, position, length);
     match runtime::timeout(timeout, reading).await.map_err(busy)? {
         Err(StoreError::BadSector { unreadable_bytes }) => Ok((Fetched { unreadable_bytes }, Bytes::new())),
         piece => Ok((Fetched { unreadable_bytes: 0 }, piece?)),

@@ -104,6 +104,7 @@ pub struct FrameFetcher<'a> {
     sources: Vec<Source<'a>>,
     route: &'a [Leg],
     urgency: &'a Urgency,
+    pub is_conversion: bool,
     began: Instant,
     verified: ChunkDigest,
     /// What one source has sent beyond `verified`, and that source's disk.
@@ -133,6 +134,7 @@ impl<'a> FrameFetcher<'a> {
             sources: request.sources.iter().map(source).collect(),
             route: &request.route,
             urgency,
+            is_conversion: false,
             began: runtime::now(),
             verified,
             unverified: BytesMut::new(),
@@ -220,6 +222,7 @@ impl<'a> FrameFetcher<'a> {
             length,
             timeout: timeout * 5 / 6,
             is_urgent: self.urgency.initialized(),
+            is_conversion: self.is_conversion.into(),
         };
         let (connection, began) = (self.server.repair.sources.get(&source.holder.addr), runtime::now());
         let piece = match connection.transfer(&fetch, &[], timeout).await {

@@ -37,11 +37,11 @@ pub async fn make_piece(server: Arc<Server>, request: MakePiece) -> Result<CopyS
                 .await
         }
     };
-    server.repair.copy_jobs.begin_or_join(key, request.is_urgent, making).await
+    server.repair.copy_jobs.begin_or_join(key, request.purpose == Purpose::UrgentRepair, making).await
 }
 
 pub async fn verify_pieces(server: Arc<Server>, request: VerifyPieces) -> Result<CopyState, Refusal> {
-    let VerifyPieces { log_position, chunk, pieces, spread_over, .. } = request;
+    let VerifyPieces { log_position, chunk, pieces, spread_over, purpose, .. } = request;
     let disks: [_; PIECES] = Vec::from_iter(pieces.iter().map(|holder| holder.disk))
         .try_into()
         .map_err(|_| Refusal::Invalid("a verification names nine pieces".to_owned()))?;
@@ -50,7 +50,7 @@ pub async fn verify_pieces(server: Arc<Server>, request: VerifyPieces) -> Result
         async move {
             let _permit =
                 copy_permit(&server, &urgency, runtime::now() + QUEUE_TIMEOUT + spread_over).await?;
-            let pieces = PieceSet { server: &server, chunk, sources: &sources, purpose: Purpose::Repair };
+            let pieces = PieceSet { server: &server, chunk, sources: &sources, purpose };
             let checked = verify(pieces, spread_over, false).await;
             let is_sound = checked.is_decoded && checked.faults.is_empty();
             Ok(if is_sound { CopyState::Done } else { blame(&checked.faults) })
@@ -156,7 +156,8 @@ impl<'a> Job<'a> {
         }
         let encode = |source| Method::Encode(source, Box::new(Encoder::new(chunk)));
         if !replicas.is_empty() {
-            let fetcher = FrameFetcher::new(self.server, copy, self.urgency, Default::default());
+            let mut fetcher = FrameFetcher::new(self.server, copy, self.urgency, Default::default());
+            fetcher.is_conversion = self.purpose() == Purpose::Conversion;
             methods.push(encode(WholeChunk::Replicas(Box::new(fetcher), BytesMut::new())));
         }
         methods.extend((!pieces.is_empty()).then(|| encode(WholeChunk::Pieces)));
@@ -221,6 +222,7 @@ impl<'a> Job<'a> {
                 length: wanted.len() as u32,
                 timeout: CELL_TIMEOUT,
                 is_urgent: self.urgency.initialized(),
+                is_conversion: (self.purpose() == Purpose::Conversion).into(),
             };
             let (_, bytes) =
                 self.server.repair.sources.get(addr).transfer(&fetch, &[], CELL_TIMEOUT).await.ok()?;
@@ -254,7 +256,7 @@ impl<'a> Job<'a> {
     }
 
     fn purpose(self) -> Purpose {
-        if self.urgency.initialized() { Purpose::UrgentRepair } else { Purpose::Repair }
+        if self.urgency.initialized() { Purpose::UrgentRepair } else { self.request.purpose }
     }
 
     fn pieces(self) -> PieceSet<'a> {
@@ -264,7 +266,7 @@ impl<'a> Job<'a> {
 
     /// The copy that would fetch the same frames from the replicas.
     fn as_copy(self) -> MakeCopy {
-        let MakePiece { log_position, disk, chunk, spread_over, is_urgent, .. } = *self.request;
+        let MakePiece { log_position, disk, chunk, spread_over, .. } = *self.request;
         let (handle, version, digest) = (chunk.handle, chunk.version, chunk.digest);
         MakeCopy {
             adopt: Adopt {
@@ -279,7 +281,7 @@ impl<'a> Job<'a> {
             sources: self.request.replicas.clone(),
             route: Vec::new(),
             spread_over,
-            is_urgent,
+            is_urgent: self.urgency.initialized(),
             is_prefix: false,
         }
     }

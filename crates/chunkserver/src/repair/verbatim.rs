@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use protocol::messages::chunkserver_control::CopyVerbatim;
+use protocol::messages::coding::Purpose;
 use protocol::messages::replication::Fetch;
 use protocol::{Handle, Holder, Refusal};
 use rpc::CallError;
@@ -115,7 +116,7 @@ async fn next_own(store: &Store, handle: Handle, position: u32, piece_bytes: u32
     if length == 0 {
         return (0, Bytes::new());
     }
-    match store.salvage_urgently(handle, position, length).await {
+    match store.salvage(Purpose::UrgentRepair, handle, position, length).await {
         // Its file has been cut.
         Ok(piece) if piece.is_empty() => (0, vec![0; length as usize].into()),
         Ok(piece) => (0, piece),
@@ -160,7 +161,15 @@ async fn fetch(
     position: u32,
 ) -> Result<(u32, Bytes), Refusal> {
     let (disk, length) = (source.disk, server.config.copy_piece_bytes);
-    let request = Fetch { disk, handle, position, length, timeout: FETCH_TIMEOUT, is_urgent: true };
+    let request = Fetch {
+        disk,
+        handle,
+        position,
+        length,
+        timeout: FETCH_TIMEOUT,
+        is_urgent: true,
+        is_conversion: false.into(),
+    };
     let mut attempts = 0;
     loop {
         attempts += 1;

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use protocol::Refusal;
 use protocol::coding::{CodedChunk, PIECES, PieceNumber, piece_bytes};
 use protocol::level::Added;
-use protocol::messages::coding::{MakePiece, VerifyPieces};
+use protocol::messages::coding::{MakePiece, Purpose, VerifyPieces};
 
 use super::chunkserver_calls::{COMMIT_ATTEMPTS, CopyError, await_work, unless_target_stalls};
 use super::manager::{Failure, Job, PieceSources};
@@ -28,7 +28,9 @@ pub async fn code(
     let outcome = async {
         loop {
             let receipts = make_all(leader, job, targets, sources, spread_over).await?;
-            verify(leader, chunk, targets, spread_over).await.map_err(|error| error.at(targets[0]))?;
+            verify(leader, chunk, targets, spread_over, purpose_of(job))
+                .await
+                .map_err(|error| error.at(targets[0]))?;
             match commit(leader, PieceChange::Code { chunk, receipts }).await {
                 Err(_) if attempts.next().is_some() => {
                     runtime::cover("a piece went stale before it was committed")
@@ -127,8 +129,12 @@ pub async fn adopt(
     number: PieceNumber,
     disk: DiskNumber,
 ) -> Result<AdoptReceipt, CopyError> {
-    let order =
-        Order { chunk, sources: &PieceSources::default(), spread_over: Duration::ZERO, is_urgent: false };
+    let order = Order {
+        chunk,
+        sources: &PieceSources::default(),
+        spread_over: Duration::ZERO,
+        purpose: Purpose::Repair,
+    };
     order.make(leader, number, disk).await
 }
 
@@ -138,11 +144,19 @@ pub async fn verify(
     chunk: CodedChunk,
     disks: &[DiskNumber],
     spread_over: Duration,
+    purpose: Purpose,
 ) -> Result<(), CopyError> {
     assert_eq!(disks.len(), PIECES, "a verification covers every piece");
     let request = leader.read(|catalog| {
         let pieces = disks.iter().map(|disk| catalog.holder(*disk)).collect::<Option<_>>()?;
-        Some(VerifyPieces { added: Added, log_position: catalog.log_position(), chunk, pieces, spread_over })
+        Some(VerifyPieces {
+            added: Added,
+            log_position: catalog.log_position(),
+            chunk,
+            pieces,
+            spread_over,
+            purpose,
+        })
     });
     let request = request.ok_or(CopyError::Gone)?;
     let addr = &request.pieces[0].addr;
@@ -156,23 +170,26 @@ pub async fn commit(leader: &Arc<Leader>, change: PieceChange) -> Result<(), Ref
     propose(leader, Housekeeping::ChangePieces(Added, vec![change])).await.map(drop)
 }
 
+fn purpose_of(job: &Job) -> Purpose {
+    match job.priority {
+        Priority::LastCopy => Purpose::UrgentRepair,
+        Priority::Convert => Purpose::Conversion,
+        _ => Purpose::Repair,
+    }
+}
+
 /// What the requests for a chunk's pieces have in common.
 #[derive(Clone, Copy)]
 struct Order<'a> {
     chunk: CodedChunk,
     sources: &'a PieceSources,
     spread_over: Duration,
-    is_urgent: bool,
+    purpose: Purpose,
 }
 
 impl<'a> Order<'a> {
     fn of(job: &Job, sources: &'a PieceSources) -> Self {
-        Self {
-            chunk: job.chunk(),
-            sources,
-            spread_over: job.spread_over,
-            is_urgent: job.priority == Priority::LastCopy,
-        }
+        Self { chunk: job.chunk(), sources, spread_over: job.spread_over, purpose: purpose_of(job) }
     }
 
     async fn make_for_job(
@@ -192,7 +209,7 @@ impl<'a> Order<'a> {
         number: PieceNumber,
         disk: DiskNumber,
     ) -> Result<AdoptReceipt, CopyError> {
-        let Self { chunk, sources, spread_over, is_urgent } = self;
+        let Self { chunk, sources, spread_over, purpose } = self;
         let prepared = leader.read(|catalog| {
             let (holder, log_position) = (catalog.holder(disk)?, catalog.log_position());
             let request = MakePiece {
@@ -204,7 +221,7 @@ impl<'a> Order<'a> {
                 replicas: sources.replicas_for(number).filter_map(|disk| catalog.holder(disk)).collect(),
                 pieces: sources.pieces.iter().filter_map(|it| Some((it.0, catalog.holder(it.1)?))).collect(),
                 spread_over,
-                is_urgent,
+                purpose,
             };
             let incarnation = catalog.incarnation_of(disk)?;
             Some((holder.addr, request, AdoptReceipt { disk, incarnation, requested_at: log_position.index }))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::coding::{CodedChunk, PieceName, piece_bytes};
+use protocol::messages::coding::Purpose;
 
 use super::budget::Transfer;
 use super::piece_health::PieceHealth;
@@ -80,7 +81,7 @@ pub async fn reread(
     }
     let is_intact = match excess {
         Some(name) => piece_calls::adopt(leader, chunk, name.number, disks[0]).await.is_ok(),
-        None => piece_calls::verify(leader, chunk, &disks, Duration::ZERO).await.is_ok(),
+        None => piece_calls::verify(leader, chunk, &disks, Duration::ZERO, Purpose::Repair).await.is_ok(),
     };
     if !is_intact {
         leader.repair.request_audits(disks);

@@ -10,7 +10,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::codec::{BadChunk, Cells, Encoder, PieceChecksum, StripeWalker, decode, decode_cell, decode_from_parity};
+pub use self::codec::{
+    BadChunk, Cells, Encoder, PieceChecksum, StripeWalker, decode, decode_cell, decode_from_parity,
+};
 pub use self::format::{BadPiece, Footer};
 pub use self::layout::{Layout, Slice, Stripe};
 use crate::inventory::Item;

@@ -41,7 +41,7 @@ pub struct MakePiece {
     /// Any one of these lets a data piece be cut from a replica, with no need to read the rest of the chunk.
     pub pieces: PieceHolders,
     pub spread_over: Duration,
-    pub is_urgent: bool,
+    pub purpose: Purpose,
 }
 
 /// Has a server read all nine pieces from their disks, and decode the chunk from them. It is repeated for as long as the
@@ -55,6 +55,7 @@ pub struct VerifyPieces {
     /// By number.
     pub pieces: Vec<Holder>,
     pub spread_over: Duration,
+    pub purpose: Purpose,
 }
 
 /// Reads up to a cell of a piece. The reply's payload is the bytes, which have passed their checksums.
@@ -68,13 +69,15 @@ pub struct FetchPiece {
     pub purpose: Purpose,
 }
 
-/// Why a piece is read, which decides the read's place in the disk's queue.
+/// Why a piece is read or made, which decides that work's place in the disk's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Client,
-    /// This and the next read what the drive itself holds, whatever the page cache says.
+    /// All but a client read what the drive itself holds, whatever the page cache says.
     Repair,
     UrgentRepair,
+    /// The coding of a chunk that has three good replicas, and so can wait.
+    Conversion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

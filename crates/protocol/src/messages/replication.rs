@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::coding::Purpose;
 use crate::level::{Hint, Level};
 use crate::{Access, DiskId, Handle, LeaseId, Offset, Request};
 
@@ -55,6 +56,18 @@ pub struct Fetch {
     pub timeout: Duration,
     /// It is for a chunk's last copy, and so goes ahead of other repair in the disk's queue.
     pub is_urgent: bool,
+    /// It is for coding a chunk, and so gives way to appends.
+    pub is_conversion: Hint<1, bool>,
+}
+
+impl Fetch {
+    pub fn purpose(&self) -> Purpose {
+        match (self.is_urgent, *self.is_conversion) {
+            (true, _) => Purpose::UrgentRepair,
+            (false, true) => Purpose::Conversion,
+            (false, false) => Purpose::Repair,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

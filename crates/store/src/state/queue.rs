@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
+use protocol::messages::coding::Purpose;
 use runtime::Instant;
 
 use crate::recovery::GROUPS_IN_FLIGHT_MAX;
@@ -81,11 +82,33 @@ pub enum Class {
     Repair,
     Drain,
     Scrub,
+    /// The erasure coding of a cold chunk: reading its replicas, and writing and verifying its pieces.
+    Conversion,
+}
+
+impl From<Purpose> for Class {
+    fn from(purpose: Purpose) -> Self {
+        match purpose {
+            Purpose::Client => Self::Scan,
+            Purpose::Repair => Self::Repair,
+            Purpose::UrgentRepair => Self::Rescue,
+            Purpose::Conversion => Self::Conversion,
+        }
+    }
 }
 
 impl Class {
-    pub const ALL: [Self; 8] =
-        [Self::Rescue, Self::Tail, Self::Seal, Self::Run, Self::Scan, Self::Repair, Self::Drain, Self::Scrub];
+    pub const ALL: [Self; 9] = [
+        Self::Rescue,
+        Self::Tail,
+        Self::Seal,
+        Self::Run,
+        Self::Scan,
+        Self::Repair,
+        Self::Drain,
+        Self::Scrub,
+        Self::Conversion,
+    ];
 
     /// Classes that are waiting together get bytes in inverse proportion to this.
     ///
@@ -97,12 +120,15 @@ impl Class {
             Self::Run => 0,
             Self::Scan => 2,
             Self::Repair => 4,
-            Self::Drain => 8,
+            Self::Drain | Self::Conversion => 8,
             Self::Scrub => 16,
         }
     }
 }
 
+fn knob(name: &str) -> u32 {
+    std::env::var(name).unwrap().parse().unwrap()
+}
 /// Leave to put this many bytes on the drive.
 #[derive(Clone, Copy, Debug)]
 pub struct Grant {
@@ -365,6 +391,16 @@ impl<W> Queue<W> {
             Class::Scrub if is_repairing || self.is_taking_appends(now) => SCRUB_PAUSE_FACTOR,
             Class::Drain if self.does_drain_give_way(now) => SCRUB_PAUSE_FACTOR,
             Class::Drain if is_repairing => DRAIN_PAUSE_FACTOR,
+            Class::Conversion if self.has_backlog(now) => knob("F2"),
+            Class::Conversion if self.shares_drive_with_appends(now) => {
+                if knob("Q") > 0 {
+                    return turn_time
+                        .mul_f64((turn_time.as_secs_f64() * 1000.0 / knob("Q") as f64).min(knob("F2") as f64))
+                        .min(PAUSE_MAX);
+                } else {
+                    knob("F1")
+                }
+            }
             _ => 0,
         };
         (factor * turn_time).min(PAUSE_MAX)
@@ -415,6 +451,7 @@ impl<W> Queue<W> {
         let factor_max = match class {
             _ if !self.shares_drive_with_appends(now) => IDLE_WINDOW_FACTOR_MAX,
             Class::Repair => REPAIR_WINDOW_FACTOR_MAX,
+            Class::Conversion => knob("W") as usize,
             _ => WINDOW_FACTOR_MAX,
         };
         let window_bytes = self.window_rate.bytes_in(self.window_time(now));
@@ -429,7 +466,7 @@ impl<W> Queue<W> {
             return None;
         }
         let (waiter, _) = self.waiting[class as usize].pop_front()?;
-        if matches!(class, Class::Rescue | Class::Repair) {
+        if matches!(class, Class::Rescue | Class::Repair | Class::Conversion) {
             self.last_repair = Some(now);
         }
         self.window_bytes_in_flight += bytes;

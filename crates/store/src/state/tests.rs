@@ -168,7 +168,7 @@ fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
         }
         next = next.or_else(|| queue.poll_turn(now));
     }
-    let [.., repair, drain, _] = turns;
+    let [.., repair, drain, _, _] = turns;
     assert!(drain > 0 && repair >= 2 * drain, "{turns:?}");
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::chunkserver_control::LostFrame;
+use protocol::messages::coding::Purpose;
 use runtime::disk::BLOCK_BYTES;
 use sim_runtime::{Machine, Volume};
 use tallyfs_store::{CHUNKS, Config, QUARANTINE, SegmentId, Store, StoreError};
@@ -235,7 +236,8 @@ fn a_copy_gets_the_bytes_of_a_log_that_has_become_readable_again() {
                 disk.clear_bad_sectors();
                 for (sample, _) in &logged.replicas {
                     assert!(
-                        store.salvage(sample.handle, 0, u32::MAX).await.unwrap() == sample.frames.concat()
+                        store.salvage(Purpose::Repair, sample.handle, 0, u32::MAX).await.unwrap()
+                            == sample.frames.concat()
                     );
                 }
                 until_the_log_is_empty(&disk).await;
@@ -346,7 +348,9 @@ fn a_torn_frame_with_a_bad_sector_in_it_is_silence_only_while_that_hides_the_tea
     const MISSED_SECTOR: usize = 2;
     let sample = || Sample::of(Sample::small(0).handle, [vec![1; 3000], vec![2; 3000]]);
     let rest = async move |store: &Store| {
-        assert!(store.salvage(sample().handle, 0, u32::MAX).await.unwrap() == sample().bytes(1));
+        assert!(
+            store.salvage(Purpose::Repair, sample().handle, 0, u32::MAX).await.unwrap() == sample().bytes(1)
+        );
         store.examine_rest(sample().handle, sample().prefixes[1], u32::MAX).await
     };
     for bad_sector in 1..5 {

@@ -11,6 +11,7 @@ use protocol::{Sequence, Version, WriterId};
 use rpc::{Connection, Identity};
 
 use crate::harness::{Cluster, eventually, tallyfs, uncompressed};
+use crate::recovery::{back_up, lose_coordinators_and_restore};
 use crate::replicas::flip_in;
 
 fn lines() -> Vec<String> {
@@ -58,7 +59,7 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     let mut cluster = Cluster::new(Shape {
         servers: 12,
         racks: 4,
-        coordinators: 1,
+        coordinators: 3,
         chunk_bytes: 1 << 20,
         ..Shape::default()
     });
@@ -73,16 +74,31 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     fsck_says(&cluster, "/q/bad", "the pack at position 0");
     assert!(cluster.tallyfs("coding /q").run().ok().starts_with("/q keeps three replicas"));
 
+    let await_coded = |cluster: &Cluster| {
+        eventually("four chunks are coded", || {
+            (json(cluster, "coding /q")["coded_bytes"].as_u64()? > 4_000_000).then_some(())
+        })
+    };
+    cluster.tallyfs("repair limit 0").run().ok();
     cluster.tallyfs("coding /q --after 1s").run().ok();
-    eventually("four chunks are coded", || {
-        (json(&cluster, "coding /q")["coded_bytes"].as_u64()? > 4_000_000).then_some(())
-    });
+    let backup_of_replicas = back_up(&cluster);
+    cluster.tallyfs("repair limit --reset").run().ok();
+    await_coded(&cluster);
     assert!(
         cluster.tallyfs("coding /q/good").run().ok().starts_with("/q/good is coded after 1s, as set on /q")
     );
-    let chunk = &json(&cluster, "locate /q/good")["chunks"][0];
-    let handle = chunk["handle"].as_str().unwrap();
+    let first_chunk = |cluster: &Cluster| json(cluster, "locate /q/good")["chunks"][0].take();
+    let handle = &first_chunk(&cluster)["handle"].as_str().unwrap().to_owned();
     eventually("the replicas are gone", || files_of(&cluster, "chunks", handle).is_empty().then_some(()));
+
+    lose_coordinators_and_restore(&mut cluster, &backup_of_replicas);
+    eventually("the loss is accepted", || {
+        (cluster.tallyfs("accept-loss --yes").run().code == Some(0)).then_some(())
+    });
+    cluster.tallyfs("repair limit --reset").run().ok();
+    await_coded(&cluster);
+    assert_readable(&cluster);
+    let chunk = first_chunk(&cluster);
     let pieces =
         eventually("nine pieces", || Some(files_of(&cluster, "pieces", handle)).filter(|it| it.len() == 9));
     assert!(

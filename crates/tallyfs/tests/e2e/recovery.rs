@@ -26,7 +26,7 @@ fn dir(cluster: &Cluster, index: usize) -> PathBuf {
     cluster.plan().nodes[index].dir.clone()
 }
 
-fn back_up(cluster: &Cluster) -> PathBuf {
+pub fn back_up(cluster: &Cluster) -> PathBuf {
     let file = cluster.dir.path().join("backup");
     cluster.tallyfs(&format!("backup {}", file.display())).run().ok();
     file
@@ -37,7 +37,7 @@ fn restore_command(cluster: &Cluster, from: &Path) -> String {
     format!("restore {} --dir {} --advertise {addr}", from.display(), dir.display())
 }
 
-fn lose_coordinators_and_restore(cluster: &mut Cluster, from: &Path) {
+pub fn lose_coordinators_and_restore(cluster: &mut Cluster, from: &Path) {
     cluster.kill_together(&COORDINATORS);
     COORDINATORS.iter().for_each(|index| _ = fs::remove_dir_all(dir(cluster, *index)));
     cluster.tallyfs(&restore_command(cluster, from)).run().ok();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use checker::Ack;
 use load::Label;
-use protocol::coding::PIECES;
+use protocol::coding::{PARITY_PIECES, PIECES};
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle, Offset};
 use serde::{Deserialize, Serialize};
 
@@ -83,8 +83,12 @@ pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violati
             let servers = whole.iter().map(|replica| &replica.server).collect::<BTreeSet<_>>();
             let racks = whole.iter().map(|replica| &replica.rack).collect::<BTreeSet<_>>();
             let needed = if whole.iter().any(|replica| replica.is_piece) { PIECES } else { 3 };
+            let pieces_in = |rack: &str| whole.iter().filter(|it| it.is_piece && it.rack == rack).count();
             if servers.len() < needed || racks.len() < scan.racks {
                 let what = format_args!("{} is whole only on {servers:?}, in {racks:?}", chunk.name);
+                violations.add(Breach::TooFewReplicas, what);
+            } else if let Some(rack) = racks.iter().find(|rack| pieces_in(rack) > PARITY_PIECES) {
+                let what = format_args!("{} has {} pieces in {rack}", chunk.name, pieces_in(rack));
                 violations.add(Breach::TooFewReplicas, what);
             } else if scan.lacking_in_time.contains(&(file.id(), index)) {
                 violations.add(Breach::TooFewReplicas, format_args!("{} was repaired too late", chunk.name));

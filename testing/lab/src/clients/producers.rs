@@ -10,14 +10,13 @@ use futures::{StreamExt, TryStreamExt};
 use load::{
     Arrivals, Attempt, Label, Observer, Outcome, Pace, Payloads, Producer, Record, Retry, Route, Zipf,
 };
-use protocol::messages::coding::{CodingRule, SetCoding};
 
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
 use super::{FileNames, RngStream, Share};
 use crate::history::{Event, PRELOAD, Recorder};
 use crate::scenario::{MB, Mode, Pick, ReaderKind, Scenario};
-use crate::width_limits;
+use crate::set_rules;
 
 /// A producer's id has its index among all producers in the low bits, and the number of its restarts above this bit.
 const RESTARTS_SHIFT: u32 = 22;
@@ -220,12 +219,7 @@ pub async fn preload(
     client: &Client,
     recorder: &Recorder,
 ) -> Result<()> {
-    width_limits::set_initial(names, client).await?;
-    for (names, after_s) in names.iter().filter_map(|it| Some((it, it.set.code_after_s?))) {
-        let rule = Some(CodingRule::After(std::time::Duration::from_secs_f64(after_s)));
-        client.open(&names.path(0, 0), true).await?;
-        client.change(&SetCoding { added: Default::default(), path: names.dir.parse()?, rule }).await?;
-    }
+    set_rules::set_initial(names, client).await?;
     let files = names.iter().flat_map(|names| {
         let (records, count) =
             ((names.set.preload_mb * MB / PRELOAD_RECORD_BYTES as f64).ceil() as usize, names.set.count);

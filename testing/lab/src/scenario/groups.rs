@@ -29,6 +29,9 @@ pub struct FileSet {
     #[serde(default)]
     pub keep_trash: bool,
     pub code_after_s: Option<f64>,
+    /// Times at which coding is turned off, or on again.
+    #[serde(default)]
+    pub coding_steps: Vec<(f64, bool)>,
     min_width: Option<u32>,
     max_width: Option<u32>,
     /// Times at which the limits change, each with the new minimum and maximum.
@@ -59,6 +62,16 @@ impl FileSet {
             validate_width(WidthLimits { min, max }).context("in `width_steps`")?;
         }
         not_negative("code_after_s", self.code_after_s)?;
+        only_with(
+            "`code_after_s`",
+            self.code_after_s.is_some(),
+            &[("coding_steps", !self.coding_steps.is_empty())],
+        )?;
+        let coding_times = [0.0].into_iter().chain(self.coding_steps.iter().map(|step| step.0));
+        ensure!(
+            coding_times.chain([scenario.duration_s]).is_sorted(),
+            "`coding_steps` must be in order of time, and within `duration_s`"
+        );
         not_negative("zipf_s", Some(self.zipf_s))?;
         not_negative("preload_mb", Some(self.preload_mb))?;
         positive("rotate_every_s", self.rotate_every_s)

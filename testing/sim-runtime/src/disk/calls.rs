@@ -182,19 +182,21 @@ impl State {
         } else if call == Call::WriteThrough && self.write_bytes_per_second.is_some()
             || matches!(call, Call::Read { .. }) && !self.seek_time.is_zero()
         {
-            starts_at = starts_at.max(self.transfers_end_at);
+            starts_at = starts_at.max(*self.transfers_end_at.lock());
         }
         let latency = if call == Call::Sync { &self.latency.sync } else { &self.latency.call };
         let latency = self.timeline.random.time(latency.clone());
         if call == Call::Sync && self.write_bytes_per_second.is_some() {
             let may_share =
-                |last: &Range<Duration>| starts_at < last.start && last.end == self.transfers_end_at;
+                |last: &Range<Duration>| starts_at < last.start && last.end == *self.transfers_end_at.lock();
             if !self.last_shared_sync.as_ref().is_some_and(may_share) {
-                starts_at = starts_at.max(self.transfers_end_at);
-                self.transfers_end_at = starts_at + latency;
-                self.last_shared_sync.iter_mut().for_each(|last| *last = starts_at..self.transfers_end_at);
+                starts_at = starts_at.max(*self.transfers_end_at.lock());
+                *self.transfers_end_at.lock() = starts_at + latency;
+                self.last_shared_sync
+                    .iter_mut()
+                    .for_each(|last| *last = starts_at..*self.transfers_end_at.lock());
             }
-            return self.transfers_end_at;
+            return *self.transfers_end_at.lock();
         }
         starts_at + latency
     }
@@ -203,15 +205,19 @@ impl State {
         let (file, range) =
             std::mem::replace(&mut self.head, (Arc::downgrade(inode), position..=position + bytes));
         if !(file.ptr_eq(&self.head.0) && range.contains(&position)) {
-            self.transfers_end_at = self.transfers_end_at.max(self.timeline.now()) + self.seek_time;
+            self.occupy_drive(self.seek_time);
         }
     }
 
     /// Returns when the drive will have transferred these bytes, and all before them.
     fn queue_transfer(&mut self, bytes: usize, bytes_per_second: u64) -> Duration {
-        let transfer_time = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
-        self.transfers_end_at = self.transfers_end_at.max(self.timeline.now()) + transfer_time;
-        self.transfers_end_at
+        self.occupy_drive(Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64))
+    }
+
+    fn occupy_drive(&mut self, time: Duration) -> Duration {
+        let mut ends_at = self.transfers_end_at.lock();
+        *ends_at = self.timeline.now().max(*ends_at) + time;
+        *ends_at
     }
 }
 

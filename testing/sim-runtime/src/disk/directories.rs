@@ -61,10 +61,19 @@ pub(super) fn parent(key: &str) -> &str {
 }
 
 pub(super) fn children<'a>(tree: &'a Tree, dir: &str) -> impl Iterator<Item = (&'a str, &'a Node)> {
-    let prefix = format!("{dir}/");
+    children_from(tree, dir, "")
+}
+
+/// The children whose names begin with `start`.
+pub(super) fn children_from<'a>(
+    tree: &'a Tree,
+    dir: &str,
+    start: &str,
+) -> impl Iterator<Item = (&'a str, &'a Node)> {
+    let prefix = [dir, "/", start].concat();
     let below = tree.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
     below
-        .map_while(move |(path, node)| Some((path.strip_prefix(&prefix)?, node)))
+        .map_while(move |(path, node)| path.starts_with(&prefix).then(|| (&path[dir.len() + 1..], node)))
         .filter(|(name, _)| !name.contains('/'))
 }
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 pub(crate) use self::calls::DiskAccess;
 pub use self::contents::SECTOR_BYTES;
 use self::contents::{Contents, Inode};
-use self::directories::{Directories, Node, Tree, children, key, parent};
+use self::directories::{Directories, Node, Tree, children, children_from, key, parent};
 use crate::timeline::Timeline;
 
 const UNLIMITED_BYTES: u64 = 1 << 40;
@@ -45,7 +45,7 @@ struct State {
     read_bytes_per_second: Option<u64>,
     write_bytes_per_second: Option<u64>,
     /// The true time at which the reads and writes that have begun will all have been transferred.
-    transfers_end_at: Duration,
+    transfers_end_at: Arc<Mutex<Duration>>,
     seek_time: Duration,
     /// When the last sync in that queue begins and ends, if syncs are shared.
     last_shared_sync: Option<Range<Duration>>,
@@ -109,7 +109,7 @@ impl Volume {
             hung_calls: Vec::new(),
             read_bytes_per_second: None,
             write_bytes_per_second: None,
-            transfers_end_at: Duration::ZERO,
+            transfers_end_at: Arc::default(),
             seek_time: Duration::ZERO,
             last_shared_sync: None,
             head: (Weak::new(), 0..=0),
@@ -236,6 +236,12 @@ impl Volume {
         self.0.lock().write_bytes_per_second = bytes_per_second;
     }
 
+    /// Puts its transfers and syncs in one queue with those of `other`, as if both were partitions of one drive.
+    pub fn share_drive_with(&self, other: &Self) {
+        let queue = other.0.lock().transfers_end_at.clone();
+        self.0.lock().transfers_end_at = queue;
+    }
+
     /// Makes it a spinning disk. A read, or a write at a limited rate, takes the drive this long to begin, unless it follows on from the last one or
     /// begins within it.
     pub fn set_seek_time(&self, time: Duration) {
@@ -313,11 +319,23 @@ impl Volume {
 
     /// What `parse` makes of each name that a process would find in a directory.
     pub fn names<T>(&self, dir: impl AsRef<Path>, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
-        let state = self.0.lock();
-        children(&state.directories.cached, &key(dir.as_ref())).filter_map(|(name, _)| parse(name)).collect()
+        self.names_from(dir, "", parse)
     }
 
-    /// The same for the names that are sure to outlast a power cut.
+    /// The same for those that begin with `start`.
+    pub fn names_from<T>(
+        &self,
+        dir: impl AsRef<Path>,
+        start: &str,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> Vec<T> {
+        let state = self.0.lock();
+        children_from(&state.directories.cached, &key(dir.as_ref()), start)
+            .filter_map(|(name, _)| parse(name))
+            .collect()
+    }
+
+    /// Like [`names`](Self::names), for those that are sure to outlast a power cut.
     pub fn durable_names<T>(&self, dir: impl AsRef<Path>, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
         let state = self.0.lock();
         children(&state.directories.durable, &key(dir.as_ref())).filter_map(|(name, _)| parse(name)).collect()

@@ -3,14 +3,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use client::{Client, Error};
 use protocol::Request;
 use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, FetchFooter, FetchPiece, MakePiece, SetCoding, VerifyPieces};
+use protocol::messages::recovery::{AcceptLoss, GetLoss};
 
 use super::Nemesis;
 use super::faults::inflict;
 use crate::Cluster;
 use crate::damage::Damage;
+use crate::liveness::eventually;
 
 /// The seeds from this one on have enough servers for coding, and turn it on.
 pub const FIRST_CODED_SEED: u64 = 2_000_000_000;
@@ -59,12 +62,51 @@ impl Nemesis {
     }
 }
 
+impl Cluster {
+    /// Takes a backup while chunks are being converted, lets them be converted again, and restores it in the middle of that
+    /// (S19). The history that is lost has no appends, so every record must still be there.
+    pub(crate) async fn run_from_a_backup_of_other_forms(self: &Rc<Self>) {
+        self.until_all_coordinators_vote().await;
+        let cluster = self.clone();
+        self.operator.run(async move { cluster.undo_conversions(&cluster.operator_client()).await }).await;
+        self.run_liveness_phase().await;
+    }
+
+    async fn undo_conversions(&self, client: &Client) {
+        let convert = async || {
+            for file in self.files() {
+                let rule = *self.random().pick(&[CodingRule::Off, CodingRule::After(Duration::ZERO)]);
+                // The file may have been removed.
+                let _ = set_rule(client, &file.path, Some(rule)).await;
+            }
+            self.sleep_between_ms(300, 10_000).await;
+        };
+        convert().await;
+        let backup = Vec::from_iter(self.coordinators.iter().map(|node| node.images()));
+        convert().await;
+        // Servers witness this, so the loss is noticed even if nothing was converted.
+        eventually("a change", async || client.make_directory("/lost").await).await;
+
+        runtime::cover("a backup is restored while chunks are converted");
+        self.may_have_lost_history.set(true);
+        self.restore_coordinators(&backup);
+        eventually("the loss to be accepted", async || {
+            let loss =
+                client.call(&GetLoss).await?.ok_or(Error::Unavailable("there is no alarm".to_owned()))?;
+            client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await
+        })
+        .await;
+    }
+}
+
+async fn set_rule(client: &Client, path: &str, rule: Option<CodingRule>) -> Result<(), Error> {
+    tracing::info!("setting the coding rule of {path} to {rule:?}");
+    client.change(&SetCoding { added: Added, path: path.parse()?, rule }).await
+}
+
 async fn keep_changing(cluster: Rc<Cluster>) {
     let (client, random) = (cluster.client(), cluster.random());
-    let set = async |path: &str, rule| {
-        tracing::info!("setting the coding rule of {path} to {rule:?}");
-        client.change(&SetCoding { added: Added, path: path.parse().expect("it is a path"), rule }).await
-    };
+    let set = async |path: &str, rule| set_rule(&client, path, rule).await;
     // It is refused until the cluster's upgrade has been finalized.
     while set("/queues", Some(CodingRule::After(Duration::ZERO))).await.is_err() {
         cluster.sleep_between_ms(200, 1000).await;

@@ -41,8 +41,7 @@ pub(crate) fn on_read(
     if server.with_replica(handle, version, |_| ()).is_some() {
         return;
     }
-    if server.stored_pieces().iter().any(|piece| (piece.name.handle, piece.name.version) == (handle, version))
-    {
+    if server.stored_pieces_of(handle).iter().any(|piece| piece.name.version == version) {
         return on_coded_read(cluster, exchange, handle, position);
     }
     // A fault can come between a reply and this check. If it has wiped the disk that was read, what is left on the

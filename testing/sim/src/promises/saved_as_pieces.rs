@@ -38,7 +38,7 @@ impl Found {
 fn find_durable(cluster: &Cluster, handle: Handle) -> (Found, usize) {
     let (mut found, mut servers) = (Found::default(), BTreeSet::new());
     for server in &cluster.servers {
-        for piece in server.stored_pieces().into_iter().filter(|it| it.name.handle == handle) {
+        for piece in server.stored_pieces_of(handle) {
             if piece.disk.with_durable(&piece.path, |file| found.add(piece.name, file)) == Some(true) {
                 servers.insert(server.name());
             }
