@@ -1942,3 +1942,11 @@ The story now also demands that the consumer committed nothing beyond the first 
 
 Seeds 712720 and 713859 failed `read_once` at `6b63f591`. A follower had a record from its second copy, a late disk then put the first copy back, and a scan up to that follower's cursor gave the second copy again.
 That is what the protocol says: such a read sees the file as the cursor's reader did, and `on_read_to_cursor` demands the same offsets. But the checker dated the scan from its own start, and so demanded the first copy too. It now dates it from the follower's start.
+
+**An independent check** read the change, without running it. The old date was wrong, since no read could meet both demands. The scan is now judged **as strictly** as its follower.
+It is **looser** than before in one way: it also gets that follower's excuse for a chunk that was provisional between the two starts.
+
+## The probe `three_clones`
+
+It ends by destroying the clones and bringing the originals back. In one run the file's next lease had gone to those same three clones, so the probe destroyed every copy of one record and then demanded it.
+The cluster rightly gave an error and an alarm. In that case the probe now stops one clone first, and waits for that record to be copied. Its demands are the same, and they held in a run that forced this placement.

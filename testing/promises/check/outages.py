@@ -156,6 +156,13 @@ def clone_a_lease(p, count):
     rc, got = records(c, "/f")
     what = f"{len(stranded.acked) + 1} records were acknowledged"
     p.limit(26, rc == 3 or is_complete(got, [stranded, other]), f"{case}. {what}, and cat exits {rc} with {len(got)}")
+
+    def is_beyond_clones():
+        chunk, = (chunk for chunk in c.json("locate", "/f")["chunks"] if chunk["index"] == other.sent[0][4] // c.chunk_size)
+        return set(chunk["replicas"]) - {clone.addr for clone in clones}
+    if not is_beyond_clones():  # Only the clones have the new lease's record, so they can't all go at once.
+        clones[0].stop()
+        assert until(is_beyond_clones, 60), "the new lease's chunk wasn't copied"
     c.kill(clones)
     attach([clone.name for clone in clones], "island")
     attach([node.name for node in originals], f"br{c.net}")
