@@ -1921,6 +1921,7 @@ Soon after it was written, its rot was moved to a server that is sure to have a 
 
 The story `a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_is_told_of_the_trim` assumed that an overtaken consumer commits nothing before it stops. That depends on how the leases' records happen to be interleaved.
 After a change of timing, the pool rightly committed 20 records before the first trimmed one, and with `allow_gaps` it then got the other 58 of 78. The story now demands that the two counts add up to exactly what is left. Its seed, workload and timing are unchanged.
+With that interleaving it no longer caught the mutant `pass-a-second-trim`. A new story, `a_consumer_is_told_of_a_second_trim_among_the_numbers_that_the_first_had_thinned`, arranges the order that the mutant needs, and catches it.
 
 **An independent check** read the change, without running it. The old assumption was wrong, and the story is **as strict** about the error and about missing or repeated records.
 It is **looser** in one way: it doesn't check that the committed records all come before the first trimmed one, so it would pass a consumer that crossed one gap in silence and stopped at the next.

@@ -1,6 +1,7 @@
 //! Consumers (T11) and pools (T12). The checker `commit_once` judges the first story.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -200,6 +201,44 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
             client.remove_consumer("c", path).await.unwrap();
             assert_eq!(count_to_the_end(open(&client, path, shared).await).await, Ok(left.records));
         }
+    });
+}
+
+#[test]
+fn a_consumer_is_told_of_a_second_trim_among_the_numbers_that_the_first_had_thinned() {
+    Story::on(Settings::plain(1 << 20)).after(3 * SECOND).as_operator().tell(async |cluster, client| {
+        let path = "/wide";
+        let file = QueueFile { path: path.to_owned(), id: client.open(path, true).await.unwrap().file };
+        client.set_width_limits(path, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+        let mut writers_by_chunk = BTreeMap::new();
+        while writers_by_chunk.len() < 3 {
+            assert!(cluster.world.now() < 60 * SECOND, "the file never became three leases wide");
+            let appender = cluster.client().appender(path).await.unwrap();
+            let offset = appender.append("early").await.unwrap().await.unwrap();
+            writers_by_chunk.insert(offset.0 >> 20, appender);
+        }
+        // Reading numbers all of those, so the next record, in the lowest chunk, gets the last number.
+        count_to_the_end(open(&client, path, false).await).await.unwrap();
+        client.remove_consumer("c", path).await.unwrap();
+        writers_by_chunk.values().next().unwrap().append("late").await.unwrap().await.unwrap();
+        for lease in Vec::from_iter(cluster.leaders_catalog().leases_of(file.id).map(|it| it.lease.id)) {
+            client.change(&FailOver { lease }).await.unwrap();
+        }
+        runtime::sleep(3 * SECOND).await;
+        let trim_through = async |nth| {
+            let until = protocol::Offset((writers_by_chunk.keys().nth(nth).unwrap() + 1) << 20);
+            cluster.release(&file, until);
+            let trim = client.prepare_trim(path, &Stop::Seek(until)).await.unwrap();
+            client.change(&trim).await.unwrap();
+            client.stat(path).await.unwrap().file.unwrap()
+        };
+
+        let first = trim_through(0).await;
+        let consumer = open(&client, path, false).await;
+        let second = trim_through(1).await;
+        assert!(0 < second.records && second.records < first.records, "{first:?}, {second:?}");
+        assert_eq!(second.numbers.unwrap().trimmed_below, first.numbers.unwrap().trimmed_below);
+        assert_eq!(count_to_the_end(consumer).await, Err(Error::Overtaken { name: "c".into() }));
     });
 }
 
