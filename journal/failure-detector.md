@@ -135,3 +135,7 @@ moves no lease: it has the leader ask the primary for the commit mark, as do its
 
 A lease that has been unused for a second sends keepalives only every five, until its next append or read, which sends one at
 once. Only the first secondary keeps watching the primary as before, since an append to a silent primary is seen by nobody.
+
+## Slow replies and a pause
+
+The detector's memory of slow replies decays during its own pause. A server with a slow disk therefore resumes with too short a timeout, and fences its leases. Commit `b1472032` stops the decay, with a unit test. It hasn't been run against the other stories of pauses, so it isn't in use.

@@ -59,6 +59,16 @@ impl Catalog {
         }
     }
 
+    /// The files that a snapshot was taken of.
+    pub fn snapshot_sources(&self, id: FileId) -> impl Iterator<Item = FileId> {
+        self.pins.of_snapshot(id).map(|(_, pin)| pin.source)
+    }
+
+    /// Every file that is made later has a higher id.
+    pub fn last_file_id(&self) -> FileId {
+        self.head.last_file
+    }
+
     pub(crate) fn create_snapshot(&mut self, request: &CreateSnapshot) -> Result<Answer, Refusal> {
         let id = self.head.last_file + 1;
         let pins = self

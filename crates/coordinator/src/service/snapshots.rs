@@ -1,5 +1,6 @@
 //! Taking, listing, opening and removing users' snapshots (T13).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -19,35 +20,70 @@ use super::changes::nonce_reused;
 use super::previews::PRIMARIES_ASKED_AT_ONCE;
 use crate::catalog::{Answer, Catalog, Command};
 
+/// The files whose acknowledged records have been numbered since a snapshot was asked for.
+struct AwaitedFiles {
+    files: BTreeSet<FileId>,
+    /// Any later file was made since then, so the snapshot is owed none of its records.
+    newest_owed: FileId,
+}
+
+impl AwaitedFiles {
+    fn lack(&self, file: FileId) -> bool {
+        file <= self.newest_owed && !self.files.contains(&file)
+    }
+}
+
 impl Leader {
     pub async fn create_snapshot(
         self: Arc<Self>,
         request: CreateSnapshot,
         token: Option<TokenId>,
     ) -> Result<SnapshotInfo, Refusal> {
-        if self.answer_to(request.nonce).is_none() {
-            // The log entry gives any refusal again, and remembers it for a late copy of the request (S22).
-            let files = self.read(Catalog::clone).files_for_snapshot(&request).unwrap_or_default();
-            let (deadline, turns) = (runtime::now() + CREATE_WAIT, Semaphore::new(PRIMARIES_ASKED_AT_ONCE));
-            try_join_all(files.into_iter().map(|file| self.number_all_acknowledged(file, &turns, deadline)))
-                .await?;
-        }
+        let is_first_try = self.answer_to(request.nonce).is_none();
+        let awaited = if is_first_try { Some(self.await_files(&request).await?) } else { None };
+        let path = request.path.clone();
         let Answer::File(id) =
             self.propose_once(request.nonce, Command::CreateSnapshot(request).by(token)).await?
         else {
             return Err(nonce_reused());
         };
+        if awaited.is_some_and(|it| self.read(Catalog::clone).snapshot_sources(id).any(|file| it.lack(file)))
+        {
+            let why = format!(
+                "no snapshot was taken, since a file was moved into {path} at that moment; try again"
+            );
+            self.remove_snapshot(RemoveSnapshot { added: Added, path, id }).await?;
+            return Err(Refusal::Invalid(why));
+        }
         let removed = || Refusal::Invalid("the snapshot was taken, and has already been removed".to_owned());
         self.read(Catalog::clone).snapshot_info(id).ok_or_else(removed)
     }
 
-    /// Waits until each record that the file's leases have committed by now is in a run.
+    /// Waits for the records of each file of the snapshot, including those that are moved in or undeleted meanwhile.
+    async fn await_files(self: &Arc<Self>, request: &CreateSnapshot) -> Result<AwaitedFiles, Refusal> {
+        let mut awaited =
+            AwaitedFiles { files: BTreeSet::new(), newest_owed: self.read(Catalog::last_file_id) };
+        let (deadline, turns) = (runtime::now() + CREATE_WAIT, Semaphore::new(PRIMARIES_ASKED_AT_ONCE));
+        loop {
+            // The log entry gives any refusal again, and remembers it for a late copy of the request (S22).
+            let mut files = self.read(Catalog::clone).files_for_snapshot(request).unwrap_or_default();
+            files.retain(|file| awaited.lack(*file));
+            if files.is_empty() {
+                return Ok(awaited);
+            }
+            let waits = files.into_iter().map(|file| self.number_all_acknowledged(file, &turns, deadline));
+            awaited.files.extend(try_join_all(waits).await?.into_iter().flatten());
+        }
+    }
+
+    /// Waits until each record that the file's leases have committed by now is in a run. It gives the file, unless that has been
+    /// removed meanwhile.
     async fn number_all_acknowledged(
         self: &Arc<Self>,
         file: FileId,
         turns: &Semaphore,
         deadline: Instant,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<FileId>, Refusal> {
         let version = self.read(|catalog| catalog.file(file).map(|it| it.version)).unwrap_or_default();
         let mut wanted = AwaitNumbered { added: Added, file, version, marks: Vec::new() };
         while runtime::now() < deadline {
@@ -59,8 +95,8 @@ impl Leader {
             }
             match self.await_numbers(file, |catalog| catalog.end_if_numbered(&wanted)).await {
                 Ok(None) => {}
-                // A file that has been removed meanwhile won't be in the snapshot.
-                Ok(Some(_)) | Err(Refusal::Removed) => return Ok(()),
+                Ok(Some(_)) => return Ok(Some(file)),
+                Err(Refusal::Removed) => return Ok(None),
                 Err(refusal) => return Err(refusal),
             }
         }

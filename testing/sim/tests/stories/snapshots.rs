@@ -97,6 +97,26 @@ fn no_snapshot_is_taken_while_acknowledged_records_are_in_a_skipped_lease() {
 }
 
 #[test]
+fn a_file_that_is_moved_in_while_a_snapshot_waits_has_its_acknowledged_records() {
+    usual().tell(async |cluster, client| {
+        let (_, replicas) = append_unreported(cluster, &client).await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        heal_and_lose_heartbeats(cluster);
+        let appender = client.appender("/both/busy").await.unwrap();
+        appender.append("a").await.unwrap().await.unwrap();
+        let moving = async {
+            sleep(SECOND / 50).await;
+            client.rename(PATH, "/both/moved", false).await.unwrap();
+            sleep(2 * SECOND).await;
+            replicas.iter().for_each(|replica| replica.restart());
+        };
+        futures::join!(client.create_snapshot("/both", "nightly"), moving).0.unwrap();
+        assert_eq!(read_snapshot(&client, "/both/moved").await.unwrap(), ALPHABET);
+        client.rename("/both/moved", PATH, false).await.unwrap();
+    });
+}
+
+#[test]
 fn a_snapshot_of_many_open_files_takes_about_a_heartbeat_and_ends_no_lease() {
     usual().tell(async |cluster, client| {
         client.make_directory("/many/0").await.unwrap();
