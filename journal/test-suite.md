@@ -70,6 +70,9 @@ The figures below are CPU times on a busy machine, one run each, or estimates fr
 | Procedural macros aren't optimised. `package."*"` had overridden cargo's default for them | Up to 300 CPU-seconds in each of four builds |
 | The simulator uses mimalloc | The system's allocator was about a tenth of a seed's profile |
 
+With all of these, one run took 27:00 on a machine that had other work: the common build ended at 6:11, and `e2e` took the rest. That run
+was given the previous release's binary and an installed virtual environment, which a fresh clone must make too.
+
 The lanes' shares, and the number of clusters that run at once, did not change. Compilers now run beside the first clusters, on other cores.
 
 These were not taken:
