@@ -290,6 +290,38 @@ fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_un
 }
 
 #[test]
+fn a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("ab")).await, at(0));
+        let options = ReadOptions { follow: true, ..ReadOptions::default() };
+        let mut follower = client.reader(PATH, options.clone()).await.unwrap();
+        for letter in *b"ab" {
+            assert_eq!(follower.next().await.unwrap().unwrap().data[0], letter);
+        }
+        let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
+
+        // Nobody can copy from the last replica, so the seal stays provisional, and its chunk can't be folded.
+        let [primary, near, far] = replicas(cluster);
+        [primary, far].iter().for_each(|it| it.stop(Stop::PowerCut));
+        let network = cluster.world.network();
+        cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &near.machine));
+        crate::kafka_topics::write_each(&client, PATH, "X").await;
+        assert_eq!(follower.next().await.unwrap().unwrap().data[0], b'X');
+        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
+        for text in ["ab", "c"] {
+            other.produce(batch(text)).await.unwrap();
+        }
+        assert_eq!(read(&client).await, ("Xabc".to_owned(), None));
+
+        let from = Start::Cursor(follower.cursor());
+        let resumed = client.reader(PATH, ReadOptions { from, ..options }).await.unwrap();
+        for (which, mut reader) in [("first", follower), ("resumed", resumed)] {
+            assert_eq!(reader.next().await.unwrap().unwrap().data[0], b'c', "the {which} reader");
+        }
+    });
+}
+
+#[test]
 fn producers_share_a_wide_file_and_each_is_told_its_numbers() {
     tell(async |cluster, client, [mut gateway, mut consumer]| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 4, max: 4 })).await.unwrap();

@@ -332,10 +332,12 @@ impl DuplicateFilter {
     }
 
     /// Whether the frame's first record is a Kafka producer's, and has been passed before. It is stored again, with no mark, only
-    /// if a seal has cut its first copy (K3), so no look-back could add to what the filter remembers.
+    /// if a seal has cut its first copy (K3) or its producer has been forgotten (K4). It has no bound for a look-back, so this
+    /// goes by what the filter and the cursor remember.
     pub(super) fn is_kafka_retry(&self, &Header { pack, writer, sequence, .. }: &Header) -> bool {
         pack.is_some_and(|pack| pack.is_kafka)
             && (self.provisional_deliveries.contains(writer, sequence)
+                || self.recent_writers.was_delivered(writer, sequence) == Some(true)
                 || self.writers.get(&writer).is_some_and(|it| it.seen.contains(sequence)))
     }
 
