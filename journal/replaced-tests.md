@@ -1845,6 +1845,15 @@ The excuse now also demands what that check found lacking. No batch may span the
 So a pool that skips the record in silence fails again. The original rule can't come back, since it fails a pool whose user chose to pass the trimmed record.
 An independent check read this step, without running it, and finds it **stricter**, since every condition of the earlier excuse remains. A worker that fails or times out still counts as allowing gaps for the rest of its run.
 
+## A pool's range that holds only a second copy
+
+Seed 799 failed `commit_once` in the case that the section above excuses. A resent record had the numbers 12 and 15. One worker claimed 9 to 12, and never committed them.
+A worker then claimed 15 alone, rightly dropped that second copy, and committed at 3.9 s, while the first copy was still stored. A later trim took the first copy. The pool stopped with `Overtaken`, and passed number 12 only once it was run with gaps allowed.
+
+The checker learnt when a copy was dropped only from the batches that the workload was given. But a client commits a range with nothing to deliver by itself, so no batch had number 15.
+The checker now also takes claims and their commits from the wiretap. A committed claim on the second copy counts if it was asked for before the trim, and only if every committed claim on the first copy was granted while a worker allowed gaps.
+Every other condition remains. So the rule is the same, though the code excuses this one more kind of run. The product, the seed, the workload and the timing are unchanged.
+
 ## Repeats of Kafka's batches below a trim
 
 `never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before.

@@ -1,14 +1,20 @@
 //! A consumer misses no record, none that it has committed comes again, and only one client commits each (T11, T12).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use client::{Batch, Error, Record};
-use protocol::{FileId, Offset, RecordNumber};
+use protocol::messages::consumers::{ClaimRange, CommitRange};
+use protocol::{FileId, Nonce, Offset, RecordNumber};
 
 use super::{Contents, read_once};
 use crate::Cluster;
 use crate::history::RecordId;
+use crate::wiretap::Exchange;
+
+/// The name that the workload's workers share.
+pub(crate) const POOL: &str = "pool";
 
 /// One name on one file.
 pub(crate) type ConsumerKey = (FileId, &'static str);
@@ -23,6 +29,8 @@ pub(crate) struct ConsumerHistory {
     /// When the latest lone consumer to have been opened began its opening.
     last_opening: Duration,
     batches: Vec<SeenBatch>,
+    /// A pool's claims, from the wiretap. A client commits a range with no record to deliver by itself, so no batch shows it.
+    claims: Vec<SeenClaim>,
     /// How many clients that asked to go on past trimmed records may still be running. The others are told of them, and stop.
     allowing_gaps: u32,
     /// How much of the file an operator had asked to trim when the last such client finished.
@@ -30,11 +38,20 @@ pub(crate) struct ConsumerHistory {
 }
 
 struct SeenBatch {
-    numbers: std::ops::Range<RecordNumber>,
+    numbers: Range<RecordNumber>,
     asked: Duration,
     offsets: Vec<Offset>,
     /// It may lack trimmed records below this, since its client allowed gaps.
     gaps_allowed_below: Offset,
+}
+
+struct SeenClaim {
+    nonce: Nonce,
+    numbers: Range<RecordNumber>,
+    asked: Duration,
+    /// Some client that allowed gaps was running when it was granted.
+    may_allow_gaps: bool,
+    is_committed: bool,
 }
 
 fn id_of(record: &Record) -> RecordId {
@@ -68,6 +85,34 @@ pub(crate) fn on_opening(cluster: &Cluster, key: ConsumerKey, began: Duration, i
             history.last_opening = history.last_opening.max(began);
         }
     });
+}
+
+pub(super) fn on_claim(
+    cluster: &Cluster,
+    exchange: &Exchange,
+    request: &ClaimRange,
+    numbers: Range<RecordNumber>,
+) {
+    if let Some(history) = cluster.history.borrow_mut().consumers.get_mut(&(request.consumer.file, POOL)) {
+        history.claims.push(SeenClaim {
+            nonce: request.claim,
+            numbers,
+            asked: exchange.asked_at,
+            may_allow_gaps: history.allowing_gaps > 0,
+            is_committed: false,
+        });
+    }
+}
+
+pub(super) fn on_range_committed(cluster: &Cluster, request: &CommitRange) {
+    if let Some(history) = cluster.history.borrow_mut().consumers.get_mut(&(request.consumer.file, POOL))
+        && let Some(claim) = history
+            .claims
+            .iter_mut()
+            .rfind(|it| Some(it.nonce) == request.claim && it.numbers == request.numbers)
+    {
+        claim.is_committed = true;
+    }
 }
 
 /// Judges a batch whose consumer was opened, or whose worker asked for it, no earlier than `asked`.
@@ -169,10 +214,14 @@ fn was_left_to_a_trimmed_range(
     let file = &wire_state.files[&file];
     let trimmed_at = file.starts.range(first_end..).map(|(_, shown_at)| *shown_at).min();
     let Some((trimmed_at, number)) = trimmed_at.zip(file.numbers.number_of(offset)) else { return false };
-    let was_dropped_in_time =
-        history.batches.iter().any(|it| it.numbers.contains(&number) && it.asked <= trimmed_at);
-    let was_gap_allowed = history.allowing_gaps > 0 || first < history.gaps_allowed_below;
     let first_number = file.numbers.number_of(first);
+    let commits_of =
+        |number| history.claims.iter().filter(move |it| it.is_committed && it.numbers.contains(&number));
+    let was_dropped_without_a_batch = commits_of(number).any(|it| it.asked <= trimmed_at)
+        && first_number.is_some_and(|number| commits_of(number).all(|it| it.may_allow_gaps));
+    let was_dropped_in_time = was_dropped_without_a_batch
+        || history.batches.iter().any(|it| it.numbers.contains(&number) && it.asked <= trimmed_at);
+    let was_gap_allowed = history.allowing_gaps > 0 || first < history.gaps_allowed_below;
     let hid_first_copy = |batch: &SeenBatch| {
         first_number.is_some_and(|number| batch.numbers.contains(&number))
             && !batch.offsets.contains(&first)

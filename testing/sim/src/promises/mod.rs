@@ -48,6 +48,7 @@ use protocol::Offset;
 use protocol::frame::Header;
 use protocol::messages::amendments::ListAmendments;
 use protocol::messages::chunkserver_control::{Adopt, Discard};
+use protocol::messages::consumers::{ClaimRange, Claimed, CommitRange};
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;
@@ -95,6 +96,10 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
         read_once::on_amendments(cluster, request.file, amendments);
     } else if let Some((relayed, amendments)) = exchange.granted::<Relayed<ListAmendments>>() {
         read_once::on_amendments(cluster, relayed.request.file, amendments);
+    } else if let Some((request, Claimed::Range(numbers))) = exchange.granted::<ClaimRange>() {
+        commit_once::on_claim(cluster, exchange, &request, numbers);
+    } else if let Some((request, ())) = exchange.granted::<CommitRange>() {
+        commit_once::on_range_committed(cluster, &request);
     } else if let Some((adopt, true)) = exchange.granted::<Adopt>() {
         same_bytes::on_adoption(cluster, exchange, &adopt);
     } else if let Some((discard, ())) = exchange.granted::<Discard>() {

@@ -13,7 +13,7 @@ use crate::promises::{Contents, commit_once};
 use crate::{Cluster, QueueFile};
 
 fn name_of(is_shared: bool) -> &'static str {
-    if is_shared { "pool" } else { "single" }
+    if is_shared { commit_once::POOL } else { "single" }
 }
 
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
