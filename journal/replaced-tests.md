@@ -1854,6 +1854,9 @@ The checker learnt when a copy was dropped only from the batches that the worklo
 The checker now also takes claims and their commits from the wiretap. A committed claim on the second copy counts if it was asked for before the trim, and only if every committed claim on the first copy was granted while a worker allowed gaps.
 Every other condition remains. So the rule is the same, though the code excuses this one more kind of run. The product, the seed, the workload and the timing are unchanged.
 
+An independent check read this change, without running it, and finds the rule **as strict**, though the code accepts more runs. The new evidence has the same deadline as a batch, and also needs a commit. The other three conditions still bind.
+The new condition on the first copy is weaker than it sounds: it holds if no committed claim on that copy was seen, and it asks whether any worker allowed gaps, rather than the one that claimed. The older excuse has no such condition at all.
+
 ## Repeats of Kafka's batches below a trim
 
 `never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before.
