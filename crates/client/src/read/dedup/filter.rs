@@ -283,6 +283,7 @@ impl DuplicateFilter {
     pub fn classify(&mut self, offset: Offset, header: &Header) -> Classification {
         assert!(header.kind == Kind::Record || header.records() <= 1, "resent records are classified singly");
         let is_kafka_retry = self.is_kafka_retry(header);
+        let is_late_kafka_batch = self.is_late_kafka_batch(header);
         let history = self.writers.entry(header.writer).or_default();
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
@@ -314,6 +315,7 @@ impl DuplicateFilter {
                 }
             }
             _ if is_kafka_retry => Classification::Duplicate,
+            _ if is_late_kafka_batch && self.repeats != Repeats::Allowed => return Classification::Late,
             // Only a record's first send isn't marked as resent, so any other frame is a first copy.
             _ => Classification::First,
         };
@@ -339,6 +341,12 @@ impl DuplicateFilter {
             && (self.provisional_deliveries.contains(writer, sequence)
                 || self.recent_writers.was_delivered(writer, sequence) == Some(true)
                 || self.writers.get(&writer).is_some_and(|it| it.seen.contains(sequence)))
+    }
+
+    /// Whether the frame is a Kafka producer's, of which a later record was delivered from a provisional chunk. A second seal
+    /// can cut that record along with earlier ones from before the reader's start, and their retries have no mark (K3).
+    fn is_late_kafka_batch(&self, &Header { pack, writer, sequence, .. }: &Header) -> bool {
+        pack.is_some_and(|pack| pack.is_kafka) && self.provisional_deliveries.newest(writer) > Some(sequence)
     }
 
     /// Whether a record can be delivered unchecked: the reader keeps no order, or has delivered no later record of its

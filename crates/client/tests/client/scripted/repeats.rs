@@ -539,3 +539,18 @@ fn a_cursor_repeats_nothing_in_silence_after_a_loss_of_history_is_accepted() {
         assert_eq!(cluster.read(from).await, [5]);
     });
 }
+
+/// A reader begins at record 1, in a provisional chunk. A second seal cuts records 0 and 1, and their producer retries.
+#[test]
+fn a_kafka_batch_that_was_cut_before_the_readers_start_never_follows_a_later_one() {
+    use protocol::frame::{Codec, Pack};
+    let pack = Some(Pack { codec: Codec::None, records: 1, appended_bytes: 1, is_kafka: true });
+    let batch = |sequence| Header { pack, ..Header::record(WriterId(7), Sequence(sequence), b"x") };
+    let mut filter = DuplicateFilter::new(Offset(100), 1000);
+    assert_eq!(filter.classify(Offset(100), &batch(1)), Classification::First);
+    filter.handle_delivery(Offset(100), &batch(1), true, protocol::ChunkSize::DEFAULT);
+
+    assert_eq!(filter.classify(Offset(1000), &batch(0)), Classification::Late);
+    assert_eq!(filter.classify(Offset(1100), &batch(1)), Classification::Duplicate);
+    assert_eq!(filter.classify(Offset(1200), &batch(2)), Classification::First);
+}
