@@ -218,6 +218,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H190](H190-erasing-panicked-a-full-disk.md) | Fixed | Erasing a segment could panic the server of a full disk |
 | [H191](H191-a-moved-volume-taken-for-a-copy.md) | Fixed | A volume that moved with its address was taken for a copy |
 | [H230](H230-a-refused-record-leaves-its-file.md) | Open | With small chunks, a first record that is too large leaves an empty file |
+| [H270](H270-a-reader-inside-a-void.md) | Fixed | A reader that had stopped between two frames could never go on once one void replaced both |
 | [H231](H231-a-spinning-disk-taken-for-flash.md) | Fixed | A spinning disk can be taken for flash |
 | [H210](H210-a-copy-whose-reply-was-lost.md) | Fixed | A seal waited for a frame that an unlisted copy had |
 | [H180](H180-a-server-that-boots-and-dies.md) | **Partly open** | A server that booted after a power cut and died again left its files waiting for an operator |

@@ -196,6 +196,7 @@ impl FileScanner {
             read_ahead: self.read_ahead.clone(),
             lease_floor: self.merge.entered_at(),
             stops_at: self.source.given_up.within(from.offset..until),
+            stops_in_void: !self.source.given_up.is_empty(),
         };
         LeaseStream::with_options(locator, self.source.boundary_at_or_before(from)..until, options)
     }

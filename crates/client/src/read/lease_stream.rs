@@ -34,6 +34,9 @@ pub struct LeaseStream {
     finality: Finality,
     has_passed_void: bool,
     stops_at: OffsetSet,
+    stops_in_void: bool,
+    /// The void that `until` is in the middle of, once it has been decoded.
+    void_at_end: Option<Range<Offset>>,
     /// The void or the gap that it has stopped at.
     lost: Option<Range<Offset>>,
     lease_floor: Offset,
@@ -49,6 +52,8 @@ pub struct StreamOptions {
     pub lease_floor: Offset,
     /// The stream doesn't pass a void that covers one of these offsets, or a lease's lost end at one.
     pub stops_at: OffsetSet,
+    /// Nor does it leave a void that it turns out to be in the middle of.
+    pub stops_in_void: bool,
 }
 
 /// Some consecutive frames of one chunk. There are none if the stream only crossed a gap.
@@ -84,6 +89,8 @@ impl LeaseStream {
             finality: Finality::Final,
             has_passed_void: false,
             stops_at: options.stops_at,
+            stops_in_void: options.stops_in_void,
+            void_at_end: None,
             lost: None,
             lease_floor: options.lease_floor,
             last_decoded: None,
@@ -142,11 +149,40 @@ impl LeaseStream {
                 Ok(_) => {}
                 Err(error) => {
                     self.drop_plan();
-                    self.locator.handle_failure(error).await?;
+                    match self.enclosing_void(&error).await {
+                        Some(void) if self.stops_in_void => self.lost = Some(void),
+                        Some(void) => {
+                            self.skip_to(void.end);
+                            self.pass_void(void);
+                            return Ok(Some(self.empty_stretch()));
+                        }
+                        None => self.locator.handle_failure(error).await?,
+                    }
                 }
             }
         }
         Ok(None)
+    }
+
+    /// One void may have replaced several frames since the reader stopped between two of them. Its position then looks like
+    /// damage to every replica, so this reads up to it from the chunk's first void.
+    async fn enclosing_void(&mut self, error: &Error) -> Option<Range<Offset>> {
+        let source = self.locator.source();
+        let chunk_start = source.chunk_size.start_of(source.chunk_size.index_of(self.at));
+        let first_void = source.voids.within(chunk_start..self.at).ranges().first()?.start;
+        if *error != (Error::Damaged { offset: self.at }) {
+            return None;
+        }
+        let mut probe = Self::new(source, ReadMode::Snapshot, first_void, self.at);
+        while probe.at < probe.until {
+            probe.step().await.ok()?;
+        }
+        probe.void_at_end
+    }
+
+    fn pass_void(&mut self, void: Range<Offset>) {
+        self.has_passed_void = true;
+        self.locator.handle_void(void);
     }
 
     /// Discards the plan and its fetches. Once one part of a layout has proved stale, none of the rest is trusted.
@@ -229,6 +265,7 @@ impl LeaseStream {
             (_, Some((lease, end))) if lease != handle.lease.version => self.lease_floor = end,
             _ => {}
         }
+        let (is_padded, is_mid_frame) = (decoder.is_padded(), decoder.is_mid_frame());
         for void in decoder.take_voids() {
             if let Some(lost) = &mut self.lost {
                 lost.end = if lost.end == void.start { void.end } else { lost.end };
@@ -238,13 +275,15 @@ impl LeaseStream {
                 self.lost = Some(void);
                 continue;
             }
-            self.has_passed_void = true;
-            self.locator.handle_void(void);
+            if void.start < self.until && self.until < void.end {
+                self.void_at_end = Some(void.clone());
+            }
+            self.pass_void(void);
         }
-        if decoder.is_padded() {
+        if is_padded {
             self.chunks.handle_pad(handle);
             return true;
         }
-        verified && is_whole && (extent.ending == ExtentEnd::Unaligned || !decoder.is_mid_frame())
+        verified && is_whole && (extent.ending == ExtentEnd::Unaligned || !is_mid_frame)
     }
 }

@@ -114,6 +114,7 @@ impl Client {
             open_when_split: Default::default(),
             hidden: Default::default(),
             given_up: Default::default(),
+            voids: Default::default(),
             lost_ends: Default::default(),
             retried: Default::default(),
             known_amendment: None,

@@ -129,6 +129,7 @@ impl Pipeline {
             self.amended = amendments::last_version(&self.amendments);
         }
         self.source.hidden = self.hidden_offsets(&cursor);
+        self.source.voids = self.losses(AmendmentKind::GivenUp);
         self.source.given_up = self.stops(AmendmentKind::GivenUp);
         self.source.lost_ends = self.stops(AmendmentKind::LostEnd);
         self.source.retried = RetriedBatches::new(&self.amendments);
@@ -165,9 +166,12 @@ impl Pipeline {
 
     /// The offsets of the losses of this kind that the reader is to stop at.
     fn stops(&self, kind: AmendmentKind) -> OffsetSet {
+        if self.query.options.allow_repeats { OffsetSet::default() } else { self.losses(kind) }
+    }
+
+    fn losses(&self, kind: AmendmentKind) -> OffsetSet {
         let mut offsets = OffsetSet::default();
-        let stops = |it: &&Amendment| it.kind == kind && !self.query.options.allow_repeats;
-        self.amendments.iter().filter(stops).for_each(|it| offsets.insert(it.offsets.clone()));
+        self.amendments.iter().filter(|it| it.kind == kind).for_each(|it| offsets.insert(it.offsets.clone()));
         offsets
     }
 

@@ -35,6 +35,8 @@ pub struct SourceFile {
     pub hidden: OffsetSet,
     /// The offsets of the acknowledged records that were given up on, and that the reader is to stop at.
     pub given_up: OffsetSet,
+    /// Where each frame that was given up on began, whether or not the reader stops there.
+    pub voids: OffsetSet,
     /// The offsets at which a lease may end only because its disks were old images.
     pub lost_ends: OffsetSet,
     pub retried: RetriedBatches,

@@ -2,9 +2,11 @@
 
 use std::rc::Rc;
 
-use protocol::Handle;
+use client::{Error, ReadOptions, Start};
+use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::GetRepairInfo;
+use protocol::{Handle, Offset};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Story};
 
@@ -136,6 +138,37 @@ fn giving_up_on_one_rotten_frame_gives_up_on_no_other() {
         client.change(&first.give_up()).await.unwrap_err();
         give_up_as_the_alarm_says(&client).await;
         expect_what_is_left(&client, &ALPHABET.replace("cd", "")).await;
+    });
+}
+
+#[test]
+fn a_cursor_between_two_frames_that_one_void_has_replaced_stops_there_or_goes_on() {
+    usual().tell(async |cluster, client| {
+        let (chunk, replicas) = append_unreported(cluster, &client).await;
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        for _ in "abc".chars() {
+            reader.next().await.unwrap();
+        }
+        while_down(&replicas, || {
+            let replica = replicas[0].stored_replica(chunk).unwrap();
+            // With neither header, nothing shows where "c" ends and "d" begins.
+            for frame in [2, 3] {
+                (0..HEADER_BYTES).for_each(|byte| replica.rot(frame * FRAME_BYTES + byte));
+            }
+            replica.disk.evict();
+            replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
+        });
+        heal_and_give_up(cluster, &client).await;
+        expect_what_is_left(&client, &ALPHABET.replace("cd", "")).await;
+
+        let resumed = ReadOptions { from: Start::Cursor(reader.cursor()), ..ReadOptions::default() };
+        let [from, to] = [2, 4].map(|frame| Offset((frame * FRAME_BYTES) as u64));
+        assert_eq!(
+            read_with(&client, resumed.clone()).await,
+            (String::new(), Some(Error::Lost { from, to }))
+        );
+        let past_losses = ReadOptions { allow_repeats: true, ..resumed };
+        assert_eq!(read_with(&client, past_losses).await, (ALPHABET[4..].to_owned(), None));
     });
 }
 

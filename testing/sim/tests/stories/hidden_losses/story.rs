@@ -41,7 +41,7 @@ pub async fn read(client: &Client) -> (String, Option<String>) {
     (letters, error.map(|error| error.to_string()))
 }
 
-async fn read_with(client: &Client, options: ReadOptions) -> (String, Option<client::Error>) {
+pub async fn read_with(client: &Client, options: ReadOptions) -> (String, Option<client::Error>) {
     let mut reader = client.reader(PATH, options).await.unwrap();
     let mut letters = String::new();
     loop {
