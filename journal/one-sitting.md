@@ -34,3 +34,14 @@ Kafka keeps segments of 64 MiB, since it syncs each one that it closes.
 - **A ladder of minutes doesn't fit either.** A round has two minutes for this build, two for BookKeeper and one for 0.1.0, which needs a minute to begin draining. The next round moves up one rate if all were held, and down one if none was.
 - We considered climbing in short steps and then confirming the best for a minute. Short steps overestimate, so the number of minutes would have been unknown, and each would have begun with an overload's backlog.
 - **The baseline can't run the same workload.** Its benchmark has no followers or retention, and today's client can't speak to it. It only appends, and reads everything back afterwards, which favours it.
+
+## What the sitting showed
+
+[The report](../docs/performance.md) and [its data](../docs/performance.csv) have the figures. The sitting took 48 minutes after its builds, and was stopped after the first round of text, Kafka's tools and the peers' bursts. No run failed its check.
+
+- **Our headline fell from 160 MB/s to 90.** The 160 came from windows of 20 s, of an earlier build on another VM. Here 120 MB/s had a p99 of 9 ms while the logs grew, and 70 to 94 ms in each of three minutes of cleaning. That build didn't run here, so a regression since then isn't ruled out.
+- **Short steps flattered BookKeeper too.** After 14 ms at 160 MB/s in the trial above, it missed at 90 over a minute. Its settings were chosen on short steps, so better ones may exist. Its one minute at 65 MB/s counts although its space was still growing.
+- **We guessed the first rates too high.** The first round began at 120 MB/s, where neither held. So 90 MB/s has two minutes of ours, and 65 has one of BookKeeper's. And 0.1.0's single minute at 90 had 55 ms against our worse 48, so our lead over it is slight.
+- The host was short of CPU around our first two ladders. The VM's CPUs waited 138 and 91 s in those four minutes, against 1 to 29 s for the other ladders. But the third had only 1 s, and also missed at 120.
+- **The minute of text was wasted,** in the way foreseen above. It took the best short step, 1,100 MB/s, which was also about the most that the machine could do. A minute at 720 would have tested the targets of three times the incompressible rate and twice Kafka's.
+- The gateway took 244 MB/s from Kafka's producers, where [an earlier build](performance-during-0.2.0.md#kafkas-own-tools) took 412 to 585. One run of 4 s can't tell a slow spell of the disk from a regression.
