@@ -71,10 +71,29 @@ impl Cluster {
         old.iter().for_each(|(images, node)| node.restore(images));
         away.iter().for_each(|node| node.restart());
         cut_power(&any_minority());
-        cut_power(&present[..random.below(present.len().min(WITNESSES))]);
+        let (doomed, returning) = present.split_at(random.below(present.len().min(WITNESSES)));
+        cut_power(&self.without_last_witness(doomed, returning));
         // A witness that took longer to boot than the check waits wouldn't count as running.
         servers.iter().for_each(|server| server.restart());
         futures::join!(self.boot(members, Duration::from_secs(10)), self.question(client, &confirmed));
+    }
+
+    /// Spares one of `doomed` if the last change has no other witnesses, but only if the leader waited its full time for more.
+    /// A leader that settles for too few any sooner gets no such help.
+    fn without_last_witness(&self, doomed: &[Rc<Node>], returning: &[Rc<Node>]) -> Vec<Rc<Node>> {
+        let wire_state = self.wire_state.borrow();
+        let (change, witnessed) = (&wire_state.last_mkdir, &wire_state.witnessed);
+        let asked_at = |node: &Rc<Node>| witnessed.get(node.name()).filter(|at| change.contains(*at));
+        let mut doomed = doomed.to_vec();
+        if change.end.saturating_sub(change.start) >= self.settings.coordinator.notify_timeout
+            && returning.iter().all(|node| asked_at(node).is_none())
+            && let Some((_, index)) =
+                doomed.iter().enumerate().filter_map(|(index, node)| Some((asked_at(node)?, index))).max()
+        {
+            let spared = doomed.remove(index);
+            tracing::info!(?change, ?witnessed, "{} returns as the only witness", spared.name());
+        }
+        doomed
     }
 
     /// An error will do, and so will the right answer.
