@@ -1963,3 +1963,15 @@ It is **looser** than before in one way: it also gets that follower's excuse for
 
 It ends by destroying the clones and bringing the originals back. In one run the file's next lease had gone to those same three clones, so the probe destroyed every copy of one record and then demanded it.
 The cluster rightly gave an error and an alarm. In that case the probe now stops one clone first, and waits for that record to be copied. Its demands are the same, and they held in a run that forced this placement.
+
+**An independent check** read the change, without running it. The old probe was wrong, since it demanded a record whose every copy it had destroyed. The mended one is **as strict**: its demands and their time limits are the same, and other placements meet the same faults.
+In that one placement the clones no longer die together, and the probe also demands a copy within 60 s. A miss of that would show as an error of the probe, and not as a broken promise.
+
+## A rollback that left no witness running
+
+Seed 900818 failed `one_history` at `9a9aa38e`. The fault `run_on_old_images` means to bring back one witness of each change, and left up to three servers down because it took four to have witnessed it.
+But S19 promises four "or all that answer in time". Here the change came 0.1 s after an election. The wiretap shows that only server0 and server2 witnessed it, and that the leader confirmed it after 188 ms, having waited its 177 ms for the others.
+The fault then left server0, server1 and server2 down. With no witness running, the loss went unnoticed, which is the stated limit of promise 75.
+
+The fault now brings back one of those servers if the wiretap shows that no other witness returns, and only if the leader took at least `notify_timeout` over the change. A leader that settles for too few any sooner fails as before.
+The demand and the random draws that choose the servers are the same, and other runs don't change. The seed now passes with server2 as its only witness. This change has had no independent check yet.
