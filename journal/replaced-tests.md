@@ -1974,4 +1974,7 @@ But S19 promises four "or all that answer in time". Here the change came 0.1 s a
 The fault then left server0, server1 and server2 down. With no witness running, the loss went unnoticed, which is the stated limit of promise 75.
 
 The fault now brings back one of those servers if the wiretap shows that no other witness returns, and only if the leader took at least `notify_timeout` over the change. A leader that settles for too few any sooner fails as before.
-The demand and the random draws that choose the servers are the same, and other runs don't change. The seed now passes with server2 as its only witness. This change has had no independent check yet.
+The demand and the random draws that choose the servers are the same, and other runs don't change. The seed now passes with server2 as its only witness.
+
+**An independent check** read the change, without running it. The old fault went beyond the stated limit of promise 75, and the new one is **as strict** as S19.
+It is **a milder fault** in that one case. It times the whole change, so it would also spare a leader that was slow for another reason and then settled early.

@@ -7,6 +7,8 @@ BREAKS = {
     "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H60": [14, 15], "H63": [67], "H126": [15],
     "H180": [67], "H230": [126], "X10": [89], "X11": [89],
 }
+# Wrong answers that have no name and no probe, by words from their entries in the known issues.
+UNNAMED = {"the producer is forgotten": 101, "the snapshot stays": 97}
 
 
 def open_bugs():
@@ -16,7 +18,9 @@ def open_bugs():
 
 
 def against(promise):
-    return [bug for bug in open_bugs() if promise in BREAKS.get(bug, [])]
+    text = (ROOT / "docs/known-issues.md").read_text()
+    unnamed = [f'"{words}"' for words, broken in UNNAMED.items() if broken == promise and words in text]
+    return [bug for bug in open_bugs() if promise in BREAKS.get(bug, [])] + unnamed
 
 
 def is_named(promise):
