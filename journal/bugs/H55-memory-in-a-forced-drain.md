@@ -88,3 +88,10 @@ Doing so always would cost a tenth more CPU, as the table above shows. Smaller r
 | Before, six other runs | 369 to 489 | | |
 
 Tried and dropped: these disks are flash, whose runs take a quarter of the memory, but a flood can keep the probe from showing that for 20 to 60 s. Letting the probe wait 300 ms for a quiet drive, in place of 25, made no difference side by side: both took about 7 s.
+
+## Overflow threads that slept on their heaps
+
+`a_server_that_falls_idle_gives_back_the_memory_that_it_needed` failed once in CI. It allows 4 MiB more than a fresh server has. A thread collects its heap only as it parks, and the overflow threads never wake once their tasks have moved back.
+So the blocks that other threads freed afterwards stayed in those heaps. The server now wakes them every 4 s, for 150 s after they were last used.
+
+Fifteen unoptimized servers of each kind ran the test's load side by side, on four busy cores. After 20 s they kept 0.9 to 5.8 MiB without the fix, which put four over the limit, and 0.9 to 2.1 MiB with it.

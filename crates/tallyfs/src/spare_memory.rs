@@ -33,6 +33,8 @@ pub async fn keep_returning(budget_bytes: u64) -> Infallible {
         if is_past_budget || purged_at.elapsed() >= PURGE_INTERVAL {
             purged_at = runtime::now();
             runtime::disk::release_buffers();
+            // They would otherwise sleep on heaps whose blocks other threads have since freed.
+            runtime::wake_idle_overflow();
             mimalloc::collect(true);
         }
         mimalloc::option_set(mi_option_purge_delay, if is_past_budget { 0 } else { usual_delay_ms });

@@ -21,7 +21,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::release_buffers;
 pub use self::disk::on_thread_done;
-pub use self::overflow::overflow_from;
+pub use self::overflow::{overflow_from, wake_idle_overflow};
 use crate::{Clock, Host, Instant};
 
 pub(crate) struct Linux;

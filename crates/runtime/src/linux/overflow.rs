@@ -22,6 +22,8 @@ const WINDOW: Duration = Duration::from_millis(50);
 const BUSY_TIME_MAX: Duration = Duration::from_millis(30);
 /// How long tasks stay on the overflow threads after the last window that was too busy.
 const RETURN_DELAY: Duration = Duration::from_millis(250);
+/// What the overflow threads allocated has been freed by the time that they have been idle for this long.
+const WAKING_PERIOD: Duration = Duration::from_secs(150);
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
 
@@ -37,6 +39,20 @@ pub fn overflow_from(event_loop: Handle, overflow: &mut Builder) -> io::Result<(
     let _ =
         THREADS.set(Threads { event_loop, overflow: overflow.enable_all().build()?, load: Load::default() });
     Ok(())
+}
+
+/// Wakes the overflow threads if they have lately fallen idle, so that each runs its hook as it parks again.
+pub fn wake_idle_overflow() {
+    let Some(Threads { overflow, load, .. }) = THREADS.get() else { return };
+    let until = load.overflows_until.load(Relaxed);
+    let idle_time = nanoseconds(Linux.now().since_boot).checked_sub(until);
+    if until > 0 && idle_time.is_some_and(|time| time < nanoseconds(WAKING_PERIOD)) {
+        for _ in 0..overflow.metrics().num_workers() {
+            // Each task holds its thread, so the next one wakes another.
+            #[allow(clippy::disallowed_methods)]
+            overflow.spawn(async { std::thread::sleep(Duration::from_millis(2)) });
+        }
+    }
 }
 
 pub(super) fn spawn(task: BoxFuture<'static, ()>) {
