@@ -498,7 +498,7 @@ impl ChunkRecovery {
         let [disk] = down[..] else { return None };
         let (_, since) =
             *self.down.insert(earlier.filter(|it| it.0 == disk).unwrap_or((disk, runtime::now())));
-        (since.elapsed() >= leader.config.third_disk_timeout).then_some(disk)
+        (since.elapsed() >= leader.config.third_disk_timeout?).then_some(disk)
     }
 
     /// Seals the chunk again from its stale replicas, if all its holders are destroyed or away. Either way finalizing has to

@@ -69,7 +69,7 @@ impl Cluster {
             }
             Some(server) => {
                 runtime::cover("a server returns late from a site's power cut");
-                runtime::sleep(self.settings.coordinator.third_disk_timeout).await;
+                runtime::sleep(self.settings.coordinator.third_disk_timeout.unwrap_or_default()).await;
                 self.sleep_between_ms(1000, 20_000).await;
                 server.restart();
                 self.sleep_between_ms(100, 5000).await;
