@@ -86,7 +86,6 @@ mod client;
 mod config;
 mod consume;
 mod error;
-mod found_file;
 mod lines;
 mod locations;
 mod parse_time;
@@ -105,8 +104,6 @@ pub use client::Client;
 pub use config::Config;
 pub use consume::{Batch, BatchReceipt, ConsumeOptions, Consumer};
 pub use error::{AppendError, Error, ErrorKind};
-#[doc(hidden)]
-pub use found_file::FoundFile;
 pub use lines::{Line, LineSplitter};
 pub use locations::{ChunkState, Location};
 pub use parse_time::parse_time;
