@@ -215,8 +215,9 @@ impl Topics {
 
 /// Any coordinator says its own level, which is too low until it has caught up. So only the leader is believed about a low one.
 async fn level_of_cluster(client: &Client) -> Result<Level, Error> {
-    if client.call(&GetLevel).await? == Level::NEWEST {
-        return Ok(Level::NEWEST);
+    let level = client.call(&GetLevel).await?;
+    if level.has(Feature::Numbers) {
+        return Ok(level);
     }
     match client.stat("/").await {
         Ok(_) | Err(Error::Forbidden(_)) => client.call(&GetLevel).await,

@@ -1,6 +1,6 @@
 //! The cluster's level, which says what its nodes may send and store.
 //!
-//! Each release adds one level, and also runs at the level before its own. A cluster stays at the older level until an
+//! Each release adds one level, and also runs at every earlier one. A cluster stays at its level until an
 //! operator finalizes the upgrade, so that its nodes can be upgraded one at a time, and taken back.
 //!
 //! Postcard has no tags, so a decoder must know which fields are there. Serde has no way to pass that down, so it is held
@@ -18,10 +18,10 @@ use crate::{Access, Refusal, Rights};
 pub struct Level(pub u8);
 
 impl Level {
-    /// The previous release's level.
+    /// The first release's level.
     pub const OLDEST: Self = Self(0);
     /// This release's level, at which a new cluster starts.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self(2);
 
     pub fn has(self, feature: Feature) -> bool {
         self >= feature.level()
@@ -77,7 +77,7 @@ impl fmt::Display for Level {
     }
 }
 
-/// Everything that waits for [`Level::NEWEST`]. A variant's uses are its gates, which lets the next release find them.
+/// Everything that waits for a level. A variant's uses are its gates, which lets a later release find them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Feature {
     /// Frames may hold packs, and records over 256 KiB.
@@ -146,8 +146,26 @@ pub enum Feature {
 }
 
 impl Feature {
-    fn level(self) -> Level {
-        Level::NEWEST
+    /// The first level that has the feature.
+    pub fn level(self) -> Level {
+        match self {
+            Self::Packs
+            | Self::ProducerEpochs
+            | Self::Consumers
+            | Self::LeaseGroups
+            | Self::Shelf
+            | Self::Witnesses
+            | Self::DiskAges
+            | Self::Amendments
+            | Self::Numbers
+            | Self::ByteQuotas
+            | Self::Times
+            | Self::Snapshots
+            | Self::Coding
+            | Self::DisplacedDisks
+            | Self::DiskDrains
+            | Self::HeldTrims => Level(1),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::level::Level;
 use protocol::messages::reach::Identify;
-use protocol::messages::upgrade::GetLevel;
+use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::wire::{BadWire, Envelope, decode_at, encode_at};
 use protocol::{Addr, Refusal, Request};
 use runtime::Instant;
@@ -100,6 +100,9 @@ impl Connection {
         shared.outbox.push_without_call(Identify::METHOD, &shared.identity.identify(&shared.addr));
         if shared.asks_level {
             shared.outbox.push_without_call(GetLevel::METHOD, &GetLevel);
+            if !shared.identity.is_node {
+                shared.outbox.push_without_call(Supports::METHOD, &Supports { level: Level::NEWEST });
+            }
         }
         shared.outbox.send(false);
         let driven = shared.clone();

@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use protocol::level::Level;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::MAX_APPEND_BYTES;
-use protocol::messages::upgrade::GetLevel;
+use protocol::messages::upgrade::Supports;
 use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request};
 use protocol::{Access, Refusal, Request, level};
 use runtime::net::ReadHalf;
@@ -140,7 +140,10 @@ impl IncomingConnection {
         if access == Access::Coordinator {
             identity.raise_level(envelope.level);
         }
-        self.is_caller_current |= R::METHOD == GetLevel::METHOD || envelope.level == Level::NEWEST;
+        self.is_caller_current |= envelope.level == Level::NEWEST
+            || (R::METHOD == Supports::METHOD
+                && decode_request::<Supports>(message)
+                    .is_ok_and(|(supports, _)| supports.level >= Level::NEWEST));
         if let Some(old_clients) = &self.old_clients {
             if !self.is_caller_current && is_from_client(&request) {
                 old_clients.note(self.peer.ip, principal.token());

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use protocol::level::Level;
-use protocol::messages::upgrade::{GetLevel, GetRelease, Release};
+use protocol::messages::upgrade::{GetLevel, GetRelease, Release, Supports};
 #[cfg(doc)]
 use protocol::wire::Envelope;
 use protocol::{Addr, Refusal};
@@ -45,9 +45,10 @@ impl Default for KnownLevel {
 /// Adds the routes that every node has.
 pub(crate) fn add_routes(router: &mut Router, identity: &Identity) {
     let identity = Arc::new(identity.clone());
-    router.in_order::<GetLevel>(&identity).call(&identity, |identity, GetRelease| async move {
-        Ok(Release::of_this_program(identity.level()))
-    });
+    router.in_order::<GetLevel>(&identity).in_order::<Supports>(&identity).call(
+        &identity,
+        |identity, GetRelease| async move { Ok(Release::of_this_program(identity.level())) },
+    );
 }
 
 impl InOrder<GetLevel> for Identity {
@@ -57,6 +58,17 @@ impl InOrder<GetLevel> for Identity {
 
     fn take(&self, _: GetLevel, _: BytesMut, (): (), responder: Responder<GetLevel>) {
         responder.reply(Ok(self.level()));
+    }
+}
+
+impl InOrder<Supports> for Identity {
+    type Admission = ();
+
+    async fn admit(&self, _: &Supports, _: usize) {}
+
+    /// The connection noted the level when it accepted the request.
+    fn take(&self, _: Supports, _: BytesMut, (): (), responder: Responder<Supports>) {
+        responder.reply(Ok(()));
     }
 }
 

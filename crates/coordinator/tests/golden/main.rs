@@ -15,8 +15,8 @@ use protocol::level::Level;
 
 use crate::formats::describe;
 
-/// New methods that are sent at the previous level on purpose. Their callers expect the previous release to refuse them.
-const PROBES: &[u16] = &[510, 511, 650, 790, 791, 792, 793, 794];
+/// New methods that are sent at a released level on purpose. Their callers expect an earlier release to refuse them.
+const PROBES: &[u16] = &[510, 511, 650, 790, 791, 792, 793, 794, 795];
 
 fn path_of(level: Level) -> String {
     format!("{}/tests/golden/level-{level}.txt", env!("CARGO_MANIFEST_DIR"))
@@ -37,29 +37,45 @@ fn assert_same(golden: &BTreeSet<String>, found: &BTreeSet<String>, advice: &str
     assert!(differences.is_empty(), "{advice}\n{differences}");
 }
 
-#[test]
-fn the_previous_level_is_encoded_as_it_was_released() {
-    let mut golden = golden(Level::OLDEST);
-    // The command that finalizes is logged at the previous level, once every member is known to understand it.
-    assert!(golden.remove("type Command has 32 variants"));
-    golden.extend(
-        ["type Command has 33 variants", "type Command::Finalize (Level) = 0x2088", "type Level (u8) = 0x88"]
-            .map(str::to_owned),
-    );
-    let advice = "The previous release can't read this. A new field is a `Since` or a `Hint`, and a new variant goes last \
-                  and holds an `Added`. If you have only renamed something, rename it in the golden file too.";
-    assert_same(&golden, &describe(Level::OLDEST, &|root| has_root(&golden, root)), advice);
+fn released_levels() -> impl Iterator<Item = Level> {
+    (Level::OLDEST.0..Level::NEWEST.0).map(Level)
 }
 
 #[test]
-fn a_new_request_cannot_be_encoded_at_the_previous_level() {
-    let golden = golden(Level::OLDEST);
-    let is_new_request = |root: &str| {
-        let method = root.strip_prefix("request ").map(|method| method.parse().unwrap());
-        method.is_some_and(|method| !PROBES.contains(&method)) && !has_root(&golden, root)
-    };
-    let advice = "A new request holds an `Added`, unless it is one of `PROBES`.";
-    assert_same(&BTreeSet::new(), &describe(Level::OLDEST, &is_new_request), advice);
+fn each_released_level_is_encoded_as_it_was_released() {
+    for level in released_levels() {
+        let mut golden = golden(level);
+        if level == Level::OLDEST {
+            // The command that finalizes is logged at the cluster's level, once every member is known to understand it.
+            assert!(golden.remove("type Command has 32 variants"));
+            golden.extend(
+                [
+                    "type Command has 33 variants",
+                    "type Command::Finalize (Level) = 0x2088",
+                    "type Level (u8) = 0x88",
+                ]
+                .map(str::to_owned),
+            );
+        }
+        let advice = format!(
+            "The release of level {level} can't read this. A new field is a `Since` or a `Hint`, and a new variant goes \
+             last and holds an `Added`. If you have only renamed something, rename it in the golden file too."
+        );
+        assert_same(&golden, &describe(level, &|root| has_root(&golden, root)), &advice);
+    }
+}
+
+#[test]
+fn a_new_request_cannot_be_encoded_at_a_released_level() {
+    for level in released_levels() {
+        let golden = golden(level);
+        let is_new_request = |root: &str| {
+            let method = root.strip_prefix("request ").map(|method| method.parse().unwrap());
+            method.is_some_and(|method| !PROBES.contains(&method)) && !has_root(&golden, root)
+        };
+        let advice = "A new request holds an `Added`, unless it is one of `PROBES`.";
+        assert_same(&BTreeSet::new(), &describe(level, &is_new_request), advice);
+    }
 }
 
 #[test]

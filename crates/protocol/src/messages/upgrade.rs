@@ -18,6 +18,7 @@ requests! {
     792: GetUpgrade => Upgrade, |_| Observer, waits GetUpgrade::SURVEY_TIMEOUT, reads super::REPORT_BYTES;
     793: Finalize => (), |_| Operator, waits Finalize::SURVEY_TIMEOUT, repeatable "the level only rises";
     794: ListOldClients => Vec<OldClient>, |_| Coordinator, reads 64 << 10;
+    795: Supports => (), |_| Anyone, reads 0;
 }
 
 /// Asks any node for the cluster's level, as far as that node knows it.
@@ -25,6 +26,13 @@ requests! {
 /// A node also sends this reply unasked, ahead of its reply to any request that was sent below its level.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetLevel;
+
+/// Tells a node the newest level that the caller supports, so that the node can list the clients that finalizing would
+/// shut out. Releases before level 2 refuse it, and the caller ignores the answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supports {
+    pub level: Level,
+}
 
 /// Asks any node which program it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -43,7 +43,7 @@ enum Needs {
 
 fn needs(method: u16) -> Needs {
     match method {
-        303 | 790 | 804 | 807 => Needs::Nothing,
+        303 | 790 | 795 | 804 | 807 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
@@ -184,7 +184,7 @@ impl Sweep<'_> {
         let is_allowed = needs == Needs::Nothing || is_taken_here && self.principal.may.contains(&needs);
         // Members answer these themselves, so there is nothing to relay.
         let has_relay = !is_for_chunkservers
-            && !matches!(R::METHOD, 790 | 791 | 794 | 800..=803 | 806 | 808 | 809 | 900..);
+            && !matches!(R::METHOD, 790 | 791 | 794 | 795 | 800..=803 | 806 | 808 | 809 | 900..);
         let relayed = |hop| Relayed { hop, request: request.clone() };
 
         if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {
