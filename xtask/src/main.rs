@@ -7,7 +7,7 @@ mod dist;
 mod fuzz;
 mod install;
 mod mutants;
-mod previous_release;
+mod releases;
 mod test;
 mod workspace;
 
@@ -39,8 +39,8 @@ enum Task {
         #[arg(long)]
         interop: bool,
     },
-    /// Build the previous release's binary from the repository's history, and print its path
-    PreviousRelease,
+    /// Build the binary of each earlier release, and print its path
+    Releases,
     /// Build a manylinux wheel, a tarball and a Debian package in target/dist
     Dist,
     /// Measure a fresh cluster on this machine
@@ -61,7 +61,7 @@ fn main() -> Result<()> {
         Task::Mutants(options) => mutants::run(&workspace, &options),
         Task::Fuzz(options) => fuzz::run(&workspace, &options),
         Task::Install { interop } => install::for_tests(&workspace, interop),
-        Task::PreviousRelease => previous_release::build(&workspace),
+        Task::Releases => releases::build(&workspace),
         Task::Dist => dist::build(&workspace),
         Task::Bench(benchmark) => benchmark.run(&workspace),
     }

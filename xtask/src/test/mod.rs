@@ -17,7 +17,7 @@ use self::job::Job;
 use self::schedule::{Lanes, Schedule, Sequence};
 use self::tally::Tally;
 use crate::workspace::Workspace;
-use crate::{install, mutants, previous_release};
+use crate::{install, mutants, releases};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -161,7 +161,7 @@ impl Suite<'_> {
                 .push(build("build", cmd!(sh, "cargo test {WORKSPACE...} --no-run --quiet")));
         }
         if self.includes(E2e) {
-            schedule.first_builds.push(build("build-previous", cmd!(sh, "{xtask} previous-release")));
+            schedule.first_builds.push(build("build-releases", cmd!(sh, "{xtask} releases")));
         }
         if self.includes(Mutants) {
             schedule.other_builds.push(build("build-mutants", cmd!(sh, "{xtask} mutants --no-run")));
@@ -237,10 +237,10 @@ impl Suite<'_> {
         let (workspace, arguments) = (self.workspace, &self.options.arguments);
         let (sh, programs) = (&workspace.sh, workspace.target.join("debug"));
         let name = &format!("{stage:?}").to_lowercase();
-        let previous = previous_release::binary(workspace)?;
+        let released = releases::directory(workspace)?;
         // Given the binary, the lab doesn't build it again.
         let job = |command: xshell::Cmd| {
-            let command = command.env(previous_release::VARIABLE, &previous);
+            let command = command.env(releases::VARIABLE, &released);
             Job::new(workspace, name, command.env("TALLYFS_BINARY", programs.join("tallyfs")))
         };
         let nextest = |tests_at_once: usize| {

@@ -1,4 +1,4 @@
-//! The upgrade of docs/guide/operations.md, run as it is printed, from the previous release's own binary.
+//! The upgrade of docs/guide/operations.md, run as it is printed, from each earlier release's own binary.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -21,14 +21,14 @@ const SLOWEST_APPEND_MS: f64 = 1000.0;
 /// Stand-ins for the guide's two commands that need a real machine. Each says what it was asked, and waits until that is done.
 const MACHINE: &str = r#"install() { echo install "$@"; read; }; systemctl() { echo systemctl "$@"; read; }"#;
 
-/// `cargo xtask test` builds it, unless the variable already names it.
-fn previous_binary() -> Option<PathBuf> {
-    let binary = std::env::var_os("TALLYFS_PREVIOUS_BINARY");
-    if binary.is_none() {
-        assert!(std::env::var("CI").as_deref() != Ok("true"), "TALLYFS_PREVIOUS_BINARY isn't set");
-        eprintln!("SKIPPED: this needs TALLYFS_PREVIOUS_BINARY, which `cargo xtask test e2e` sets");
+/// `cargo xtask test` builds it.
+fn released_binary(version: &str) -> Option<PathBuf> {
+    let directory = std::env::var_os("TALLYFS_RELEASES");
+    if directory.is_none() {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "TALLYFS_RELEASES isn't set");
+        eprintln!("SKIPPED: this needs TALLYFS_RELEASES, which `cargo xtask test e2e` sets");
     }
-    binary.map(PathBuf::from)
+    directory.map(|directory| Path::new(&directory).join(format!("tallyfs-{version}")))
 }
 
 /// The guide's scripts: for a coordinator or a chunkserver, for a secured gateway, and for finalizing.
@@ -214,8 +214,17 @@ impl Pipe {
 }
 
 #[test]
+fn a_secured_cluster_under_load_rolls_from_the_first_release_and_back_and_forwards_and_is_finalized() {
+    roll_back_and_forwards_and_finalize("0.1.0");
+}
+
+#[test]
 fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_forwards_and_is_finalized() {
-    let Some(old) = &previous_binary() else { return };
+    roll_back_and_forwards_and_finalize("0.2.0");
+}
+
+fn roll_back_and_forwards_and_finalize(version: &str) {
+    let Some(old) = &released_binary(version) else { return };
     let new = Path::new(BINARY);
     let mut site = Site::start(old);
     let login = site.login.clone();
