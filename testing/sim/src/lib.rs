@@ -71,6 +71,8 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         settings.consumers_per_client = (seed / 3 % 3) as usize;
         if seed % 3 == 2 {
             settings.cluster.level = Level::OLDEST.into();
+        } else if seed % 6 == 4 {
+            settings.cluster.level = Level(1).into();
         }
         settings.has_log_devices = seed % 6 == 1;
         // A gateway shows its clients' tokens over real TLS, which the simulator doesn't run.

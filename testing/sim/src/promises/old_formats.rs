@@ -6,7 +6,7 @@ use protocol::level::{self, Level};
 use crate::Cluster;
 use crate::wiretap::Exchange;
 
-/// How the names begin that the previous release has in a coordinator's or a chunkserver's directory.
+/// How the names begin that the first release has in a coordinator's or a chunkserver's directory.
 const OLD_NAMES: [&str; 14] = [
     "chunks",
     "damaged",
@@ -26,7 +26,8 @@ const OLD_NAMES: [&str; 14] = [
 
 /// Whether no coordinator has applied a finalization yet.
 fn is_pending(cluster: &Cluster) -> bool {
-    *cluster.settings.cluster.level == Level::OLDEST && cluster.catalogs.highest_level() == Level::OLDEST
+    let first = *cluster.settings.cluster.level;
+    first < Level::NEWEST && cluster.catalogs.highest_level() <= first
 }
 
 pub(crate) fn on_exchange(cluster: &Cluster, exchange: &Exchange) {
@@ -35,7 +36,7 @@ pub(crate) fn on_exchange(cluster: &Cluster, exchange: &Exchange) {
         request.level == reply.level,
         "{callee} answered method {method} at another level than it was asked"
     );
-    if request.level > Level::OLDEST {
+    if request.level > *cluster.settings.cluster.level {
         require!(!is_pending(cluster), "{caller} sent method {method} at level {} too early", request.level);
     } else if exchange.any_refusal().is_some_and(|refusal| refusal == level::too_old()) {
         require!(
@@ -57,28 +58,40 @@ pub(crate) fn check_nodes(cluster: &Cluster) {
     if !is_pending(cluster) {
         return;
     }
+    let level = *cluster.settings.cluster.level;
     for node in cluster.coordinators.iter().chain(&cluster.servers) {
         for (dir, volume) in &node.disks {
             let is_old = |name: &str| OLD_NAMES.iter().any(|old| name.starts_with(old));
             let new_names = volume.names(dir, |name| (!is_old(name)).then(|| name.to_owned()));
-            require!(new_names.is_empty(), "{} has stored {new_names:?} too early", node.name());
-            let is_too_new = volume.read(dir.join("member")).is_some_and(|file| is_new_member_file(&file))
-                || volume.read(store::identity_path(dir)).is_some_and(|file| is_new_identity_file(&file));
+            require!(
+                level > Level::OLDEST || new_names.is_empty(),
+                "{} has stored {new_names:?} too early",
+                node.name()
+            );
+            let is_too_new =
+                volume.read(dir.join("member")).is_some_and(|file| is_new_member_file(&file, level))
+                    || volume
+                        .read(store::identity_path(dir))
+                        .is_some_and(|file| is_new_identity_file(&file, level));
             require!(!is_too_new, "the previous release couldn't open {} of {}", dir.display(), node.name());
         }
     }
 }
 
-/// Whether a coordinator's `member` file is sound, and in another format than the previous release's.
-fn is_new_member_file(file: &[u8]) -> bool {
+/// Whether a coordinator's `member` file is sound, and in another format than that of `level` or an earlier one.
+fn is_new_member_file(file: &[u8], level: Level) -> bool {
     let is_sound = |body: &&[u8]| file[4..8] == crc(body).to_le_bytes();
-    file.get(12..).filter(is_sound).is_some_and(|body| !body.starts_with(b"TLFSRAFT\x07"))
+    file.get(12..)
+        .filter(is_sound)
+        .is_some_and(|body| !(body.starts_with(b"TLFSRAFT") && (7..=7 + level.0).contains(&body[8])))
 }
 
-/// Whether a disk's identity file is sound, and has no copy that the previous release reads.
-fn is_new_identity_file(file: &[u8]) -> bool {
+/// Whether a disk's identity file is sound, and has no copy that the release of `level` reads.
+fn is_new_identity_file(file: &[u8], level: Level) -> bool {
     let is_old = |record: &[u8]| {
-        record.starts_with(b"TLFSDISK\x05\0\0\0") && record[48..] == crc(&record[..48]).to_le_bytes()
+        record.starts_with(b"TLFSDISK")
+            && (5..=5 + level.0).any(|format| record[8..12] == [format, 0, 0, 0])
+            && record[48..] == crc(&record[..48]).to_le_bytes()
     };
     store::disk_named_in(file).is_some()
         && ![0, 4096].iter().any(|at| file.get(*at..at + 52).is_some_and(is_old))
