@@ -8,10 +8,11 @@ are those that were sent, at the offsets that were acknowledged, so they don't d
 Its certificates last until the year 4096, and one token for 99 years. The trash, retention and numbered batches are
 timed by the cluster's uptime, which stands still while it is stopped.
 
-A release that stores something new adds a step here.
+A release that stores something new adds a step to `make_released_features.py`.
 """
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -20,8 +21,9 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
+import make_released_features as features
 from harness import eventually, running
-from released import COORDINATORS, HOST, NODES, SERVERS, ReleasedCluster
+from released import COORDINATORS, HOST, SERVERS, ReleasedCluster
 
 # These commands' output must be the same in every later release, apart from new fields.
 QUERIES = ["retention /queues", "retention /queues/plain", "width /wide", "repair limit"]
@@ -48,7 +50,8 @@ class Maker:
     def append(self, path: str, count: int, width: int = 40, token: str | None = None) -> None:
         lines = self.new_lines(count, width)
         login = ["--token", self.tokens[token]] if token else []
-        acks = self.cluster.json_lines("append", path, "--acks", *login, input="\n".join(lines))
+        options = ["--acks", "--producer", f"w{self.writers}", *login]
+        acks = self.cluster.json_lines("append", path, *options, input="\n".join(lines))
         self.acknowledged(path, [ack["offset"] for ack in acks], lines)
 
     def save_cursor(self, name: str, path: str) -> None:
@@ -153,10 +156,11 @@ class Maker:
         cluster = self.cluster
         (cluster.dir / "cursors").mkdir()
         subprocess.run([cluster.binary, "init", "--new-credentials", cluster.dir / "keys", "--host", HOST], check=True)
-        cluster.start(*NODES)
+        cluster.start(*cluster.nodes)
         cluster.run("init", "--chunk-size", "1MiB")
         cluster.await_health()
 
+        missed = features.reopened_seal(self)
         self.make_tokens()
         self.make_rules()
         self.make_plain_files()
@@ -164,6 +168,8 @@ class Maker:
         self.append_twice("/queues/resent")
         cluster.force_snapshot()
         self.make_wide_file()
+        features.coded_chunks(self)
+        stored = {step.__name__: step(self) for step in [features.packs, features.consumers, features.snapshot]}
         self.make_trash("/queues/removed early")
         self.make_batch()
         cluster.force_snapshot()
@@ -171,6 +177,7 @@ class Maker:
         # From here on, the coordinators have each change only in their logs.
         snapshot = (cluster.dirs_of(COORDINATORS[0])[0] / "snapshot").read_bytes()
         self.make_trash("/queues/removed late")
+        stored |= {"kafka": features.kafka(self), "missed": missed}
         self.make_batch()
         self.append("/queues/open", 50)
         self.save_cursor("open", "/queues/open")
@@ -184,13 +191,14 @@ class Maker:
             "names": [[it["path"], it.get("id"), it["created"]] for it in cluster.json("ls", "--recursive")],
             "trash": [[it["path"], it["removed"]] for it in cluster.json("trash", "list")],
             "good_tokens": [it for it in cluster.json("token", "list") if it["state"] == "good"],
+            "features": stored,
             "duplicated": ["/queues/resent", "/wide/clicks"],
         }
         for _ in range(6):
             self.append("/wide/clicks", 20)
         assert cluster.json("stat", "/wide/clicks")["width"] >= 3
         self.append("/queues/open", 50)
-        cluster.kill(*NODES)
+        cluster.kill(*cluster.nodes)
 
         assert (cluster.dirs_of(COORDINATORS[0])[0] / "snapshot").read_bytes() == snapshot
         self.check_disks()
@@ -219,6 +227,8 @@ def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
 
 
 def main(binary: str, archive: str) -> None:
+    # The steps count on records that fill chunks.
+    os.environ["TALLYFS_COMPRESSION"] = "none"
     with tempfile.TemporaryDirectory() as directory, ReleasedCluster.open(binary, Path(directory)) as cluster:
         (cluster.dir / "expected.json").write_text(json.dumps(Maker(cluster).make(), indent=1))
         with tarfile.open(archive, "x:xz") as tar:

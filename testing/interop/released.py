@@ -20,9 +20,11 @@ from harness import TIMEOUT, eventually, running
 # The nodes' addresses are part of what they store. No other test uses this loopback address.
 HOST = "127.84.70.1"
 COORDINATORS = [f"{HOST}:{port}" for port in range(7400, 7403)]
-SERVERS = [f"{HOST}:{port}" for port in range(7410, 7415)]
+# Erasure coding needs twelve. The cluster of 0.1.0 has only the first five.
+SERVERS = [f"{HOST}:{port}" for port in range(7410, 7422)]
+SERVERS_WITH_A_SEPARATE_LOG = SERVERS[6:]
 GATEWAY = f"{HOST}:7480"
-NODES = [*COORDINATORS, *SERVERS, GATEWAY]
+KAFKA = f"{HOST}:7492"
 LOCK_PORT = 7399
 
 
@@ -47,6 +49,8 @@ class ReleasedCluster:
         self.dir = directory
         self.stack = stack
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        stored = [addr for addr in SERVERS if self.home_of(addr).exists()]
+        self.nodes = [*COORDINATORS, *(stored or SERVERS), GATEWAY]
 
     @classmethod
     @contextlib.contextmanager
@@ -56,9 +60,12 @@ class ReleasedCluster:
             (directory / "logs").mkdir()
             yield cls(binary, directory, stack)
 
+    def home_of(self, addr: str) -> Path:
+        return self.dir / "nodes" / addr.rpartition(":")[2]
+
     def dirs_of(self, addr: str) -> list[Path]:
         """The first chunkserver has two disks."""
-        home = self.dir / "nodes" / addr.rpartition(":")[2]
+        home = self.home_of(addr)
         if addr in SERVERS:
             return [home / "disk1", home / "disk2"] if addr == SERVERS[0] else [home / "disk1"]
         return [home] if addr in COORDINATORS else []
@@ -79,6 +86,11 @@ class ReleasedCluster:
                 argv += ["--dir", str(directory)]
             if addr in SERVERS:
                 argv += ["--rack", f"rack{SERVERS.index(addr) % 3}"]
+            if addr in SERVERS_WITH_A_SEPARATE_LOG:
+                (self.home_of(addr) / "ssd").mkdir(exist_ok=True)
+                argv += ["--log-dir", str(self.home_of(addr) / "ssd")]
+            if addr == GATEWAY:
+                argv += ["--kafka", KAFKA]
             with self.log_of(addr).open("a") as log:
                 self.processes[addr] = self.stack.enter_context(running(argv, stderr=log))
 
@@ -124,6 +136,19 @@ class ReleasedCluster:
             body = response.read()
         assert response.status == 200, body
         return json.loads(body)["offsets"], response.getheader("Tallyfs-Repeat") == "true"
+
+    def kafka_settings(self, token: str) -> dict[str, Any]:
+        return {
+            "bootstrap.servers": KAFKA,
+            "security.protocol": "SASL_SSL",
+            "ssl.ca.location": str(self.dir / "keys/ca.pem"),
+            "sasl.mechanism": "PLAIN",
+            "sasl.username": "token",
+            "sasl.password": token,
+        }
+
+    def coded_chunks(self, path: str) -> int:
+        return sum(bool(chunk.get("pieces")) for chunk in self.json("locate", path)["chunks"])
 
     def force_snapshot(self) -> None:
         """Fills the coordinators' log with long names, until each member has written a new snapshot."""

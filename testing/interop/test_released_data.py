@@ -7,8 +7,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BINARY, eventually
-from released import COORDINATORS, GATEWAY, NODES, ReleasedCluster
+from confluent_kafka import Consumer
+from harness import BINARY, TIMEOUT, eventually
+from released import COORDINATORS, GATEWAY, ReleasedCluster
 
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
 assert ARCHIVES
@@ -51,8 +52,7 @@ def has_fields(found, wanted):
 def check_names_and_rules(cluster, expected):
     assert [[it["path"], it.get("id"), it["created"]] for it in cluster.json("ls", "--recursive")] == expected["names"]
     quotas = {what: [it["quota"], it["per_token"]] for what, it in cluster.json("quota").items()}
-    assert quotas.pop("bytes", [None, None]) == [None, None], "an upgrade adds no limit"
-    assert quotas == expected["quotas"]
+    assert quotas == {"bytes": [None, None]} | expected["quotas"], "an upgrade adds no limit"
     for query, wanted in expected["queries"].items():
         assert has_fields(cluster.json(*query.split()), wanted), query
 
@@ -115,8 +115,34 @@ def check_replicas(cluster):
     cluster.await_health()
 
 
+def check_features(cluster, expected):
+    stored = expected["features"]
+    assert cluster.run("cat", "/features/packed").splitlines() == stored["packs"]
+    assert {it["key"] for it in cluster.json_lines("cat", "/features/packed", "--format", "json")} == {"aw=="}
+    assert cluster.run("cat", "/features/pinned", "--snapshot", "kept").splitlines() == stored["snapshot"]
+    assert cluster.coded_chunks("/features/coded") >= 2
+    for name, *options in [["single"], ["pool", "--shared"]]:
+        ended = cluster.attempt("consume", name, "/features/consumed", *options, "--timeout", "100s", "--", "cat")
+        assert (ended.returncode, sorted(ended.stdout.splitlines())) == (0, sorted(stored["consumers"]))
+
+    cat = ["cat", "/features/reopened", "--cursor", cluster.dir / "cursors/reopened"]
+    ended = cluster.attempt(*cat, "--timeout", "100s")
+    assert (ended.returncode, ended.stdout) == (1, "") and "between offsets" in ended.stderr
+    assert cluster.run(*cat, "--allow-repeats").splitlines() == stored["missed"]
+
+    assert cluster.run("cat", "/queues/topic").splitlines() == stored["kafka"]
+    group = Consumer(cluster.kafka_settings(expected["tokens"]["admin"]) | {"group.id": "group"})
+    group.subscribe(["topic"])
+    found = [(it.offset(), it.key(), it.headers(), it.timestamp()[1], it.value()) for it in group.consume(20, TIMEOUT)]
+    group.close()
+    sent = [(at, b"k", [("h", b"v")], 1_700_000_000_000, line.encode()) for at, line in enumerate(stored["kafka"])]
+    assert found == sent[30:]
+
+
 def check_everything(cluster, expected):
     check_names_and_rules(cluster, expected)
+    if "features" in expected:
+        check_features(cluster, expected)
     undelete_trash(cluster, expected)
     check_records_and_cursors(cluster, expected)
     check_retried_batches(cluster, expected)
@@ -127,7 +153,7 @@ def check_everything(cluster, expected):
 
 
 def test_all_that_a_release_stored_is_read_back_and_appended_to(released, expected):
-    released.start(*NODES)
+    released.start(*released.nodes)
     check_everything(released, expected)
 
 
@@ -142,12 +168,12 @@ def finalize(cluster):
 
 @pytest.mark.parametrize("has_snapshot", [False, True], ids=["killed at once", "killed after a snapshot"])
 def test_all_that_a_release_stored_is_read_back_after_finalizing_and_a_restart(released, expected, has_snapshot):
-    released.start(*NODES)
+    released.start(*released.nodes)
     finalize(released)
     if has_snapshot:
         released.force_snapshot()
-    released.kill(*NODES)
-    released.start(*NODES)
+    released.kill(*released.nodes)
+    released.start(*released.nodes)
     check_everything(released, expected)
     assert released.json("upgrade", "status")["finalized"]
     for path in expected["records"]:
@@ -165,21 +191,22 @@ def is_numbered_from_zero(cluster, path):
 def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source, is_finalized):
     if is_finalized:
         formats = disk_formats(released)
-        released.start(*NODES)
+        released.start(*released.nodes)
         released.await_health()
         finalize(released)
         eventually("every disk's format has risen", lambda: disk_formats(released).isdisjoint(formats))
-        released.kill(*NODES)
+        released.kill(*released.nodes)
     assert has_fields(released.json("restore", released.dir / "backup"), expected["backup"])
     first, *others = [released.dirs_of(addr)[0] for addr in COORDINATORS]
     first.rename(released.dir / "directory")
     for directory in others:
         shutil.rmtree(directory)
     released.run("restore", released.dir / source, "--dir", first, "--advertise", COORDINATORS[0])
-    released.start(*NODES)
+    released.start(*released.nodes)
     released.run("accept-loss", "--yes")
     assert released.json("upgrade", "status")["finalized"] == is_finalized
-    if is_finalized:
+    is_past_level_0 = is_finalized or "features" in expected
+    if is_past_level_0:
         assert "--resume tokens" in released.attempt("ls", "--token", expected["tokens"]["admin"]).stderr
         for suspended in ["tokens", "retention", "trash"]:
             released.run("accept-loss", "--resume", suspended, "--yes")
@@ -190,12 +217,13 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
         expected["records"] = {path: expected["records"][path] for path in expected["files_at_backup"]}
     check_tokens(released, expected)
     append_to_every_file(released, expected)
-    check_records_and_cursors(released, expected, reports_a_loss=is_finalized)
+    check_records_and_cursors(released, expected, reports_a_loss=is_past_level_0)
     check_replicas(released)
 
 
+@pytest.mark.parametrize("released", ARCHIVES[:1], ids=["0.1.0"], indirect=True)
 def test_a_producer_gets_an_epoch_only_once_the_upgrade_is_finalized(released):
-    released.start(*NODES)
+    released.start(*released.nodes)
     released.await_health()
     token = released.json("token", "create", "--rights", "append")["token"]
     (authority,) = released.dir.rglob("ca.pem")

@@ -1,0 +1,104 @@
+"""The steps of `make_released_cluster.py` for what releases have stored since 0.2.0. Each returns what a test expects."""
+
+import json
+import shutil
+import signal
+import subprocess
+from typing import TYPE_CHECKING, Any
+
+from confluent_kafka import Consumer, Producer
+from harness import TIMEOUT, eventually, running
+from released import COORDINATORS
+
+if TYPE_CHECKING:
+    from make_released_cluster import Maker
+
+
+def packs(maker: "Maker") -> list[str]:
+    """Compressed packs of records that have a key."""
+    lines = maker.new_lines(2000, 200)
+    maker.cluster.run("append", "/features/packed", "--key", "k", "--compression", "zstd", input="\n".join(lines))
+    assert maker.cluster.json_lines("cat", "/features/packed", "--format", "json")[-1]["offset"] < 200_000
+    return lines
+
+
+def consumers(maker: "Maker") -> list[str]:
+    """A consumer and a pool, each with a batch that it failed. Returns the records that they haven't committed."""
+    cluster, path = maker.cluster, "/features/consumed"
+    runs = [["single", path], ["pool", path, "--shared", "--batch", 7]]
+    for command, code in [("cat", 0), ("false", 1)]:
+        lines = maker.new_lines(20, 40)
+        cluster.run("append", path, input="\n".join(lines))
+        for run in runs:
+            assert cluster.attempt("consume", *run, "--", command).returncode == code
+    return lines
+
+
+def kafka(maker: "Maker") -> list[str]:
+    """An idempotent producer's records, of which a group has committed the first 30."""
+    lines, settings = maker.new_lines(50, 40), maker.cluster.kafka_settings(maker.tokens["admin"])
+    producer = Producer(settings | {"enable.idempotence": True, "compression.type": "lz4"})
+    for line in lines:
+        producer.produce("topic", line, key="k", headers={"h": "v"}, timestamp=1_700_000_000_000)
+    assert producer.flush(TIMEOUT) == 0
+    consumer = Consumer(settings | {"group.id": "group", "auto.offset.reset": "earliest", "enable.auto.commit": False})
+    consumer.subscribe(["topic"])
+    consumer.commit(consumer.consume(30, TIMEOUT)[29], asynchronous=False)
+    consumer.close()
+    return lines
+
+
+def snapshot(maker: "Maker") -> list[str]:
+    """A snapshot that alone holds its file's first chunk."""
+    cluster, path, lines = maker.cluster, "/features/pinned", maker.new_lines(25, 100_000)
+    cluster.run("append", path, input="\n".join(lines))
+    cluster.run("snapshot", "create", path, "kept")
+    cluster.run("append", path, input="after the snapshot")
+    cluster.run("trim", path, "--before", 1 << 20, "--resend-window", "0s", "--yes")
+    assert lines[0] not in cluster.run("cat", path).splitlines()
+    return lines
+
+
+def coded_chunks(maker: "Maker") -> None:
+    path = "/features/coded"
+    maker.append(path, 25, width=100_000)
+    maker.cluster.run("coding", path, "--after", "0s")
+    eventually("two chunks are coded", lambda: maker.cluster.coded_chunks(path) >= 2)
+
+
+def reopened_seal(maker: "Maker") -> list[str]:
+    """A seal from one old image, which a returning disk lengthens. Returns the records that a saved cursor missed."""
+    cluster, path, lines = maker.cluster, "/features/reopened", maker.new_lines(3, 40)
+    argv = cluster.command("append", path, "--acks", "--timeout", "100s")
+    with running(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1) as writer:
+
+        def append(line: str) -> None:
+            assert writer.stdin and writer.stdout
+            writer.stdin.write(line + "\n")
+            maker.acknowledged(path, [json.loads(writer.stdout.readline())["offset"]], [line])
+
+        append(lines[0])
+        servers = cluster.json("locate", path)["chunks"][0]["replicas"]
+        old, *late = [cluster.home_of(addr) for addr in servers]
+        for addr in COORDINATORS:
+            cluster.processes[addr].send_signal(signal.SIGSTOP)
+        subprocess.run(["cp", "--archive", old, old.with_suffix(".image")], check=True)
+        for line in lines[1:]:
+            append(line)
+        cluster.kill(*COORDINATORS, *servers)
+    shutil.rmtree(old)
+    old.with_suffix(".image").rename(old)
+    for home in late:
+        home.rename(home.with_suffix(".unmounted"))
+    cluster.start(*COORDINATORS, *servers)
+    maker.append(path, 1)
+    assert len(cluster.run("cat", path, "--cursor", cluster.dir / "cursors/reopened").splitlines()) == 2
+
+    cluster.kill(*servers[1:])
+    for home in late:
+        shutil.rmtree(home)
+        home.with_suffix(".unmounted").rename(home)
+    cluster.start(*servers[1:])
+    eventually("the records are back", lambda: len(cluster.attempt("cat", path).stdout.splitlines()) == 4)
+    cluster.await_health()
+    return lines[1:]
