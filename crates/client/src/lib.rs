@@ -86,6 +86,7 @@ mod client;
 mod config;
 mod consume;
 mod error;
+mod found_file;
 mod lines;
 mod locations;
 mod parse_time;
@@ -104,6 +105,8 @@ pub use client::Client;
 pub use config::Config;
 pub use consume::{Batch, BatchReceipt, ConsumeOptions, Consumer};
 pub use error::{AppendError, Error, ErrorKind};
+#[doc(hidden)]
+pub use found_file::FoundFile;
 pub use lines::{Line, LineSplitter};
 pub use locations::{ChunkState, Location};
 pub use parse_time::parse_time;

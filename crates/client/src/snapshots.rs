@@ -51,7 +51,14 @@ impl Client {
             let after = last.map(|(_, entry)| entry.id).unwrap_or_default();
             ListSnapshotFiles { added: Added, path: path.clone(), name: name.to_owned(), after }
         };
-        self.list_all_pages(page_after).await
+        let files = self.list_all_pages(page_after).await?;
+        // One snapshot's files have consecutive ids, which shows if another took the name between two pages.
+        if !files.is_sorted_by(|(_, first), (_, second)| first.id + 1 == second.id) {
+            return Err(Error::Unavailable(format!(
+                "the snapshot {name} was replaced while it was listed; try again"
+            )));
+        }
+        Ok(files)
     }
 
     /// Removes the snapshot that was taken of `path` under this name. The records that only it kept are deleted, for good.

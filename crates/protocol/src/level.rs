@@ -143,6 +143,10 @@ pub enum Feature {
     /// Retention waits for seals, and a trim to a cursor for the file's slowest writer (W8).
     #[error("holding back trims")]
     HeldTrims,
+
+    /// A consumer can be run only by the token that it belongs to (T11).
+    #[error("consumers that belong to a token")]
+    OwnedConsumers,
 }
 
 impl Feature {
@@ -165,6 +169,7 @@ impl Feature {
             | Self::DisplacedDisks
             | Self::DiskDrains
             | Self::HeldTrims => Level(1),
+            Self::OwnedConsumers => Level(2),
         }
     }
 }

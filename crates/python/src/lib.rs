@@ -8,6 +8,7 @@ mod columns;
 mod consume;
 mod errors;
 mod exit;
+mod found_file;
 mod interrupts;
 mod process;
 mod read;
@@ -27,6 +28,10 @@ mod _native {
     use crate::consume::{Batch, Consumer, list_consumers, open_consumer, remove_consumer, seek_consumer};
     #[pymodule_export]
     use crate::exit::{flush_all, skip_flush_at_exit};
+    #[pymodule_export]
+    use crate::found_file::{
+        end_number, find_files, find_moved_file, followed_numbers, number_at_time, numbered_splits,
+    };
     #[pymodule_export]
     use crate::read::{Reader, Record};
     #[pymodule_export]

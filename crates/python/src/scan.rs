@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{RecordBatch, RecordBatchIterator};
 use arrow_schema::ArrowError;
-use client::{Client, Error, ReadOptions, Reader, Record, Split};
+use client::{Client, Error, FoundFile, ReadOptions, Reader, Record, Split};
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
@@ -34,7 +34,7 @@ type BatchResult = Result<Option<RecordBatch>, Error>;
 /// What one of a scan's readers covers.
 pub enum Part {
     Split(Box<Split>),
-    Read(String, Box<ReadOptions>),
+    Read(FoundFile, Box<ReadOptions>),
 }
 
 /// Reads nothing until a batch is asked for, since engines open a stream just to see its schema.
@@ -96,7 +96,9 @@ async fn produce(
     for part in parts {
         let (mut reader, path) = match part {
             Part::Split(split) => (client.read_split(&split).await?, split.path),
-            Part::Read(path, options) => (client.reader(&path, *options).await?, path),
+            Part::Read(FoundFile { path, opened }, options) => {
+                (client.reader_of(opened, &path, *options).await?, path)
+            }
         };
         while read_batch(&mut reader, &mut records).await? {
             _ = sender.send(Ok(Some(columns.batch(&records, &path)))).await;

@@ -15,6 +15,7 @@ use pyo3::types::{PyCapsule, PyDict};
 use crate::append::Appender;
 use crate::columns::Columns;
 use crate::errors::{raise, seconds};
+use crate::found_file::{file_text, parse_file};
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::read::{Reader, Record};
 use crate::scan::{self, Part};
@@ -188,15 +189,19 @@ impl Session {
         scan::stream(py, runtime, self.client(runtime), parts, Columns::named(&columns).map_err(raise)?)
     }
 
-    /// The cursor of a scan from `since` to the end of all that has been acknowledged.
-    fn end_cursor(&self, py: Python<'_>, path: &str, since: &str) -> PyResult<String> {
-        self.run(py, async |client| Ok(client.cursor_at_end(path, &since.parse()?).await?.to_string()))
+    /// The file at `path`, and the cursor of a scan of it from `since` to the end of all that has been acknowledged.
+    fn end_cursor(&self, py: Python<'_>, path: &str, since: &str) -> PyResult<(String, String)> {
+        self.run(py, async |client| {
+            let since = since.parse()?;
+            let file = client.find_file(path).await?;
+            Ok((file_text(&file), client.cursor_at_end_of(file.opened, path, &since).await?.to_string()))
+        })
     }
 
     fn scan_between<'py>(
         &self,
         py: Python<'py>,
-        path: String,
+        file: &str,
         cursor: String,
         stop_cursor: String,
         allow_repeats: bool,
@@ -208,7 +213,8 @@ impl Session {
             allow_repeats,
             ..ReadArguments::default()
         };
-        let part = Part::Read(path, Box::new(arguments.into_options(self.timeout).map_err(raise)?));
+        let part =
+            Part::Read(parse_file(file)?, Box::new(arguments.into_options(self.timeout).map_err(raise)?));
         let runtime = ProcessRuntime::current(py)?;
         scan::stream(py, runtime, self.client(runtime), vec![part], Columns::named(&columns).map_err(raise)?)
     }
@@ -287,7 +293,7 @@ impl Session {
 /// The arguments of `FileSystem.read`, which has refused those that conflict.
 #[derive(Default, FromPyObject)]
 #[pyo3(from_item_all)]
-struct ReadArguments {
+pub struct ReadArguments {
     #[pyo3(default)]
     start: Option<u64>,
     #[pyo3(default)]
@@ -322,7 +328,7 @@ struct ReadArguments {
 }
 
 impl ReadArguments {
-    fn into_options(self, timeout: Option<Duration>) -> Result<ReadOptions, Error> {
+    pub fn into_options(self, timeout: Option<Duration>) -> Result<ReadOptions, Error> {
         let Self {
             start,
             stop,
@@ -377,7 +383,7 @@ fn time(text: Option<String>) -> Result<Option<std::time::SystemTime>, Error> {
     text.as_deref().map(client::parse_time).transpose()
 }
 
-fn split_text(split: &Split) -> String {
+pub fn split_text(split: &Split) -> String {
     serde_json::to_string(split).expect("it is plain data")
 }
 

@@ -227,7 +227,8 @@ class FileSystem:
         elif numbers or times or number_order:
             raise Invalid("a scan from a cursor takes its place and its order from that, and not from numbers or times")
         else:
-            return Scan(fs, (), fs._session.end_cursor(source, cursor), (source, cursor), allow_repeats, names)
+            file, end = fs._session.end_cursor(source, cursor)
+            return Scan(fs, (), end, (file, cursor), allow_repeats, names)
         if columns is None and is_numbered:
             names += ("number",)
         return Scan(fs, tuple(splits), _allow_repeats=allow_repeats, columns=names)
@@ -374,16 +375,23 @@ class Scan:
 
     fs: FileSystem
     splits: tuple[Split, ...]
-    cursor: str | None = None
+    _end: str | None = field(default=None, repr=False)
     """Where it ends, if it began at a cursor."""
     _since: tuple[str, str] | None = field(default=None, repr=False)
-    """The path and the cursor that it began at."""
+    """The file and the cursor that it began at."""
     _allow_repeats: bool = field(default=False, repr=False)
     columns: tuple[str, ...] = _COLUMNS
 
+    @property
+    def cursor(self) -> str:
+        """Where the next scan should begin. It raises unless this one began at a cursor, since `scan` takes None as the beginning."""
+        if self._end is None:
+            raise Invalid("only a scan that began at a cursor has one; begin the first at `fs.read(path).cursor`")
+        return self._end
+
     def __arrow_c_stream__(self, requested_schema: object | None = None) -> object:
-        if self._since and self.cursor:
-            return self.fs._session.scan_between(*self._since, self.cursor, self._allow_repeats, list(self.columns))
+        if self._since and self._end:
+            return self.fs._session.scan_between(*self._since, self._end, self._allow_repeats, list(self.columns))
         return self.fs._session.scan([split._text(self._allow_repeats) for split in self.splits], list(self.columns))
 
 

@@ -1,9 +1,10 @@
 //! Consumers that are the offsets of Kafka's groups. Each begins at the group's first commit, and belongs to one token.
 
+use protocol::level::Feature;
 use protocol::messages::consumers::{ConsumerName, KnownTrim, Superseded};
 use protocol::{Access, FileId, RecordNumber, Refusal, Rights, TokenId};
 
-use super::table::{Key, Runners};
+use super::table::{Consumer, Key, Runners};
 use crate::Catalog;
 
 impl Catalog {
@@ -33,12 +34,7 @@ impl Catalog {
         if !consumer.place.claims().is_empty() {
             return Err(Refusal::Invalid("that consumer is a pool with unfinished batches".to_owned()));
         }
-        let is_unowned = match consumer.runners {
-            Runners::Any => false,
-            Runners::Owner => consumer.owner.is_some_and(|owner| self.check_not_ended(owner).is_err()),
-            Runners::FirstComer => true,
-        };
-        match is_unowned && self.caller_runs_group(file, has_members) {
+        match self.is_unowned(key) && self.caller_runs_group(file, has_members) {
             true => self.give_to_caller(key)?,
             false => self.check_may_manage(key)?,
         }
@@ -48,13 +44,42 @@ impl Catalog {
 
     pub(super) fn check_may_run(&self, key: Key, token: Option<TokenId>) -> Result<(), Refusal> {
         let is_anothers =
-            self.consumers.get(key).is_some_and(|it| it.runners != Runners::Any && it.owner != token);
+            self.consumers.get(key).is_some_and(|it| self.runners(it) != Runners::Any && it.owner != token);
         if is_anothers && !self.administers(token, key.0) {
-            let reason =
-                "that consumer is the offset of another token's Kafka group, so running it needs admin";
+            let reason = match self.has(Feature::OwnedConsumers) {
+                true => {
+                    "that consumer belongs to another token, so running it needs admin; use another name, or have that token revoked"
+                }
+                false => {
+                    "that consumer is the offset of another token's Kafka group, so running it needs admin"
+                }
+            };
             return Err(Refusal::Forbidden(reason.to_owned()));
         }
         Ok(())
+    }
+
+    /// Gives a consumer that nobody owns to the token that opens it.
+    pub(super) fn adopt_consumer(&mut self, key: Key) -> Result<(), Refusal> {
+        if self.has(Feature::OwnedConsumers) && self.is_unowned(key) {
+            self.give_to_caller(key)?;
+        }
+        Ok(())
+    }
+
+    fn runners(&self, consumer: &Consumer) -> Runners {
+        match consumer.runners {
+            Runners::Any if self.has(Feature::OwnedConsumers) => Runners::Owner,
+            runners => runners,
+        }
+    }
+
+    fn is_unowned(&self, key: Key) -> bool {
+        self.consumers.get(key).is_some_and(|consumer| match self.runners(consumer) {
+            Runners::Any => false,
+            Runners::Owner => consumer.owner.is_some_and(|owner| self.check_not_ended(owner).is_err()),
+            Runners::FirstComer => true,
+        })
     }
 
     /// Whether the caller consumes, and isn't an administrator who is setting the offsets of a group without members.

@@ -32,8 +32,9 @@ pub(super) struct Consumer {
 /// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Runners {
+    /// From level 2 on, this means the same as `Owner`.
     Any,
-    /// It is the offset of a Kafka group.
+    /// Once that token has ended, the next to run the consumer becomes its owner.
     Owner,
     /// An administrator has set the offset of a Kafka group that hasn't run yet. The first token to run it becomes its owner.
     FirstComer,

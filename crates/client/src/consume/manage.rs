@@ -1,6 +1,6 @@
 //! Finding consumers by name, and opening, listing, moving and removing them.
 
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
     ChangeConsumer, ConsumerChange, ConsumerInfo, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
 };
@@ -51,10 +51,15 @@ impl NamedConsumer {
                 change,
             };
             let outcome = match (change, &state) {
-                (ConsumerChange::Open { is_shared: true }, Some(ConsumerState { is_shared: true, .. })) => {
+                // Only the catalog can say whether a token may join the pool, or is to inherit it.
+                (ConsumerChange::Open { is_shared: true }, Some(ConsumerState { is_shared: true, .. }))
+                    if !self.client.has_token() =>
+                {
                     Ok(state)
                 }
-                (ConsumerChange::Open { .. }, _) => self.client.call(&request).await,
+                (ConsumerChange::Open { .. } | ConsumerChange::OpenForGroup { .. }, _) => {
+                    self.client.call(&request).await
+                }
                 (_, Some(_)) => self.client.send_change(&request).await,
                 (_, None) => Err(Error::NoConsumer { name: self.name.to_string(), path: self.path.clone() }),
             };
@@ -144,7 +149,12 @@ impl Client {
             }
         };
         if create && named.state().await?.is_none() {
-            named.change(ConsumerChange::Open { is_shared: false }).await?;
+            // As with a Kafka group's offset, one that an administrator prepares goes to the first token that runs it.
+            let creation = match self.shared.identity.level().has(Feature::OwnedConsumers) {
+                true => ConsumerChange::OpenForGroup { place: Some(RecordNumber(0)), has_members: false },
+                false => ConsumerChange::Open { is_shared: false },
+            };
+            named.change(creation).await?;
         }
         Ok(named.change(ConsumerChange::Seek(number)).await?.ok_or(Error::Fenced)?.place)
     }

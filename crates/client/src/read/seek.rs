@@ -184,7 +184,17 @@ impl Client {
     /// [`Error::Unfinalized`] if that takes longer than [`Config::timeout`](crate::Config::timeout), and otherwise as
     /// [`reader`](Self::reader).
     pub async fn cursor_at_end(&self, path: &str, since: &Cursor) -> Result<Cursor, Error> {
-        let opened = self.open(path, false).await?;
+        self.cursor_at_end_of(self.open(path, false).await?, path, since).await
+    }
+
+    /// The same for a file that has been looked up. `path` only names it in errors.
+    #[doc(hidden)]
+    pub async fn cursor_at_end_of(
+        &self,
+        opened: crate::Opened,
+        path: &str,
+        since: &Cursor,
+    ) -> Result<Cursor, Error> {
         let amended = *opened.amended;
         let source = self.source(opened, self.config().timeout);
         source.check_cursor(since, path)?;

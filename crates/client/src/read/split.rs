@@ -19,7 +19,8 @@ use super::position::{LeasePosition, Place, Position};
 use super::time::check_window;
 use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
-use crate::{Client, Error};
+use crate::found_file::FILES_AT_ONCE;
+use crate::{Client, Error, FoundFile};
 
 /// A range of a file, for one worker of a batch job. Between them, a file's splits give each of its records once, or
 /// one of them fails (S16).
@@ -86,9 +87,6 @@ impl Split {
     }
 }
 
-/// How many of a directory's files are split at once.
-const FILES_AT_ONCE: usize = 32;
-
 impl Client {
     /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each. For a directory,
     /// it divides every file beneath that, in the order of their paths.
@@ -120,7 +118,7 @@ impl Client {
             }
             Ok(splits.iter().flat_map(|split| split.parts_within(&window)).collect())
         };
-        self.split_each(self.files_at(path).await?, split).await
+        self.split_each(self.find_files(path).await?, split).await
     }
 
     /// Divides a read [in the order of numbers](ReadOptions::number_order) into ranges of numbers, of about `target_bytes` each.
@@ -146,7 +144,22 @@ impl Client {
     ) -> Result<Vec<Split>, Error> {
         check_window(&options.from, options.to.as_ref())?;
         let is_bounded_by_numbers = ReadOptions { number_order: false, ..options.clone() }.is_numbered();
-        let paths = if is_bounded_by_numbers { vec![path.to_owned()] } else { self.files_at(path).await? };
+        let files = if is_bounded_by_numbers {
+            vec![self.find_file(path).await?]
+        } else {
+            self.find_files(path).await?
+        };
+        self.numbered_splits(files, options, target_bytes).await
+    }
+
+    /// The same for files that have been looked up.
+    #[doc(hidden)]
+    pub async fn numbered_splits(
+        &self,
+        files: Vec<FoundFile>,
+        options: &ReadOptions,
+        target_bytes: u64,
+    ) -> Result<Vec<Split>, Error> {
         let split = |opened: Opened, path: String| async move {
             let source = self.source(opened.clone(), self.config().timeout);
             let parts = source.numbered_parts(&path, options.clone(), target_bytes).await?;
@@ -156,51 +169,23 @@ impl Client {
                 .map(|(part, bytes)| Split { numbered: Some(part), bytes, ..bare.clone() })
                 .collect())
         };
-        self.split_each(paths, split).await
+        self.split_each(files, split).await
     }
 
     async fn split_each<F>(
         &self,
-        paths: Vec<String>,
+        files: Vec<FoundFile>,
         split: impl Fn(Opened, String) -> F,
     ) -> Result<Vec<Split>, Error>
     where
         F: Future<Output = Result<Vec<Split>, Error>>,
     {
         let split = &split;
-        let of_each_file = stream::iter(paths).map(|path| async move {
-            let splits = split(self.open(&path, false).await?, path.clone()).await?;
+        let of_each_file = stream::iter(files).map(|FoundFile { path, opened }| async move {
+            let splits = split(opened, path.clone()).await?;
             Ok(Vec::from_iter(splits.into_iter().map(|split| Split { path: path.clone(), ..split })))
         });
         of_each_file.buffered(FILES_AT_ONCE).try_concat().await
-    }
-
-    /// The path itself if it is a file's, and otherwise the paths of all the files beneath it, in order.
-    pub async fn files_at(&self, path: &str) -> Result<Vec<String>, Error> {
-        match self.open(path, false).await {
-            Err(Error::IsADirectory(_)) => {}
-            opened => return opened.map(|_| vec![path.to_owned()]),
-        }
-        if let Some(name) = &self.snapshot {
-            return Ok(self
-                .list_snapshot_files(path, name)
-                .await?
-                .iter()
-                .map(|(path, _)| path.to_string())
-                .collect());
-        }
-        let (mut files, mut unvisited) = (Vec::new(), vec![(path.to_owned(), self.stat(path).await?)]);
-        while let Some((path, entry)) = unvisited.pop() {
-            if entry.file.is_some() {
-                files.push(path);
-                continue;
-            }
-            let entries = self.list(&path).await?.into_iter().rev();
-            unvisited.extend(
-                entries.map(|entry| (format!("{}/{}", path.trim_end_matches('/'), entry.name), entry)),
-            );
-        }
-        Ok(files)
     }
 
     async fn splits_of(

@@ -5,8 +5,7 @@ Each batch is a range of numbers in each file, so a batch that is replayed from 
 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import zip_longest
 from typing import Any, TypeVar
 
@@ -14,26 +13,45 @@ from pyspark.sql.datasource import DataSourceStreamReader, InputPartition
 from pyspark.sql.streaming.datasource import ReadAllAvailable, ReadLimit, ReadMaxBytes, SupportsTriggerAvailableNow
 from pyspark.sql.types import StructType
 
-from .. import Entry, Split
-from ..errors import Invalid, NotFound, Trimmed
+from .. import Split, _native
+from ..errors import Denied, Invalid, NotFound, Trimmed
 from ._columns import read_partition
+from ._offsets import Json, Offset, Places
 from ._options import Options
-
-Places = dict[str, int]
-"""Spark's offset: the next number in each file, by the file's id. A file that it lacks is read from its oldest record."""
 
 _T = TypeVar("_T")
 _FILES_AT_ONCE = 32
 
 
-@dataclass(frozen=True)
 class _File:
-    id: str
-    path: str
-    next_number: int
-    """It lags the file's appends by a heartbeat."""
+    """Every question about it goes by its id, since its path may be another file's by then."""
+
+    def __init__(self, session: _native.Session, fields: tuple[str, str, int, str]) -> None:
+        self.session = session
+        self.found, self.cluster, id, self.path = fields
+        self.id = str(id)
+
+    def numbers(self) -> "_Numbers":
+        return _Numbers(*_native.followed_numbers(self.session, self.found))
+
+    def end(self) -> int:
+        return _native.end_number(self.session, self.found)
+
+    def number_at(self, time: str) -> int:
+        return _native.number_at_time(self.session, self.found, time)
+
+    def splits(self, bounds: dict[str, int], target_bytes: int) -> list[Split]:
+        texts = _native.numbered_splits(self.session, self.found, {**bounds, "number_order": True}, target_bytes)
+        return [Split._parse(text) for text in texts]
+
+
+@dataclass(frozen=True)
+class _Numbers:
+    first: int
     trimmed_below: int
     """Every number from this one on is still there. A wide file may also have some lower ones."""
+    next: int
+    """It lags the file's appends by a heartbeat."""
 
 
 class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
@@ -45,79 +63,148 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         self.schema = schema
         self.fs = options.connect()
         self.final_ends: Places | None = None
+        self.gone: set[str] = set()
+        """The files that can't be followed any more, and aren't asked about unless they return to the path."""
 
-    def initialOffset(self) -> Places:
+    def initialOffset(self) -> Json:
+        files = self._files(Offset())
+        places: Places = {}
         if (number := self.options.from_number) is not None:
-            entry = self.fs.stat(self.options.path)
-            if entry.is_directory:
+            if self.fs.stat(self.options.path).is_directory:
                 raise Invalid("each file has its own numbers, so a directory takes no option from_number")
-            return {str(entry.id): number}
-        if (since := self.options.since) is not None:
-            return _for_each(self._files(), lambda file: self.fs.number_at(file.path, since))
-        return {}
+            places = {file.id: number for file in files}
+        elif (since := self.options.since) is not None:
+            places = _for_each_left(files, lambda file: file.number_at(since))
+        return Offset(files[0].cluster if files else None, places).to_json()
 
     def prepareForTriggerAvailableNow(self) -> None:
-        self.final_ends = _for_each(self._files(), lambda file: self.fs.numbers(file.path).stop)
+        self.final_ends = _for_each_left(self._files(Offset()), _File.end)
 
     def getDefaultReadLimit(self) -> ReadLimit:
         return ReadAllAvailable() if self.options.batch_bytes is None else ReadMaxBytes(self.options.batch_bytes)
 
-    def latestOffset(self, start: Places, limit: ReadLimit) -> Places:
-        """A file that has left keeps its place, so that it isn't read again if it is moved back or undeleted."""
-        files = self._files()
-        ends = {file.id: file.next_number for file in files} if self.final_ends is None else self.final_ends
-        grown = [file for file in files if ends.get(file.id, 0) > start.get(file.id, 0)]
-        if not isinstance(limit, ReadMaxBytes):
-            return start | {file.id: ends[file.id] for file in grown}
-        smallest = _for_each(grown, lambda file: self._splits(file, start.get(file.id), ends[file.id], 1))
-        cuts = _ends_within(smallest, limit.max_bytes)
+    def latestOffset(self, start: Json, limit: ReadLimit) -> Json:
+        """A file that has been removed keeps its place, so that it isn't read again if it is undeleted."""
+        before = Offset.parse(start)
+        files = self._files(before)
+        numbers = _for_each_left(files, _File.numbers)
+        files = [file for file in files if file.id in numbers]
+        ends = _for_each_left(files, lambda file: self._end(file, numbers[file.id], before.places.get(file.id)))
+        new = {id: numbers[id] for id, end in ends.items() if id not in before.places and end is not None}
+        places = before.places | {id: it.first for id, it in new.items()}
+        stops = {id: end for id, end in ends.items() if end is not None and end > places[id]}
+        if not stops and not new:
+            return start
+        known_trims = {id: it.trimmed_below for id, it in new.items() if it.trimmed_below > it.first}
+        batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims)
+        if isinstance(limit, ReadMaxBytes):
+            smallest = _for_each([file for file in files if file.id in stops], lambda file: self._splits(file, batch, 1))
+            stops |= _ends_within(smallest, limit.max_bytes)
         # A batch that ended among trimmed numbers would leave the next one to report them.
-        return start | {file.id: max(cuts.get(file.id, ends[file.id]), file.trimmed_below) for file in grown}
+        stops = {id: max(stop, numbers[id].trimmed_below) for id, stop in stops.items()}
+        return replace(batch, places=places | stops).to_json()
 
-    def partitions(self, start: Places, end: Places) -> list[InputPartition]:
-        grown = {id for id, number in end.items() if number > start.get(id, 0)}
-        files = [file for file in self._files() if file.id in grown]
-        if len(files) < len(grown):  # A walk can miss a file that is moved meanwhile.
-            files = [file for file in self._files() if file.id in grown]
-        if (missing := grown - {file.id for file in files}) and not self.options.allow_gaps:
+    def partitions(self, start: Json, end: Json) -> list[InputPartition]:
+        if start == end:
+            return []
+        batch = Offset.parse(end)
+        grown = set(batch.starts)
+        if batch.cluster is None:  # Release 0.2.0 saved only the ends.
+            batch = replace(batch, starts=Offset.parse(start).places)
+            grown = {id for id, number in batch.places.items() if number > batch.starts.get(id, 0)}
+        found = self._at_path(batch)
+        files = [file for file in found if file.id in grown] + self._moved(batch, grown - {file.id for file in found})
+        splits = _for_each_left(files, lambda file: self._splits(file, batch, self.options.split_bytes))
+        if (missing := grown - splits.keys()) and not self.options.allow_gaps:
             raise NotFound(
                 f"this batch has records of the file with id {min(missing)}, which is no longer at {self.options.path}; "
                 "put it back, or set the option allow_gaps to go on without them"
             )
-        splits = _for_each(files, lambda file: self._splits(file, start.get(file.id), end[file.id], self.options.split_bytes))
         return [InputPartition(split) for of_file in splits.values() for split in of_file]
 
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
         return read_partition(self.fs, partition, self.schema, self.options.allow_repeats)
 
-    def _files(self) -> list[_File]:
-        """A file that is moved during the walk may be seen twice, and is given once."""
-        walked = self._walk(self.options.path, self.fs.stat(self.options.path))
-        return list({file.id: file for file in walked}.values())
+    def _files(self, offset: Offset) -> list[_File]:
+        """The files at the path, and those that the stream found there earlier and that have been moved away."""
+        found = self._at_path(offset)
+        moved = self._moved(offset, offset.places.keys() - {file.id for file in found})
+        is_replaced = moved and len(found) == 1 and found[0].id not in offset.places
+        if is_replaced and not self.options.allow_gaps and not self.fs.stat(self.options.path).is_directory:
+            raise NotFound(
+                f"{self.options.path} has been rotated, and other files may have had that path since the stream last looked; "
+                "load its directory with the same checkpoint, or set the option allow_gaps to go on without any such files"
+            )
+        return found + moved
 
-    def _walk(self, path: str, entry: Entry) -> Iterator[_File]:
-        if entry.is_directory:
-            for child in self.fs.ls(path):
-                with suppress(NotFound):  # A directory may be removed during the walk.
-                    yield from self._walk(f"{path.rstrip('/')}/{child.name}", child)
-        elif entry.next_number is None:
-            raise Invalid("a stream goes by numbers, which records have only after `tallyfs upgrade finalize`")
-        else:
-            yield _File(str(entry.id), path, entry.next_number, entry._trimmed_below)
+    def _at_path(self, offset: Offset) -> list[_File]:
+        files = [self._file(offset, fields) for fields in _native.find_files(self.fs._session, self.options.path)]
+        self.gone -= {file.id for file in files}
+        return files
 
-    def _splits(self, file: _File, start: int | None, end: int, target_bytes: int) -> list[Split]:
-        bounds = {"to_number": end} if start is None else {"from_number": start, "to_number": end}
-        if start is not None and start < file.trimmed_below:
-            if not self.options.allow_gaps:
+    def _moved(self, offset: Offset, ids: set[str]) -> list[_File]:
+        def find(id: str) -> _File | None:
+            try:
+                return self._file(offset, _native.find_moved_file(self.fs._session, self.options.path, int(id)))
+            except NotFound:
+                pass
+            except Denied as error:
+                if not self.options.allow_gaps:
+                    raise Denied(
+                        f"the file with id {id} has left {self.options.path}, and may have unread records ({error}); "
+                        "put it back, or set the option allow_gaps to go on without them"
+                    ) from None
+            self.gone.add(id)
+            return None
+
+        with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
+            return [file for file in pool.map(find, sorted(ids - self.gone)) if file]
+
+    def _file(self, offset: Offset, fields: tuple[str, str, int, str]) -> _File:
+        file = _File(self.fs._session, fields)
+        if offset.cluster not in (None, file.cluster):
+            raise Invalid(
+                f"the checkpoint is for cluster {offset.cluster}, but this is cluster {file.cluster}; "
+                "check the coordinators' address, or start with a new checkpoint"
+            )
+        return file
+
+    def _end(self, file: _File, numbers: _Numbers, place: int | None) -> int | None:
+        """How far the next batch may go. It is None for a file that came too late for a run that takes what is available."""
+        if place is not None and place > numbers.next and place != self.options.from_number and place > file.end():
+            raise Invalid(
+                f"the checkpoint has reached number {place} of {file.path}, which is beyond its end, so it is from another "
+                "cluster or from lost history; start with a new checkpoint"
+            )
+        if self.final_ends is None:
+            return numbers.next
+        if place is not None and file.id not in self.final_ends:
+            self.final_ends[file.id] = file.end()
+        return self.final_ends.get(file.id)
+
+    def _splits(self, file: _File, batch: Offset, target_bytes: int) -> list[Split]:
+        bounds = {"to_number": batch.places[file.id]}
+        if (start := batch.starts.get(file.id)) is not None:
+            trimmed_below = file.numbers().trimmed_below
+            if max(start, batch.known_trims.get(file.id, 0)) < trimmed_below and not self.options.allow_gaps:
                 raise Trimmed(
-                    f"{file.path} was trimmed up to number {file.trimmed_below}, and this stream had only reached {start}; "
+                    f"{file.path} was trimmed up to number {trimmed_below}, and this stream had only reached {start}; "
                     "set the option allow_gaps to go on without those records"
                 )
-            bounds["skip_trimmed_below"] = file.trimmed_below
-        splits = self.fs._splits(file.path, target_bytes, bounds, {}, number_order=True)
-        if any(str(split._file) != file.id for split in splits):
-            raise NotFound(f"another file took the path {file.path} while this batch was planned; restart the query")
-        return splits
+            bounds |= {"from_number": start, "skip_trimmed_below": trimmed_below}
+        return file.splits(bounds, target_bytes)
+
+
+def _for_each_left(files: list[_File], ask: Callable[[_File], _T]) -> dict[str, _T]:
+    """Leaves out the files that have been removed since they were found."""
+
+    def answers(file: _File) -> list[_T]:
+        try:
+            return [ask(file)]
+        except NotFound:
+            return []
+
+    return {id: answer for id, found in _for_each(files, answers).items() for answer in found}
 
 
 def _for_each(files: list[_File], ask: Callable[[_File], _T]) -> dict[str, _T]:

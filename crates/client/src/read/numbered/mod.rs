@@ -13,9 +13,11 @@ mod scan;
 pub mod splits;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use protocol::RecordNumber;
 use protocol::messages::consumers::KnownTrim;
+use protocol::messages::layout::ListLeases;
 
 use self::run_scan::RunScanner;
 use self::runs::Tolerance;
@@ -26,7 +28,10 @@ use super::pipeline::Query;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
-use crate::{Client, Error, Offset, Opened};
+use crate::{Client, Error, FileNumbers, Offset, Opened};
+
+/// How long one poll waits for a wide file to be numbered.
+const NUMBERING_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// The numbers of a file's records, from the lowest that hasn't been trimmed to just after all that have been
@@ -35,7 +40,21 @@ impl Client {
         self.numbers_of(self.open(path, false).await?).await
     }
 
-    pub(crate) async fn numbers_of(&self, opened: Opened) -> Result<Range<RecordNumber>, Error> {
+    /// The numbers that the catalog has given, for a caller that polls a file. They may lag its appends.
+    #[doc(hidden)]
+    pub async fn followed_numbers(&self, opened: Opened) -> Result<FileNumbers, Error> {
+        let source = self.source(opened, self.config().timeout);
+        let leases = source.call(&ListLeases { file: source.file }).await?.leases;
+        if leases.iter().any(|lease| lease.concurrent.is_some()) {
+            // Open concurrent leases are numbered only while somebody waits for that (T3). What this wait misses, a later
+            // poll finds.
+            _ = runtime::timeout(NUMBERING_TIMEOUT, source.end_number()).await;
+        }
+        source.file_numbers().await
+    }
+
+    #[doc(hidden)]
+    pub async fn numbers_of(&self, opened: Opened) -> Result<Range<RecordNumber>, Error> {
         let source = self.source(opened, self.config().timeout);
         let first = source.file_numbers().await?.first;
         Ok(first..source.end_number().await?)

@@ -32,8 +32,7 @@ impl SourceFile {
         if end > self.file_numbers().await?.next {
             end = end.min(self.end_number().await?);
         }
-        let info = self.client.stat(path).await?.file;
-        let record_bytes = info.map_or(1.0, |info| info.stored_bytes() as f64 / info.records.max(1) as f64);
+        let record_bytes = self.average_record_bytes(path).await?;
         let (mut starts, mut next, mut delivered_from) = (vec![(first, 0)], first, Offset(u64::MAX));
         while next < end {
             let page = self.list_runs(next..end).await?;
@@ -55,6 +54,18 @@ impl SourceFile {
             .filter(|((start, _), end)| start < end)
             .map(|(&(start, bytes), end)| (part(start..end), bytes))
             .collect())
+    }
+
+    /// Only `stat` counts the open chunks. A file that has left `path` is judged by its first finished ones.
+    async fn average_record_bytes(&self, path: &str) -> Result<f64, Error> {
+        let info = self.client.stat(path).await.ok().and_then(|entry| entry.file);
+        if let Some(info) = info.filter(|info| info.id == self.file) {
+            return Ok(info.stored_bytes() as f64 / info.records.max(1) as f64);
+        }
+        let chunks = self.locate(Default::default(), u32::MAX).await?.chunks;
+        let bytes: f64 = chunks.iter().map(|chunk| f64::from(chunk.digest.length)).sum();
+        let records: f64 = chunks.iter().map(|chunk| f64::from(chunk.digest.records)).sum();
+        Ok(bytes.max(1.0) / records.max(1.0))
     }
 
     pub fn read_numbered_part(self, part: &NumberedPart) -> crate::Reader {

@@ -294,8 +294,7 @@ fn only_its_maker_or_an_admin_moves_or_removes_a_consumer_and_a_revoked_token_co
     let [maker, other, admin] =
         [Rights::READ, Rights::READ, Rights::ADMIN].map(|rights| log.token_with(rights));
     log.apply(log.consumer_change(file, "a", ALONE).by(maker)).unwrap();
-    log.apply(log.consumer_change(file, "a", ALONE).by(other)).unwrap();
-    for change in [Seek(None), ConsumerChange::Remove] {
+    for change in [ALONE, SHARED, Seek(None), ConsumerChange::Remove] {
         assert!(matches!(
             log.apply(log.consumer_change(file, "a", change).by(other)),
             Err(Refusal::Forbidden(_))
@@ -306,6 +305,29 @@ fn only_its_maker_or_an_admin_moves_or_removes_a_consumer_and_a_revoked_token_co
     let consumer = log.open_consumer(file, "a", ALONE);
     log.apply(Command::RevokeToken(maker.unwrap())).unwrap();
     assert!(matches!(log.step(maker, commit(consumer, 0..1, None)), Err(Refusal::Unauthenticated(_))));
+}
+
+#[test]
+fn a_consumer_is_run_only_by_its_own_token_until_that_ends() {
+    for (opening, claim) in [(ALONE, None), (SHARED, Some(1))] {
+        let (mut log, file) = file_of(10);
+        let [owner, heir, other] = [Rights::READ; 3].map(|rights| log.token_with(rights));
+        let open = |log: &mut Log, token| log.apply(log.consumer_change(file, "a", opening).by(token));
+        open(&mut log, owner).unwrap();
+        let handle = log.open_consumer(file, "a", opening);
+        if let Some(claim) = claim {
+            assert_eq!(log.claim_range(handle, claim, None), Ok(Some(0..4)));
+        }
+        assert!(matches!(open(&mut log, heir), Err(Refusal::Forbidden(_))));
+        assert!(matches!(log.step(heir, commit(handle, 0..4, claim)), Err(Refusal::Forbidden(_))));
+        assert_eq!(log.places_and_lags(), [(0, 10)]);
+        log.step(owner, commit(handle, 0..4, claim)).unwrap();
+
+        log.apply(Command::RevokeToken(owner.unwrap())).unwrap();
+        open(&mut log, heir).unwrap();
+        assert!(matches!(open(&mut log, other), Err(Refusal::Forbidden(_))));
+        assert_eq!(log.places_and_lags(), [(4, 6)]);
+    }
 }
 
 fn for_group(place: Option<u64>, has_members: bool) -> ConsumerChange {

@@ -1,0 +1,71 @@
+//! Questions about a file that has been found, which go by its id. Python holds such a file as JSON.
+
+use client::{Error, FileId, FoundFile};
+use pyo3::prelude::*;
+
+use crate::errors::raise;
+use crate::session::{ReadArguments, Session, split_text};
+
+pub fn file_text(file: &FoundFile) -> String {
+    serde_json::to_string(file).expect("it is plain data")
+}
+
+pub fn parse_file(json: &str) -> PyResult<FoundFile> {
+    serde_json::from_str(json).map_err(|error| raise(Error::Invalid(format!("that is not a file: {error}"))))
+}
+
+/// A file as JSON, and then its cluster, its id and its path.
+type FileFields = (String, String, u64, String);
+
+fn fields(file: FoundFile) -> FileFields {
+    (file_text(&file), file.opened.cluster.to_string(), file.opened.file.0, file.path)
+}
+
+#[pyfunction]
+pub fn find_files(py: Python<'_>, session: &Session, path: &str) -> PyResult<Vec<FileFields>> {
+    session.run(py, async |client| Ok(client.find_files(path).await?.into_iter().map(fields).collect()))
+}
+
+/// Finds a file that has left `path`, and labels it with that path.
+#[pyfunction]
+pub fn find_moved_file(py: Python<'_>, session: &Session, path: String, id: u64) -> PyResult<FileFields> {
+    session.run(py, async |client| {
+        let opened = client.open_for_reading(FileId(id), client.chunk_size_at(&path).await?).await?;
+        Ok(fields(FoundFile { path, opened }))
+    })
+}
+
+/// The file's first number, the number below which it is trimmed, and the next that the catalog will give.
+#[pyfunction]
+pub fn followed_numbers(py: Python<'_>, session: &Session, file: &str) -> PyResult<(u64, u64, u64)> {
+    let opened = parse_file(file)?.opened;
+    let numbers = session.run(py, async |client| client.followed_numbers(opened).await)?;
+    Ok((numbers.first.0, numbers.trimmed_below.0, numbers.next.0))
+}
+
+#[pyfunction]
+pub fn end_number(py: Python<'_>, session: &Session, file: &str) -> PyResult<u64> {
+    let opened = parse_file(file)?.opened;
+    session.run(py, async |client| Ok(client.numbers_of(opened).await?.end.0))
+}
+
+#[pyfunction]
+pub fn number_at_time(py: Python<'_>, session: &Session, file: &str, time: &str) -> PyResult<u64> {
+    let opened = parse_file(file)?.opened;
+    session.run(py, async |client| Ok(client.number_at_time_of(opened, client::parse_time(time)?).await?.0))
+}
+
+#[pyfunction]
+pub fn numbered_splits(
+    py: Python<'_>,
+    session: &Session,
+    file: &str,
+    arguments: ReadArguments,
+    target_bytes: u64,
+) -> PyResult<Vec<String>> {
+    let files = vec![parse_file(file)?];
+    let options = arguments.into_options(None).map_err(raise)?;
+    let splits =
+        session.run(py, async |client| client.numbered_splits(files, &options, target_bytes).await)?;
+    Ok(splits.iter().map(split_text).collect())
+}

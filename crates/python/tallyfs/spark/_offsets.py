@@ -1,0 +1,38 @@
+"""What a stream keeps in Spark's checkpoint."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import Any
+
+Json = dict[str, Any]
+Places = dict[str, int]
+"""A number in each file, by the file's id."""
+
+
+@dataclass(frozen=True)
+class Offset:
+    """The end of a batch. It also says where the batch began, since Spark doesn't save the start of its first."""
+
+    cluster: str | None = None
+    """Every cluster gives out the same ids. It is None before the first file, and in a checkpoint of 0.2.0."""
+    places: Places = field(default_factory=dict)
+    """The next number in each file. A file that it lacks is read from its oldest record."""
+    starts: Places = field(default_factory=dict)
+    """Where the batch begins, in each file of which it has any numbers."""
+    known_trims: Places = field(default_factory=dict)
+    """How far each file that is new in this batch had been trimmed when the stream found it."""
+
+    @staticmethod
+    def parse(saved: Json) -> Offset:
+        def section(prefix: str) -> Places:
+            ids = ((key.removeprefix(prefix), value) for key, value in saved.items() if key.startswith(prefix))
+            return {id: number for id, number in ids if id.isdecimal()}
+
+        return Offset(saved.get("cluster"), section(""), section("from "), section("trimmed "))
+
+    def to_json(self) -> Json:
+        """Spark takes only a flat dictionary, and compares two as text."""
+        sections = {"": self.places, "from ": self.starts, "trimmed ": self.known_trims}
+        numbers = {prefix + id: number for prefix, places in sections.items() for id, number in sorted(places.items())}
+        return {**numbers, "cluster": self.cluster} if self.cluster else numbers

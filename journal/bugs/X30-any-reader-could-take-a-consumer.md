@@ -1,0 +1,23 @@
+# X30: Any read token could take over another's consumer
+
+## How it showed
+
+A review of the code and the journal found it. A second token could open the name, which fenced its owner, and commit past unread records.
+
+## Cause
+
+Names belonged to the file alone, so that replacing a token wouldn't lose the place.
+
+## Fix
+
+From level 2, every consumer has the rule of Kafka's groups. Only its token or an administrator runs it, and once that token has ended it goes to the next that opens it.
+
+Two things are left. Another reader can still be the first to open a consumer whose token has ended, or that an administrator has prepared. And an owner's handmade commit can still pass the end of an open lease, which harms only itself.
+
+## Cost
+
+A pool's workers must share a token, and joining a pool with a token takes a log entry.
+
+## Test
+
+`a_consumer_is_run_only_by_its_own_token_until_that_ends`, among the catalog's tests. The test of who may move or remove a consumer had asserted that another token could open it, and now asserts the refusal.

@@ -1,0 +1,160 @@
+"""Jobs and streams go by a file's id. The streams here are driven as Spark drives them, one call at a time."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow
+import pytest
+import tallyfs
+from pyspark.sql.streaming.datasource import ReadAllAvailable
+from tallyfs.spark import TallyfsDataSource
+
+
+@pytest.fixture
+def fs(cluster):
+    return tallyfs.connect(cluster.addrs)
+
+
+def fill(fs, path, numbers, size=1):
+    with fs.appender(path) as out:
+        for number in numbers:
+            out.append(os.urandom(size), key=str(number))
+
+
+def keys(fs, splits):
+    return sorted(int(record.key) for split in splits for record in fs.read(split))
+
+
+def stream(cluster, path, **options):
+    source = TallyfsDataSource({"path": path, "cluster": cluster.addrs, **options})
+    return source.streamReader(source.schema())
+
+
+def plan(reader, start=None):
+    reader.prepareForTriggerAvailableNow()
+    return reader.latestOffset(start or reader.initialOffset(), ReadAllAvailable())
+
+
+def batch(reader, start, end):
+    return keys(reader.fs, [part.value for part in reader.partitions(start or reader.initialOffset(), end)])
+
+
+def test_a_job_has_a_file_that_is_rotated_while_it_is_planned(fs, path):
+    """The first 32 files wait 2 s for the window to close, and the last has its turn after that."""
+    for number in range(33):
+        fill(fs, f"{path}/{number:02}", [number])
+    with ThreadPoolExecutor() as pool:
+        splits = pool.submit(fs.splits, path, until="now")
+        time.sleep(0.5)
+        fs.mv(f"{path}/32", f"{path}/32.old")
+        fill(fs, f"{path}/32", [])
+        assert keys(fs, splits.result()) == list(range(33))
+
+
+def test_a_job_over_a_directorys_snapshot_ignores_a_nearer_one_of_that_name(fs, path):
+    fill(fs, f"{path}/a", range(5))
+    fs.create_snapshot(f"{path}/a", "nightly")
+    fill(fs, f"{path}/a", range(5, 20))
+    fs.create_snapshot(path, "nightly")
+    for number_order in [False, True]:
+        assert keys(fs, fs.splits(path, snapshot="nightly", number_order=number_order)) == list(range(20))
+
+
+def test_only_a_scan_from_a_cursor_has_one_and_it_follows_a_rename(fs, path):
+    fill(fs, path, range(5))
+    with pytest.raises(tallyfs.Invalid, match="began at a cursor"):
+        _ = fs.scan(path, cursor=None).cursor
+    scan = fs.scan(path, cursor=fs.read(path).cursor)
+    fs.mv(path, f"{path}.old")
+    fill(fs, path, [9])
+    assert pyarrow.table(scan).num_rows == 5
+
+
+def test_a_batch_has_a_file_that_is_rotated_after_the_listing(cluster, fs, path, monkeypatch):
+    fill(fs, f"{path}/app", range(5))
+    reader = stream(cluster, path)
+    end, split = plan(reader), reader._splits
+
+    def rotate_and_split(*arguments):
+        fs.mv(f"{path}/app", f"{path}/app.1")
+        fill(fs, f"{path}/app", [])
+        return split(*arguments)
+
+    monkeypatch.setattr(reader, "_splits", rotate_and_split)
+    assert batch(reader, None, end) == list(range(5))
+
+
+def test_a_stream_follows_a_file_out_of_its_directory_until_it_is_removed(cluster, fs, path):
+    fill(fs, f"{path}/app", range(5))
+    first = plan(stream(cluster, path))
+    fill(fs, f"{path}/app", [5])
+    fs.mv(f"{path}/app", f"{path}.old")
+    fill(fs, f"{path}/app", [6])
+    reader = stream(cluster, path)
+    second = plan(reader, first)
+    assert batch(reader, first, second) == [5, 6]
+    fs.rm(f"{path}.old")
+    assert plan(reader, second) == second
+    assert batch(reader, second, second) == []
+    with pytest.raises(tallyfs.NotFound, match="allow_gaps"):
+        batch(reader, first, second)
+
+
+def test_a_stream_of_one_file_fails_at_a_rotation_and_goes_on_from_its_directory(cluster, fs, path):
+    app = f"{path}/app"
+    fill(fs, app, range(5))
+    first = plan(stream(cluster, app))
+    for number in [5, 6]:
+        fill(fs, app, [number])
+        fs.mv(app, f"{app}.{number}")
+    fill(fs, app, [7])
+    with pytest.raises(tallyfs.NotFound, match="has been rotated"):
+        plan(stream(cluster, app), first)
+    for reader, expected in [(stream(cluster, path), [5, 6, 7]), (stream(cluster, app, allow_gaps="true"), [5, 7])]:
+        assert batch(reader, first, plan(reader, first)) == expected
+
+
+def test_a_first_batch_is_replayed_as_it_was_or_fails(cluster, fs, path):
+    fill(fs, path, range(4000), size=1000)
+    end = plan(stream(cluster, path, since="1h"))
+    assert batch(stream(cluster, path, since="now"), None, end) == list(range(4000))
+    end = plan(stream(cluster, path))
+    cluster.run("trim", path, "--before", str(2 << 20), "--yes")
+    with pytest.raises(tallyfs.Trimmed):
+        batch(stream(cluster, path), None, end)
+    reader = stream(cluster, path)
+    assert batch(reader, None, plan(reader)) == keys(fs, [path])
+
+
+def test_a_checkpoint_from_another_cluster_is_refused(cluster, doomed, fs, path):
+    fill(tallyfs.connect(doomed.addrs), path, range(5))
+    fill(fs, path, range(10))
+    foreign, reader = plan(stream(doomed, path)), stream(cluster, path)
+    with pytest.raises(tallyfs.Invalid, match="is for cluster"):
+        plan(reader, foreign)
+    with pytest.raises(tallyfs.Invalid, match="is for cluster"):
+        batch(reader, None, foreign)
+
+
+def test_a_checkpoint_with_only_places_goes_on_unless_it_is_beyond_the_end(cluster, fs, path):
+    fill(fs, path, range(10))
+    reader, id = stream(cluster, path), str(fs.stat(path).id)
+    assert batch(reader, None, {id: 3}) == [0, 1, 2]
+    assert batch(reader, {id: 3}, {id: 7}) == [3, 4, 5, 6]
+    assert batch(reader, {id: 7}, plan(reader, {id: 7})) == [7, 8, 9]
+    with pytest.raises(tallyfs.Invalid, match="beyond its end"):
+        plan(reader, {id: 11})
+
+
+def test_a_stream_has_a_wide_file_numbered(cluster, fs, path):
+    fill(fs, path, [])
+    fs.set_width_limits(path, min=2)
+    for number in range(16):
+        with fs.appender(path, producer=f"p{number}") as out:
+            out.append("x", key=str(number))
+    reader = stream(cluster, path)
+    before_a_lease_ends = time.monotonic() + 30
+    while batch(reader, None, reader.latestOffset({}, ReadAllAvailable())) != list(range(16)):
+        assert time.monotonic() < before_a_lease_ends
+        time.sleep(0.1)
