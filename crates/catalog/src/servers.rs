@@ -6,7 +6,7 @@ use std::sync::Arc;
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
 use protocol::messages::admin::Reason;
-use protocol::messages::heartbeat::Register;
+use protocol::messages::heartbeat::{DiskHealth, Heartbeat, Register};
 use protocol::messages::housekeeping::Mode;
 use protocol::{Addr, DiskId, Holder, Incarnation, Refusal};
 use serde::{Deserialize, Serialize};
@@ -210,6 +210,14 @@ impl Catalog {
         let disk = self.disk(number);
         let server = self.server(disk.server).filter(|_| disk.state != DiskState::Destroyed)?;
         Some(Holder { addr: server.addr.clone(), disk: disk.id })
+    }
+
+    /// Whether a server has a working disk that it must register. A restored catalog may be older than that disk, and still know
+    /// the process (S19).
+    pub fn lacks_a_disk_of(&self, heartbeat: &Heartbeat) -> bool {
+        let mut working = heartbeat.disks.iter().filter(|report| report.health != DiskHealth::Failed);
+        working
+            .any(|it| self.disk_number(it.disk).is_none_or(|disk| self.disk(disk).state == DiskState::Absent))
     }
 
     /// Whether `register` has nothing new to say.

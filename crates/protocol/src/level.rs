@@ -147,6 +147,18 @@ pub enum Feature {
     /// A consumer can be run only by the token that it belongs to (T11).
     #[error("consumers that belong to a token")]
     OwnedConsumers,
+
+    /// A directory that `undelete` makes again has the rules that it was removed with.
+    #[error("bringing back directories' rules")]
+    UndeletedRules,
+
+    /// A chunk that lacks nothing takes no new holder on a disk that is being drained.
+    #[error("refusing copies onto draining disks")]
+    ClosedDrains,
+
+    /// Retention waits until a seal is final (W8).
+    #[error("holding back retention for provisional seals")]
+    RetentionAfterFinalSeals,
 }
 
 impl Feature {
@@ -169,7 +181,10 @@ impl Feature {
             | Self::DisplacedDisks
             | Self::DiskDrains
             | Self::HeldTrims => Level(1),
-            Self::OwnedConsumers => Level(2),
+            Self::OwnedConsumers
+            | Self::UndeletedRules
+            | Self::ClosedDrains
+            | Self::RetentionAfterFinalSeals => Level(2),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use protocol::level::Feature;
 use protocol::messages::admin::Reason;
 use protocol::messages::housekeeping::{DrainDisk, Mode};
-use protocol::{Addr, DiskId, Refusal};
+use protocol::{Addr, DiskId, Handle, Refusal};
 
 use crate::{Catalog, Change, DiskNumber, DiskState, ServerNumber};
 
@@ -51,6 +51,20 @@ impl Catalog {
         }
         self.servers.set_draining(disk, request.is_draining);
         self.changes.push(Change::Server(number));
+        Ok(())
+    }
+
+    /// Refuses a copy that ends on a disk which is being drained, since the operator may have been told that the disk is empty.
+    ///
+    /// A chunk that lacks a holder takes any, as that may be its last copy. A drain already waits for a provisional seal's disks.
+    pub(super) fn check_may_gain(&self, disk: DiskNumber, handle: Handle) -> Result<(), Refusal> {
+        let is_draining = *self.disk(disk).is_draining
+            || self.server(self.disk(disk).server).is_some_and(|server| server.mode == Mode::Draining);
+        let is_complete = self.row_of(handle).is_some_and(|row| self.is_complete(handle, row));
+        let is_awaited = || self.is_provisional(handle) && self.own_disks(handle.lease).contains(&disk);
+        if self.has(Feature::ClosedDrains) && is_draining && is_complete && !is_awaited() {
+            return Err(super::stale_command("the disk is being drained"));
+        }
         Ok(())
     }
 

@@ -45,7 +45,9 @@ impl Catalog {
             }
             PreviewDrop::Undelete { from, to } => {
                 let top = self.last_removed_from(from)?;
-                let retention = self.retentions.on(top).or_else(|| self.inherited_retention(to));
+                let remade = self.removed_directories_above(top, to).into_iter().flatten();
+                let brought_back = self.retentions.nearest([top].into_iter().chain(remade));
+                let retention = brought_back.map(|(_, rule)| rule).or_else(|| self.inherited_retention(to));
                 (top, retention, Kind::Undelete)
             }
         };

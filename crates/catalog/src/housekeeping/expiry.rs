@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use protocol::level::Feature;
 use protocol::messages::housekeeping::{Keep, Retention};
-use protocol::{ChunkIndex, FileId, Lease, Offset};
+use protocol::{ChunkIndex, FileId, Lease, LeaseId, Offset};
 
 use super::retention::{DroppedChunks, exceeds_retention};
 use crate::{Answer, Catalog, ROOT, Row, Uptime};
@@ -15,6 +15,8 @@ use crate::{Answer, Catalog, ROOT, Row, Uptime};
 /// After a late seal, readers get as long to catch up as they were kept waiting, within these limits.
 const CATCH_UP_TIME_MIN: Duration = Duration::from_secs(5 * 60);
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+/// A seal that is final within this time has delayed readers no more than any failover does.
+const PROMPT_SEAL_TIME_MAX: Duration = Duration::from_secs(5);
 
 impl Catalog {
     /// The files that have chunks past their retention. This walks the namespace, so it belongs on a clone.
@@ -47,7 +49,9 @@ impl Catalog {
         let barrier = self.leases_of(file).next().map_or(ChunkIndex(u32::MAX), |grant| {
             if grant.stage.is_open() { grant.lease.unrecorded } else { grant.lease.first }
         });
-        let rows = self.untrimmed_rows(file, ChunkIndex(0)).take_while(|row| row.index < barrier);
+        let rows = self
+            .untrimmed_rows(file, ChunkIndex(0))
+            .take_while(|row| row.index < barrier && !self.awaits_final_seal(file, row));
         let mut last_of_lease: Option<&Row> = None;
         let mut passed_bytes = 0;
         let mut until = None;
@@ -91,6 +95,23 @@ impl Catalog {
             }
         }
         self.discard_requests(dropped.replicas, dropped.pieces)
+    }
+
+    /// A provisional chunk's records get no numbers, so consumers are kept from them (T2). One that is lost never becomes final.
+    fn awaits_final_seal(&self, file: FileId, row: &Row) -> bool {
+        self.has(Feature::RetentionAfterFinalSeals)
+            && self.is_provisional(row.handle(file))
+            && !self.is_lost(file, row)
+    }
+
+    /// A seal is about to become final, so consumers can at last reach its chunks.
+    pub(super) fn defer_retention_for_final_seal(&mut self, lease: LeaseId) {
+        let sealed = self.provisional_rows(lease).iter().map(Row::finished).max();
+        let waited = sealed.and_then(|sealed| self.uptime().since(sealed)).unwrap_or_default();
+        let has_rule = self.retention_of(lease.file).is_some();
+        if self.has(Feature::RetentionAfterFinalSeals) && has_rule && waited > PROMPT_SEAL_TIME_MAX {
+            self.hold_retention(lease.file, waited);
+        }
     }
 
     /// A skipped lease is out of the way, so readers can at last reach the chunks that followed it.

@@ -110,6 +110,7 @@ impl Catalog {
         if row.holders.contains(receipt.disk) {
             return Ok(());
         }
+        self.check_may_gain(receipt.disk, handle)?;
         let mut holders: Vec<_> = self.surviving_holders(&row).collect();
         let is_on_same_server = |disk: &DiskNumber| self.disk(*disk).server == self.disk(receipt.disk).server;
         if holders.len() == 3 || holders.iter().any(is_on_same_server) {

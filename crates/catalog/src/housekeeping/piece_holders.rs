@@ -92,6 +92,7 @@ impl Catalog {
         let mut pieces = Pieces::default();
         for (number, receipt) in PieceNumber::all().zip(receipts) {
             self.check_piece_receipt(*receipt)?;
+            self.check_may_gain(receipt.disk, chunk.handle)?;
             pieces.set(number, Some(receipt.disk));
         }
         if BTreeSet::from_iter(pieces.disks().map(|disk| self.disk(disk).server)).len() < PIECES {
@@ -110,6 +111,7 @@ impl Catalog {
         if pieces.get(number) == Some(receipt.disk) {
             return Ok(());
         }
+        self.check_may_gain(receipt.disk, handle)?;
         pieces.set(number, None);
         let mut others = pieces.disks().filter(|disk| !self.is_destroyed(*disk));
         if others.any(|disk| self.disk(disk).server == self.disk(receipt.disk).server) {

@@ -128,6 +128,7 @@ impl Catalog {
         if !self.provisional_rows(lease).iter().all(is_confirmed) {
             return Err(stale_command("a chunk's holders changed after they confirmed it"));
         }
+        self.defer_retention_for_final_seal(lease);
         self.provisional.finalize(lease);
         self.number_file(lease.file);
         Ok(())

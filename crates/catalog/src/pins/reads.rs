@@ -148,7 +148,9 @@ impl Catalog {
             info.files += 1;
             info.records += pin.file.totals.records;
             info.stored_bytes = info.stored_bytes.saturating_add(stored_bytes);
-            info.held_bytes += stored_bytes.min(trimmed_since);
+            // A purge may have yet to reach the file's chunks, but nothing else can bring them back.
+            let is_purged = self.is_being_purged(pin.source);
+            info.held_bytes += if is_purged { stored_bytes } else { stored_bytes.min(trimmed_since) };
         }
         Some(info)
     }

@@ -118,6 +118,8 @@ enum Eligibility {
 }
 
 struct DiskEntry {
+    /// Its server's last heartbeat named only other disks, as it does when a restored catalog lists one that was replaced.
+    is_left_out: bool,
     id: DiskId,
     server: ServerNumber,
     is_draining: bool,
@@ -214,7 +216,7 @@ impl ServerRegistry {
     pub fn is_running(&self, disk: DiskNumber) -> bool {
         self.disk_entries.get(&disk).is_some_and(|entry| {
             let failed = entry.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
-            !failed && !self.states[&entry.server].missing
+            !failed && !entry.is_left_out && !self.states[&entry.server].missing
         })
     }
 
@@ -236,8 +238,10 @@ impl ServerRegistry {
         self.set_eligibility(number, Eligibility::Ineligible);
         let before = self.states.remove(&number);
         let mut reports = BTreeMap::new();
+        let mut left_out = BTreeSet::new();
         for disk in before.iter().flat_map(|state| &state.server.disks) {
             if self.disk_entries.get(disk).is_some_and(|entry| entry.server == number) {
+                left_out.extend(self.disk_entries[disk].is_left_out.then_some(*disk));
                 reports.extend(self.disk_entries.remove(disk).and_then(|entry| Some((*disk, entry.report?))));
             }
             if catalog.disk(*disk).state != DiskState::Present {
@@ -250,6 +254,7 @@ impl ServerRegistry {
             // A restart ends an exclusion but keeps the history, so a server that keeps failing is excluded for longer.
             earlier => {
                 reports.clear();
+                left_out.clear();
                 let predecessor = earlier.as_ref().map(|state| state.server.incarnation);
                 let history = earlier.map(|state| state.history).unwrap_or_default();
                 ServerState { predecessor, ..ServerState::new(server, history, now) }
@@ -258,6 +263,7 @@ impl ServerRegistry {
         for disk in state.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
         {
             let entry = DiskEntry {
+                is_left_out: left_out.contains(disk),
                 id: catalog.disk(*disk).id,
                 server: number,
                 is_draining: *catalog.disk(*disk).is_draining,
@@ -300,7 +306,8 @@ impl ServerRegistry {
                     false => self.with_late_replicas.remove(disk),
                 };
                 entry.mended.clear();
-                if report.is_none_or(|report| report.health != DiskHealth::Failed) {
+                entry.is_left_out = report.is_none() && !heartbeat.disks.is_empty();
+                if !entry.is_left_out && report.is_none_or(|report| report.health != DiskHealth::Failed) {
                     state.disks_last_up.insert(*disk, now);
                 }
             }

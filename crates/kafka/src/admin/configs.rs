@@ -13,7 +13,6 @@ use kafka_protocol::messages::{
     IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
     incremental_alter_configs_response,
 };
-use protocol::FilePath;
 use protocol::messages::housekeeping::{GetRetention, Retention, SetRetention};
 
 use super::{Failure, outcome};
@@ -55,8 +54,7 @@ const OF_BROKER: &[(&str, &str)] = &[
 enum Change {
     #[default]
     Keep,
-    /// It becomes what the directories above have now.
-    Inherit,
+    Remove,
     Set(Option<u64>),
 }
 
@@ -75,16 +73,16 @@ impl Change {
             )
         };
         match value {
-            None => Ok(Self::Inherit),
+            None => Ok(Self::Remove),
             Some(UNLIMITED) => Ok(Self::Set(None)),
             Some(number) => number.parse().map(Some).map(Self::Set).map_err(refusal),
         }
     }
 
-    fn applied<T>(self, present: Option<T>, inherited: Option<T>, convert: fn(u64) -> T) -> Option<T> {
+    fn applied<T>(self, present: Option<T>, convert: fn(u64) -> T) -> Option<T> {
         match self {
             Self::Keep => present,
-            Self::Inherit => inherited,
+            Self::Remove => None,
             Self::Set(limit) => limit.map(convert),
         }
     }
@@ -119,26 +117,25 @@ impl Changes {
             return Ok(());
         }
         let seen = client.revision(Some(path)).await?;
-        let present = retention_at(client, path.clone()).await?;
-        let both = [self.age_ms, self.bytes];
-        let above = path.split_last().filter(|_| both.contains(&Change::Inherit));
-        let inherited = match above {
-            Some((root, _)) => retention_at(client, root).await?,
-            None => Retention::default(),
-        };
-        let retention = Retention {
-            age: self.age_ms.applied(present.age, inherited.age, Duration::from_millis),
-            bytes: self.bytes.applied(present.bytes, inherited.bytes, u64::from),
-        };
-        let needs_rule = retention != inherited || both.iter().any(|it| matches!(it, Change::Set(_)));
-        let rule =
-            SetRetention { path: path.clone(), node: *node, retention: needs_rule.then_some(retention) };
+        let nearest = client.call(&GetRetention { path: path.clone() }).await?;
+        let own = nearest.filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
+        let rule = SetRetention { path: path.clone(), node: *node, retention: self.applied(own) };
         Ok(client.change_over(seen, rule).await?)
     }
-}
 
-async fn retention_at(client: &Client, path: FilePath) -> Result<Retention, Failure> {
-    Ok(client.call(&GetRetention { path }).await?.map(|rule| rule.retention).unwrap_or_default())
+    /// The topic's own rule after the changes. It never has a directory's limit, which would outlive the directory's rule.
+    ///
+    /// A rule doesn't tell a limit of -1 from one that was never set, so it goes only when both are removed at once.
+    fn applied(&self, own: Option<Retention>) -> Option<Retention> {
+        let both = [self.age_ms, self.bytes];
+        let sets_a_limit = both.iter().any(|it| matches!(it, Change::Set(_)));
+        let needs_rule = sets_a_limit || (own.is_some() && both.contains(&Change::Keep));
+        let Retention { age, bytes } = own.unwrap_or_default();
+        needs_rule.then(|| Retention {
+            age: self.age_ms.applied(age, Duration::from_millis),
+            bytes: self.bytes.applied(bytes, u64::from),
+        })
+    }
 }
 
 fn check_fixed(name: &str, value: &str) -> Result<(), Failure> {
@@ -252,4 +249,18 @@ async fn change(
 fn check_is_topic(resource_type: i8) -> Result<(), Failure> {
     let refusal = || Failure::new(ResponseError::InvalidRequest, "in Tallyfs, only topics can be configured");
     (resource_type == TOPIC).then_some(()).ok_or_else(refusal)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_topics_rule_goes_only_with_both_of_its_configs() {
+        let own = Some(Retention { age: None, bytes: Some(5) });
+        let remove_size = Changes { age_ms: Change::Keep, bytes: Change::Remove };
+        assert_eq!(remove_size.applied(own), Some(Retention::default()));
+        assert_eq!(remove_size.applied(None), None);
+        assert_eq!(Changes { age_ms: Change::Remove, bytes: Change::Remove }.applied(own), None);
+    }
 }

@@ -269,3 +269,34 @@ fn a_start_removes_the_reserve_of_a_separate_log() {
         .await;
     });
 }
+
+/// Starts once with this `--log-dir` while the log's device is away, and then as before.
+fn start_without_the_device(log_dir: &'static str) {
+    with_a_machine(async move |machine| {
+        let ssd = machine.mount(SSD);
+        machine.mount("/other");
+        write_and_cut_power(&machine, Some(SSD), 0).await;
+        let image = ssd.image();
+        ssd.wipe();
+        on(&machine, async move |_| drop(TestStore::open(Path::new(DIR), with_log_in(Some(log_dir))).await))
+            .await;
+        machine.cut_power();
+        ssd.restore(&image);
+        let found = on(&machine, async |_| {
+            open_separate().await.examine_rest(chunk(0).handle, chunk(0).whole(), u32::MAX).await
+        });
+        assert_eq!(found.await, Ok(chunk(0).whole()), "a whole log is in doubt");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a whole log is in doubt")] // Known bug L206
+fn a_move_that_misses_the_old_device_can_be_undone() {
+    start_without_the_device("/other");
+}
+
+#[test]
+#[should_panic(expected = "a whole log is in doubt")] // Known bug H320
+fn a_log_whose_device_missed_one_start_is_whole() {
+    start_without_the_device(SSD);
+}

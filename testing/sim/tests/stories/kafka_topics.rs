@@ -14,7 +14,7 @@ use kafka_protocol::messages::{
 };
 use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, GetCoding, SetCoding};
-use protocol::messages::housekeeping::GetRetention;
+use protocol::messages::housekeeping::{GetRetention, Retention, SetRetention};
 use protocol::messages::numbers::{AwaitRuns, ListRuns};
 use protocol::messages::quotas::{ByteLimit, SetByteQuota};
 use protocol::{FilePath, RecordNumber, Version};
@@ -268,6 +268,23 @@ fn a_topics_retention_covers_later_partitions_and_deleting_it_takes_no_other_fil
         assert_eq!(gateway.delete("new").await, Ok(()));
         assert_eq!(gateway.delete("new").await, Err(UnknownTopicOrPartition));
         assert_eq!(client.list("/queues").await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_topic_keeps_no_copy_of_its_directorys_retention() {
+    tell(async |_, client, [mut gateway, _]| {
+        let node = client.stat("/queues").await.unwrap().id;
+        let rule = |age| SetRetention {
+            path: "/queues".parse().unwrap(),
+            node,
+            retention: Some(Retention { age, bytes: None }),
+        };
+        client.change(&rule(Some(3600 * SECOND))).await.unwrap();
+        assert_eq!(gateway.create("new", 1, ["retention.bytes", "5000"]).await, Ok(()));
+        client.change(&rule(None)).await.unwrap();
+        let found = client.call(&GetRetention { path: "/queues/new".parse().unwrap() }).await.unwrap();
+        assert_eq!(found.unwrap().retention, Retention { age: None, bytes: Some(5000) });
     });
 }
 

@@ -5,7 +5,7 @@ use protocol::coding::{PieceId, PieceNumber, piece_bytes};
 use protocol::level::{Added, Level};
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::coding::{CodingRule, SetCoding};
-use protocol::messages::housekeeping::Keep;
+use protocol::messages::housekeeping::{Keep, Mode};
 use tallyfs_coordinator::catalog::{Form, Housekeeping, PieceChange};
 
 use super::disk_seals::seal_from_disks;
@@ -173,4 +173,18 @@ fn coded_rows_are_in_layouts_and_snapshots_and_a_trim_discards_their_pieces() {
     assert!(discarded.eq(NINE.into_iter().zip(PieceNumber::all()).map(|(disk, number)| (disk, number, 0))));
     snapshot.update(&log);
     assert_eq!((snapshot.restore(), log.table().coded().chunks), (log.catalog.clone(), 2));
+}
+
+#[test]
+fn a_job_that_ends_after_its_target_was_drained_is_refused() {
+    let (mut log, handle) = with_chunks();
+    let coded = handle.lease.handle(ChunkIndex(1));
+    log.code(coded);
+    let jobs = [log.to_code(handle, [3, 4, 5, 6, 7, 8, 9, 10, 11]), log.to_put(coded, 11)];
+    let receipt = log.adopt_receipt(11);
+    for (mode, is_taken) in [(Mode::Draining, false), (Mode::InService, true)] {
+        log.apply_housekeeping(Housekeeping::SetMode { addr: "server11:1".to_owned().into(), mode }).unwrap();
+        assert_eq!(log.add_holder(handle, receipt, 0).is_ok(), is_taken);
+        assert_eq!(jobs.clone().map(|job| log.change_pieces(job).is_ok()), [is_taken; 2]);
+    }
 }

@@ -9,6 +9,14 @@ const BY_AGE: Retention = Retention { age: Some(Duration::from_secs(10)), bytes:
 const BY_SIZE: Retention = Retention { age: None, bytes: Some(1) };
 
 impl Log {
+    /// Gives a seal's chunks their third holder, and finalizes it.
+    fn complete_seal(&mut self, lease: LeaseId) {
+        for row in self.provisional_rows(lease) {
+            self.add_holder(row.handle(lease.file), self.adopt_receipt(0), 1).unwrap();
+        }
+        self.finalize_seal(lease);
+    }
+
     /// Applies retention every second until it drops something, and returns how long that took.
     fn seconds_until_expiry(&mut self, file: FileId, seconds_max: u64) -> Option<u64> {
         let start = self.locate(file, 0).start;
@@ -35,7 +43,10 @@ fn retention_waits_for_a_seal_and_then_as_long_again_but_at_least_five_minutes()
 
             log.apply(seal(skipped, 0, 0, 500, None)).unwrap();
             assert_eq!(log.indices(file), [0, 500, 501, 502]);
-            assert_eq!(log.seconds_until_expiry(file, 2000), Some(catch_up_seconds), "{rule:?}");
+            let resumes = log.entries + catch_up_seconds;
+            log.complete_seal(skipped);
+            let seconds_left = resumes - log.entries;
+            assert_eq!(log.seconds_until_expiry(file, 2000), Some(seconds_left), "{rule:?}");
         }
     }
 }
@@ -50,10 +61,43 @@ fn retention_takes_a_lease_that_was_failed_over_whole_or_not_at_all() {
     log.retain("/file", BY_SIZE);
     assert_eq!(log.seconds_until_expiry(file, 5), None);
     log.apply(seal(failed, 3, 3000, 3500, None)).unwrap();
+    log.complete_seal(failed);
     assert_eq!(log.seconds_until_expiry(file, 5), None);
 
     let next = log.grant(file);
     log.report(progress(next, 4, 6 * CHUNK));
     log.expire();
     assert_eq!(log.indices(file), [5]);
+}
+
+#[test]
+fn retention_waits_until_a_seal_is_final_and_then_lets_consumers_catch_up() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/file");
+    let lease = log.grant(file);
+    log.retain("/file", BY_AGE);
+    log.end(lease).unwrap();
+    log.apply(seal(lease, 0, 0, 500, None)).unwrap();
+    assert_eq!(log.seconds_until_expiry(file, 60), None);
+    log.complete_seal(lease);
+    assert_eq!(log.seconds_until_expiry(file, 2000), Some(300));
+}
+
+#[test]
+fn a_directory_that_undelete_makes_again_has_its_rules() {
+    for is_removed_first in [false, true] {
+        let mut log = Log::new(3, 3);
+        let file = log.create("/logs/audit/old/trail");
+        log.retain("/logs", BY_AGE);
+        log.retain("/logs/audit", Retention::default());
+        log.set_width("/logs/audit/old", 1, 1).unwrap();
+        if is_removed_first {
+            log.remove("/logs/audit/old/trail", false).unwrap();
+        }
+        log.remove("/logs/audit", true).unwrap();
+        log.undelete("/logs/audit/old/trail").unwrap();
+        let audit = log.resolve(&path("/logs/audit")).unwrap();
+        assert_eq!(log.retention_of(file), Some((audit, Retention::default())));
+        assert_eq!(log.width_limits(file).max, 1);
+    }
 }

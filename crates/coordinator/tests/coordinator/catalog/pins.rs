@@ -93,6 +93,18 @@ fn a_skipped_lease_is_not_trimmed_while_a_snapshot_has_part_of_its_open_chunk() 
 }
 
 #[test]
+fn a_snapshot_holds_back_all_of_a_file_whose_purge_is_waiting() {
+    let (mut log, _, lease) = narrow_file();
+    log.report_to(lease, 300);
+    let id = log.snapshot("/file", "a").unwrap();
+    log.skip(lease);
+    log.remove("/file", false).unwrap();
+    log.purge_all();
+    let info = log.snapshot_info(id).unwrap();
+    assert!(info.held_bytes > 0 && info.held_bytes == info.stored_bytes, "{info:?}");
+}
+
+#[test]
 fn only_the_snapshots_that_have_a_frame_hear_that_it_was_given_up_on() {
     let (mut log, _, lease) = narrow_file();
     for (name, end) in [("before", 200), ("with", 300)] {

@@ -585,3 +585,15 @@ fn finding_the_late_replicas_takes_no_longer_in_a_large_cluster() {
     });
     assert!(large < 30 * small, "{large:?} with 3,000 servers, and {small:?} with three");
 }
+
+#[test]
+fn a_disk_that_its_server_does_not_report_is_down() {
+    with_servers(3, 3, |it| {
+        it.log.apply(Command::Register(registration(0, 0, &[0, 9]))).unwrap();
+        let server = it.number(0);
+        it.registry.refresh_server(&it.log, server, it.now);
+        it.heartbeat(0, TERABYTE, Vec::new());
+        it.registry.refresh_server(&it.log, server, it.now);
+        assert_eq!([0, 9].map(|disk| it.registry.is_up(it.log.number(disk))), [true, false]);
+    });
+}
