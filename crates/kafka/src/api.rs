@@ -73,12 +73,16 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         ApiKey::SyncGroup => call.answer(groups::sync),
         ApiKey::Heartbeat => call.answer(groups::heartbeat),
         ApiKey::LeaveGroup => call.answer(groups::leave),
-        ApiKey::OffsetCommit => call.answer(groups::commit_offsets),
+        ApiKey::OffsetCommit => groups::commit_offsets(call),
         ApiKey::OffsetFetch => call.answer(groups::fetch_offsets),
-        ApiKey::OffsetDelete => call.answer(groups::delete_offsets),
+        ApiKey::OffsetDelete => {
+            groups::check_connection(&call.context).and_then(|()| call.answer(groups::delete_offsets))
+        }
         ApiKey::ListGroups => call.answer(groups::list),
         ApiKey::DescribeGroups => call.answer(groups::describe),
-        ApiKey::DeleteGroups => call.answer(groups::delete),
+        ApiKey::DeleteGroups => {
+            groups::check_connection(&call.context).and_then(|()| call.answer(groups::delete))
+        }
         key => unreachable!("{key:?} is served, and has no handler"),
     }
 }

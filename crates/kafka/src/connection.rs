@@ -41,6 +41,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
         login: Login::new(broker.certificate.is_some(), permit),
         in_flight: Arc::new(Semaphore::new(IN_FLIGHT_MAX as usize)),
         context: Context {
+            connected_in_tenure: broker.registry.latest_tenure(),
             broker,
             session,
             peer,

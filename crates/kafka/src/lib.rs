@@ -109,6 +109,8 @@ pub struct Context {
     pub peer: IpAddr,
     /// A random id of the connection.
     pub connection: u64,
+    /// The gateway's latest tenure in the registry when the connection was made.
+    connected_in_tenure: u64,
     /// The version of the request, and so of its response.
     pub version: i16,
     pub client_id: StrBytes,

@@ -79,6 +79,11 @@ impl Registry {
         view.is_registered().then_some(view.tenure)
     }
 
+    /// The present tenure, or the one that has lapsed, or the first if that is still to come.
+    pub fn latest_tenure(&self) -> u64 {
+        self.view.borrow().tenure.max(1)
+    }
+
     /// The cluster's id. A gateway that has only just started waits a moment to learn it, and the other gateways with it.
     pub async fn cluster_id(&self) -> Option<StrBytes> {
         let mut view = self.view.subscribe();

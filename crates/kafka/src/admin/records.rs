@@ -42,6 +42,8 @@ async fn delete_from(
     asked: &DeleteRecordsPartition,
 ) -> Result<i64, ResponseError> {
     let Session { client, topics, .. } = session;
+    // A trim names a path, and a partition's path changes when its topic grows.
+    topics.forget(name);
     let partition = topics.partition_at(name, asked.partition_index, asked.offset).await?;
     let end =
         client.end_number_of(partition.opened.clone()).await.map_err(|error| errors::for_topic(&error))?;

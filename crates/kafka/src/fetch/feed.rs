@@ -16,6 +16,7 @@ use rpc::{Account, MemoryBudget, Reservation};
 use runtime::{Instant, Task};
 use tokio::sync::Notify;
 
+use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -28,11 +29,16 @@ const UNRESERVED_BYTES_MAX: usize = 64 << 10;
 const TURN: Duration = Duration::from_secs(1);
 /// How often the end of the file is looked up, while the consumer is behind.
 const END_INTERVAL: Duration = Duration::from_secs(1);
+/// How often it is looked up otherwise, since a reader that is cut off looks like one whose file is quiet.
+const QUIET_END_INTERVAL: Duration = Duration::from_secs(10);
+/// A look-up that takes longer than this leaves the end unknown.
+const END_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first version of Fetch whose clients can decompress zstd.
 const ZSTD_VERSION: i16 = 10;
 
 pub struct Feed {
     shared: Arc<Shared>,
+    opened: Instant,
     _task: Task,
 }
 
@@ -60,9 +66,16 @@ struct State {
     start: Option<RecordNumber>,
     /// The file is known to reach this far.
     end: RecordNumber,
-    /// `end` is past all that was acknowledged before the feed was opened.
+    /// `end` is past all that was acknowledged before the latest look-up of it, and no look-up is overdue.
     has_found_end: bool,
     stopped: Option<Stopped>,
+}
+
+impl State {
+    /// A consumer that took all that has been read would seem to be at the end, though nobody has confirmed that.
+    fn may_give_false_end(&self) -> bool {
+        !self.has_found_end && self.stopped.is_none() && self.read_to == self.end
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -85,6 +98,8 @@ pub struct Status {
     pub is_blocked: bool,
     /// It has nothing only because there is nothing.
     pub is_at_end: bool,
+    /// It is new, and can give nothing until it has found the end.
+    pub is_opening: bool,
 }
 
 #[derive(Default)]
@@ -123,7 +138,7 @@ impl Feed {
             taken: Notify::new(),
             fell_behind: Notify::new(),
         });
-        Self { _task: Task::spawn(shared.clone().run(is_behind)), shared }
+        Self { _task: Task::spawn(shared.clone().run(is_behind)), opened: runtime::now(), shared }
     }
 
     /// The offset from which it can answer a fetch. `None` if it has been evicted.
@@ -134,16 +149,25 @@ impl Feed {
 
     pub fn status(&self) -> Status {
         let state = self.shared.state.lock();
+        if state.may_give_false_end() {
+            let is_opening = self.opened.elapsed() < READ_WAIT;
+            return Status { ready_bytes: 0, is_blocked: false, is_at_end: false, is_opening };
+        }
         Status {
+            is_opening: false,
             ready_bytes: state.ready_bytes.max(usize::from(state.position < state.read_to)),
             is_blocked: state.stopped.is_some() || state.ready_bytes >= READY_BYTES_MAX,
             is_at_end: state.has_found_end && state.position == state.end,
         }
     }
 
-    /// Takes as many whole batches as fit in `room`, or with `at_least_one` the first whatever its size.
-    pub fn take(&self, mut room: usize, at_least_one: bool) -> Result<Taken, ResponseError> {
+    /// Takes as many whole batches as fit in `room`, or with `at_least_one` the first whatever its size. `None` means that
+    /// it has nothing to give until it has found the end.
+    pub fn take(&self, mut room: usize, at_least_one: bool) -> Result<Option<Taken>, ResponseError> {
         let mut state = self.shared.state.lock();
+        if state.may_give_false_end() {
+            return Ok(None);
+        }
         if state.ready_bytes > UNRESERVED_BYTES_MAX {
             self.shared.fell_behind.notify_one();
         }
@@ -167,7 +191,7 @@ impl Feed {
             self.shared.taken.notify_one();
         }
         let end = (state.has_found_end || state.position < state.end).then_some(state.end);
-        Ok(Taken { batches, start: state.start, end })
+        Ok(Some(Taken { batches, start: state.start, end }))
     }
 }
 
@@ -191,10 +215,10 @@ impl Shared {
         self.changed.notify_one();
     }
 
-    /// A feed that keeps up learns of the end by reading, and asks nobody.
+    /// A feed that keeps up learns of the end by reading, and seldom asks. One that is full must keep asking.
     async fn track_end(&self) -> Result<Infallible, Stopped> {
         loop {
-            match self.client.end_number_of(self.partition.opened.clone()).await {
+            match self.look_up_end().await {
                 Ok(end) if end < self.recipient.from => {
                     return Err(Stopped::Failed(ResponseError::OffsetOutOfRange));
                 }
@@ -204,12 +228,26 @@ impl Shared {
                         state.has_found_end = true;
                     });
                     runtime::sleep(END_INTERVAL).await;
-                    self.fell_behind.notified().await;
+                    if self.state.lock().ready_bytes < READY_BYTES_MAX {
+                        _ = runtime::timeout(QUIET_END_INTERVAL, self.fell_behind.notified()).await;
+                    }
                 }
-                Err(error) if error.is_transient() => runtime::sleep(END_INTERVAL).await,
+                Err(error) if error.is_transient() => {
+                    self.update(|state| state.has_found_end = false);
+                    runtime::sleep(END_INTERVAL).await;
+                }
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    async fn look_up_end(&self) -> Result<RecordNumber, Error> {
+        let mut looking = std::pin::pin!(self.client.end_number_of(self.partition.opened.clone()));
+        if let Ok(found) = runtime::timeout(END_TIMEOUT, &mut looking).await {
+            return found;
+        }
+        self.update(|state| state.has_found_end = false);
+        looking.await
     }
 
     async fn follow(&self, is_behind: bool) -> Result<Infallible, Stopped> {
@@ -228,6 +266,9 @@ impl Shared {
         let mut reader = self.open_reader().await?;
         loop {
             let is_full = self.adjust_memory(&mut turn)?;
+            if is_full {
+                self.fell_behind.notify_one();
+            }
             let read = tokio::select! {
                 biased;
                 read = reader.next_frames(), if !is_full => read,

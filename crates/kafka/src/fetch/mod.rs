@@ -114,7 +114,7 @@ fn longest_wait(statuses: impl Iterator<Item = Option<Status>>, request: &FetchR
     let is_due = is_blocked || has_error || ready_bytes >= size(request.min_bytes);
     let wait = if is_due { Duration::ZERO } else { Duration::from_millis(size(request.max_wait_ms) as u64) };
     let is_reading = ready_bytes == 0 && !is_blocked && feeds().any(|status| !status.is_at_end);
-    if is_reading { wait.max(READ_WAIT) } else { wait }
+    if is_reading || feeds().any(|status| status.is_opening) { wait.max(READ_WAIT) } else { wait }
 }
 
 fn respond(context: &Context, request: FetchRequest, wanted: Vec<Result<Wanted, ResponseError>>) -> Response {
@@ -163,6 +163,6 @@ impl Feeds {
         let mut by_file = self.by_file.lock();
         let file = wanted.partition.opened.file;
         let taken = by_file.get(&file).ok_or(ResponseError::PolicyViolation)?.feed.take(room, at_least_one);
-        taken.inspect_err(|_| drop(by_file.remove(&file)))
+        taken.inspect_err(|_| drop(by_file.remove(&file)))?.ok_or(ResponseError::NotLeaderOrFollower)
     }
 }

@@ -22,8 +22,8 @@ const EARLIEST: i64 = -2;
 const CLOCK_SLACK: Duration = Duration::from_secs(3);
 /// A partition of up to this size is searched from its start, which is right whatever times its records have.
 const SMALL_PARTITION_BYTES: u64 = 16 << 20;
-/// After this long a search answers with the record that it has reached, so that a consumer starts early and misses nothing.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long a search fails, with an error that clients retry. Java's waits as long by default.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A record's number and time.
 type Found = Option<(RecordNumber, i64)>;
@@ -75,7 +75,8 @@ async fn find(
         _ => {
             let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
             let _memory = context.broker.feed_memory.reserve(context.account(), read_ahead_bytes).await;
-            Box::pin(search(client, &partition, time_ms)).await
+            let searching = Box::pin(search(client, &partition, time_ms));
+            runtime::timeout(SEARCH_TIMEOUT, searching).await.or(Err(ResponseError::RequestTimedOut))?
         }
     };
     let found = found.map_err(|error| errors::for_topic(&error))?;
@@ -89,13 +90,13 @@ async fn search(
     Partition { path, opened, .. }: &Partition,
     time_ms: i64,
 ) -> Result<Found, Error> {
-    let began = runtime::now();
     let time = (SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms as u64)).min(runtime::wall_time());
     let by_stamp =
         client.number_at_time_of(opened.clone(), (time - CLOCK_SLACK).max(SystemTime::UNIX_EPOCH)).await?;
     let start = log_start(client.catalog_numbers_of(opened.clone()).await?);
+    // The path is a directory if the topic has just grown. A search from the start is right at any size.
     let is_small =
-        client.stat(path.as_str()).await?.file.is_some_and(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);
+        client.stat(path.as_str()).await?.file.is_none_or(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);
     let options = ReadOptions {
         from: Start::Number(if is_small { start } else { start.max(by_stamp) }),
         allow_repeats: true,
@@ -104,10 +105,9 @@ async fn search(
     };
     let mut reader = client.reader_of(opened.clone(), path.as_str(), options).await?;
     while let Some(frames) = reader.next_frames().await? {
-        let is_late = began.elapsed() >= SEARCH_TIMEOUT;
         for frame in frames {
             // A record from before the cluster stamped them has only its chunk's time.
-            let takes_any = is_late || (frame.stamp_us == 0 && frame.number >= by_stamp);
+            let takes_any = frame.stamp_us == 0 && frame.number >= by_stamp;
             if let Some(found) = first_since(&frame, if takes_any { i64::MIN } else { time_ms }) {
                 return Ok(Some(found));
             }

@@ -22,6 +22,7 @@ pub use self::admin::{delete, describe, list};
 pub use self::joining::{heartbeat, join, leave, sync};
 pub use self::offset_requests::{commit_offsets, delete_offsets, fetch_offsets};
 use self::table::{Group, GroupKey, Table};
+use crate::api::Hangup;
 use crate::{Broker, Context};
 
 const TIMER_INTERVAL: Duration = Duration::from_millis(200);
@@ -47,21 +48,33 @@ fn tenure_for(broker: &Broker, name: &ConsumerName) -> Option<u64> {
     registry.tenure().filter(|_| *registry.gateways().for_group(name.as_str()) == registry.own)
 }
 
-/// The group that a request names. Each use checks that this gateway is still its coordinator.
+/// Closes a connection from before a lapse, if it asks to change offsets with no member's id to fence it. The request may have
+/// waited in the network while its client went on through another gateway. A client that still wants it connects again.
+pub fn check_connection(context: &Context) -> Result<(), Hangup> {
+    let is_current = context.connected_in_tenure == context.broker.registry.latest_tenure();
+    is_current
+        .then_some(())
+        .ok_or_else(|| Hangup::because("its group may have been on another gateway since it was made"))
+}
+
+/// The group that a request names. Each use checks that this gateway is still its coordinator, with no lapse since the request
+/// arrived. During a lapse its client may have gone on through another gateway, and the request would undo that.
 struct GroupRef<'a> {
     context: &'a Context,
     key: GroupKey,
+    tenure: u64,
 }
 
 impl<'a> GroupRef<'a> {
     fn new(context: &'a Context, name: &str) -> Result<Self, ResponseError> {
         let name = name.parse().map_err(|_| ResponseError::InvalidGroupId)?;
-        let group = Self { context, key: GroupKey { name, token: context.session.token } };
-        group.tenure().map(|_| group)
+        let tenure = tenure_for(&context.broker, &name).ok_or(ResponseError::NotCoordinator)?;
+        Ok(Self { context, key: GroupKey { name, token: context.session.token }, tenure })
     }
 
     fn tenure(&self) -> Result<u64, ResponseError> {
-        tenure_for(&self.context.broker, &self.key.name).ok_or(ResponseError::NotCoordinator)
+        let present = tenure_for(&self.context.broker, &self.key.name);
+        present.filter(|it| *it == self.tenure).ok_or(ResponseError::NotCoordinator)
     }
 
     /// Acts on the group, which is made if need be, and may grow by `growth` bytes.

@@ -25,7 +25,8 @@ use protocol::messages::consumers::METADATA_BYTES_MAX;
 
 use super::membership::Identity;
 use super::offsets::{for_coordinator, list_offsets};
-use super::{GroupRef, error_code};
+use super::{GroupRef, check_connection, error_code};
+use crate::api::{Call, Hangup, Reply};
 use crate::{Context, wire};
 
 /// How many partitions of one request are with the leader at once. Commits that wait together share a log entry.
@@ -57,7 +58,16 @@ async fn file_of(context: &Context, topic: &str, partition: i32) -> Result<FileI
     context.session.topics.partition(topic, partition).await.map(|it| it.opened.file).map_err(for_coordinator)
 }
 
-pub async fn commit_offsets(context: Context, request: OffsetCommitRequest) -> OffsetCommitResponse {
+pub fn commit_offsets(mut call: Call) -> Result<Reply, Hangup> {
+    let request: OffsetCommitRequest = call.decode()?;
+    if request.generation_id_or_member_epoch < 0 {
+        check_connection(&call.context)?;
+    }
+    let response = commit_all(call.context.clone(), request);
+    Ok(call.reply(response))
+}
+
+async fn commit_all(context: Context, request: OffsetCommitRequest) -> OffsetCommitResponse {
     let from = Identity {
         member: &request.member_id,
         instance: request.group_instance_id.as_deref(),
@@ -120,18 +130,17 @@ pub async fn fetch_offsets(context: Context, request: OffsetFetchRequest) -> Off
         for_each_partition(topics, |topic, index| async move { (index, fetch(group, &topic, index).await) })
             .await;
 
-    // Since version 2, clients look for an error about the whole group only at the top.
+    // Since version 2, most clients look for an error about the whole group only at the top. But aiokafka looks only at the
+    // partitions, and takes one that is missing to have no offset.
     let mut errors = topics.iter().flat_map(|(_, all)| all).filter_map(|(_, outcome)| outcome.as_ref().err());
-    if let Some(error) =
-        errors.find(|it| context.version >= 2 && **it != ResponseError::TopicAuthorizationFailed)
-    {
-        return OffsetFetchResponse::default().with_error_code(error.code());
-    }
+    let group_error =
+        errors.find(|it| context.version >= 2 && **it != ResponseError::TopicAuthorizationFailed);
+    let response = OffsetFetchResponse::default().with_error_code(group_error.map_or(0, ResponseError::code));
     let topics = topics.into_iter().map(|(name, partitions)| {
         let partitions = partitions.into_iter().map(|(index, outcome)| write_offset(index, outcome));
         OffsetFetchResponseTopic::default().with_name(name).with_partitions(partitions.collect())
     });
-    OffsetFetchResponse::default().with_topics(topics.collect())
+    response.with_topics(topics.collect())
 }
 
 async fn committed_partitions(
@@ -156,7 +165,13 @@ async fn fetch(
         let found =
             group.context.session.topics.partition(topic, partition).await.map_err(for_coordinator)?;
         let state = group.fetch_offset(found.opened.file).await?;
-        Ok(state.map(|state| (found.offsets.offset_of(state.place), state.metadata)))
+        if state.is_none()
+            && subscribed_topics(group).is_ok_and(|all| all.iter().any(|it| it.as_str() == topic))
+        {
+            group.begin_if_empty(found.opened).await?;
+        }
+        // A trimmed wide file begins with scattered records below Kafka's log start, where a fetch would be out of range.
+        Ok(state.map(|it| (found.offsets.offset_of(it.place.max(it.known_trim.below)), it.metadata)))
     };
     match fetching.await {
         Err(ResponseError::UnknownTopicOrPartition | ResponseError::InvalidTopicException) => Ok(None),

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use client::{Error, ErrorKind};
+use client::{Error, ErrorKind, Opened};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use protocol::level::Added;
@@ -20,6 +20,7 @@ use protocol::{FileId, Nonce, RecordNumber};
 use super::GroupRef;
 use super::membership::Identity;
 use super::table::{Group, SLOT_BYTES};
+use crate::fetch::log_start;
 use crate::{Context, errors};
 
 /// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
@@ -64,6 +65,27 @@ impl GroupRef<'_> {
         }
     }
 
+    /// Stores the start of an empty partition as the offset of a group that has none there. Every reset policy begins at that
+    /// place, and clients commit nothing until they get a record, so one that had to join again would skip to a later end.
+    pub async fn begin_if_empty(&self, opened: Opened) -> Result<(), ResponseError> {
+        let file = opened.file;
+        let numbers = self.context.session.client.catalog_numbers_of(opened).await;
+        let numbers = numbers.map_err(|error| for_group(&error))?;
+        if log_start(numbers) < numbers.next {
+            return Ok(());
+        }
+        let slot = self.slot(file)?;
+        let mut open = slot.lock().await;
+        let change = ConsumerChange::OpenForGroup { place: Some(numbers.next), has_members: true };
+        match self.change(file, None, change).await {
+            Ok(made) => *open = made.as_ref().map(OpenConsumer::new),
+            // A token with no room for the consumer may still read, and learns of that when it commits.
+            Err(Error::Invalid(_)) => {}
+            Err(error) => return Err(for_group(&error)),
+        }
+        Ok(())
+    }
+
     pub async fn commit_offset(
         &self,
         from: Identity<'_>,
@@ -75,7 +97,7 @@ impl GroupRef<'_> {
         let mut open = slot.lock().await;
         let failed = |error| self.failed(file, &slot, &error);
         let check = |group: &mut Group| {
-            group.membership.handle_commit(runtime::now(), from)?;
+            group.handle_commit(runtime::now(), from)?;
             check_slot(group, file, &slot).map(|()| has_members(group))
         };
         self.update_existing(check)?;
@@ -142,7 +164,7 @@ impl GroupRef<'_> {
     fn failed(&self, file: FileId, slot: &Arc<Slot>, error: &Error) -> ResponseError {
         if *error == Error::Fenced && self.update_existing(|group| check_slot(group, file, slot)).is_ok() {
             tracing::info!(group = %self.key.name, "somebody else has moved a Kafka group's offset, so its members must join again");
-            self.context.broker.groups.lock().remove(&self.key);
+            self.context.broker.groups.lock().expel_members(runtime::now(), &self.key);
         }
         for_group(error)
     }

@@ -10,7 +10,7 @@ use protocol::{FileId, TokenId};
 use runtime::Instant;
 use tokio::sync::oneshot;
 
-use super::membership::{Answer, Membership, Ticket};
+use super::membership::{Answer, Identity, Membership, Ticket};
 use super::offsets::Slot;
 
 const BYTES_MAX: usize = 256 << 20;
@@ -42,6 +42,8 @@ pub struct Group {
     waiters: BTreeMap<Ticket, oneshot::Sender<Answer>>,
     last_ticket: Ticket,
     used: Instant,
+    /// Until then, members that a fence has expelled may still be running.
+    expelled_until: Instant,
 }
 
 impl Table {
@@ -72,6 +74,14 @@ impl Table {
         self.groups.remove(key);
     }
 
+    /// Makes a group's members join again, since somebody else has moved its offsets.
+    pub fn expel_members(&mut self, now: Instant, key: &GroupKey) {
+        let Some(group) = self.groups.get_mut(key) else { return };
+        let expiries = group.membership.members().values().map(|it| now + it.profile.session_timeout);
+        let expelled_until = expiries.fold(group.expelled_until, Instant::max);
+        *group = Group { expelled_until, ..Group::new(now, group.tenure) };
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&GroupKey, &Membership)> {
         self.groups.iter().map(|(key, group)| (key, &group.membership))
     }
@@ -85,7 +95,8 @@ impl Table {
     /// Runs the groups' timers, drops the groups that are idle or no longer this gateway's, and counts the memory afresh.
     pub fn handle_timeout(&mut self, now: Instant, tenure_for: impl Fn(&ConsumerName) -> Option<u64>) {
         self.groups.retain(|key, group| {
-            let is_idle = group.membership.is_vacant() && group.used + IDLE_TIMEOUT <= now;
+            let is_idle =
+                group.membership.is_vacant() && group.expelled_until.max(group.used + IDLE_TIMEOUT) <= now;
             !is_idle && tenure_for(&key.name) == Some(group.tenure)
         });
         self.bytes_by_token.clear();
@@ -118,16 +129,32 @@ impl Group {
             waiters: BTreeMap::new(),
             last_ticket: Ticket::default(),
             used: now,
+            expelled_until: Instant::BOOT,
         }
     }
 
     /// Gives the membership an event, and delivers the answers that come of it.
     pub fn change<T>(&mut self, event: impl FnOnce(&mut Membership) -> T) -> T {
+        let was_empty = self.membership.members().is_empty();
         let outcome = event(&mut self.membership);
+        if was_empty && !self.membership.members().is_empty() {
+            // A first member begins from whatever the catalog has, so no earlier move fences it.
+            self.slots.clear();
+            self.expelled_until = Instant::BOOT;
+        }
         while let Some((ticket, answer)) = self.membership.poll_answer() {
             _ = self.waiters.remove(&ticket).expect("each request is answered once").send(answer);
         }
         outcome
+    }
+
+    /// Says whether `from` may commit offsets now. An expelled member of aiokafka's commits once more, as an outsider, which
+    /// would undo the move that expelled it.
+    pub fn handle_commit(&mut self, now: Instant, from: Identity) -> Result<(), ResponseError> {
+        if now < self.expelled_until {
+            return Err(ResponseError::UnknownMemberId);
+        }
+        self.membership.handle_commit(now, from)
     }
 
     /// Like [`change`](Self::change), for a request whose answer may come later.

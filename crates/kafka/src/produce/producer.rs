@@ -43,6 +43,8 @@ struct Unanswered {
     claim: Claim,
     /// The current session began after it arrived.
     was_looked_up: bool,
+    /// It has gone to a primary, and so may be stored.
+    was_sent: bool,
 }
 
 struct Session {
@@ -65,7 +67,7 @@ pub struct Producer {
     own_claim: Option<Claim>,
     sequences: Sequences,
     unanswered: VecDeque<Unanswered>,
-    /// The oldest batch that was given up on, until the client sends it again.
+    /// The oldest batch that was given up on, until the client sends it again or a later one is committed.
     given_up: Option<Claim>,
     session: Option<Session>,
     /// How many sessions have been attempted since a batch was last answered.
@@ -120,7 +122,7 @@ impl Producer {
             producer.map(|(_, claim)| claim).or(self.own_claim).expect("a task has one kind of client");
         self.own_claim = self.own_claim.map(|claim| claim.after(pack.records));
         self.given_up.take_if(|given_up| *given_up == claim || given_up.epoch < claim.epoch);
-        self.unanswered.push_back(Unanswered { submission, claim, was_looked_up: false });
+        self.unanswered.push_back(Unanswered { submission, claim, was_looked_up: false, was_sent: false });
     }
 
     /// K3: appends or answers each batch that isn't in flight, as far as that can be done without waiting.
@@ -160,6 +162,7 @@ impl Producer {
             session
                 .in_flight
                 .push_back((sequence, Box::pin(writer.append(batch.pack, batch.payload.clone(), *deadline))));
+            self.unanswered[session.in_flight.len() - 1].was_sent = true;
         }
     }
 
@@ -167,6 +170,7 @@ impl Producer {
         let Ok(number) = outcome else { return self.session = None };
         let records = self.unanswered[0].submission.batch.pack.records;
         self.sequences.handle_committed(NumberedBatch { sequence, records, number });
+        self.given_up = None;
         self.answer_oldest(Ok(number));
     }
 
@@ -185,6 +189,12 @@ impl Producer {
                     cause = error.to_string()
                 }
                 Ok(Err(error)) => {
+                    // A client takes any other error to mean "not stored", and may give the sequence numbers to other records.
+                    if self.unanswered.iter().any(|it| it.was_sent) {
+                        cause = error.to_string();
+                        self.topics.forget(&self.binding.topic);
+                        break;
+                    }
                     return self.give_up(&Failure::new(errors::for_topic(&error), error.to_string()));
                 }
             }
@@ -210,7 +220,9 @@ impl Producer {
             let is_same_file = binding.is_some_and(|it| it.file == self.binding.file);
             let is_in_mid_sequence = self.own_claim.is_none() && self.unanswered[0].claim.sequence > 0;
             // Another file will need a new epoch, and librdkafka begins one only if that is a batch's first error.
-            let error = if is_in_mid_sequence && !is_same_file && found.next <= from {
+            let error = if from < found.next {
+                ResponseError::RequestTimedOut
+            } else if is_in_mid_sequence && !is_same_file {
                 ResponseError::UnknownProducerId
             } else {
                 ResponseError::NotLeaderOrFollower
@@ -244,8 +256,11 @@ impl Producer {
             }
             ResponseError::DuplicateSequenceNumber => (error, "the batch is stored already"),
             ResponseError::InvalidProducerEpoch => (error, "the producer has written under a newer epoch"),
-            // This error has a client send everything again under a new epoch, which would repeat a batch that is in doubt.
-            ResponseError::UnknownProducerId if self.given_up.is_none() => {
+            // The errors below have a client send everything again under a new epoch, which would repeat a batch that is in doubt.
+            _ if self.given_up.is_some() => {
+                (ResponseError::RequestTimedOut, "an earlier batch has failed; send that one again first")
+            }
+            ResponseError::UnknownProducerId => {
                 (error, "the producer's earlier batches are no longer known; begin a new epoch")
             }
             _ => (

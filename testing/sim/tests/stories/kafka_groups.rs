@@ -1,12 +1,18 @@
 //! A Kafka group that moves between gateways (T11).
 
+use client::ConsumeOptions;
 use futures::future::join_all;
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kafka_protocol::messages::leave_group_request::MemberIdentity;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
-use kafka_protocol::messages::{GroupId, JoinGroupRequest, OffsetCommitRequest, SyncGroupRequest, TopicName};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
+use kafka_protocol::messages::{
+    GroupId, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest, OffsetFetchRequest, SyncGroupRequest,
+    TopicName,
+};
 use kafka_protocol::protocol::{Request, StrBytes};
 use runtime::sleep;
 use sim_runtime::Machine;
@@ -15,6 +21,9 @@ use tallyfs_sim::{Cluster, KafkaConnection, Settings, Story};
 use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND};
 use crate::kafka_produce::{batch, tell};
 use crate::kafka_topics::{STRIDE, write_each};
+
+/// Version 0, with the topic "0" and no data of the user's.
+const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x010\xff\xff\xff\xff";
 
 struct Member<'a> {
     gateway: &'a Machine,
@@ -43,7 +52,11 @@ impl<'a> Member<'a> {
             .with_group_id(group())
             .with_session_timeout_ms(600_000)
             .with_protocol_type("consumer".into())
-            .with_protocols(vec![JoinGroupRequestProtocol::default().with_name("range".into())]);
+            .with_protocols(vec![
+                JoinGroupRequestProtocol::default()
+                    .with_name("range".into())
+                    .with_metadata(SUBSCRIPTION.into()),
+            ]);
         let offer = member.call(join.clone()).await;
         if offer.error_code == NotCoordinator.code() {
             return None;
@@ -60,13 +73,31 @@ impl<'a> Member<'a> {
         self.connection.receive::<R>().await.unwrap()
     }
 
+    async fn leave(&mut self) {
+        let members = vec![MemberIdentity::default().with_member_id(self.id.clone())];
+        self.call(LeaveGroupRequest::default().with_group_id(group()).with_members(members)).await;
+    }
+
+    async fn committed(&mut self) -> Result<i64, ResponseError> {
+        let topic = OffsetFetchRequestTopic::default().with_name(TopicName("0".into()));
+        let topics = Some(vec![topic.with_partition_indexes(vec![0])]);
+        let response =
+            self.call(OffsetFetchRequest::default().with_group_id(group()).with_topics(topics)).await;
+        let answer = &response.topics[0].partitions[0];
+        ResponseError::try_from_code(answer.error_code).map_or(Ok(answer.committed_offset), Err)
+    }
+
     async fn commit(&mut self, offset: i64) -> Option<ResponseError> {
+        self.commit_in(1, offset).await
+    }
+
+    async fn commit_in(&mut self, generation: i32, offset: i64) -> Option<ResponseError> {
         let topic = OffsetCommitRequestTopic::default()
             .with_name(TopicName(PATH.trim_start_matches("/queues/").into()))
             .with_partitions(vec![OffsetCommitRequestPartition::default().with_committed_offset(offset)]);
         let request = OffsetCommitRequest::default().with_group_id(group()).with_member_id(self.id.clone());
         let response =
-            self.call(request.with_generation_id_or_member_epoch(1).with_topics(vec![topic])).await;
+            self.call(request.with_generation_id_or_member_epoch(generation).with_topics(vec![topic])).await;
         ResponseError::try_from_code(response.topics[0].partitions[0].error_code)
     }
 }
@@ -116,4 +147,68 @@ fn a_gateway_that_was_paused_takes_no_commit_from_the_members_that_it_had() {
             },
         );
     }
+}
+
+#[test]
+fn a_commit_that_waited_while_its_gateway_was_cut_off_undoes_no_later_one() {
+    tell(async |cluster, client, _| {
+        write_each(&client, PATH, "abcdefghij").await;
+        sleep(5 * SECOND).await;
+        let mut old = Member::join(cluster).await;
+        old.leave().await;
+        assert_eq!(old.commit_in(-1, 1).await, None);
+        let (network, gateway) = (cluster.world.network(), old.gateway);
+        cluster.coordinators.iter().for_each(|it| network.cut(gateway, &it.machine));
+        let elsewhere = async {
+            sleep(5 * SECOND).await;
+            assert_eq!(Member::join(cluster).await.commit(8).await, None);
+            network.heal();
+        };
+        futures::join!(old.commit_in(-1, 2), elsewhere);
+        sleep(5 * SECOND).await;
+        let late =
+            OffsetCommitRequest::default().with_group_id(group()).with_generation_id_or_member_epoch(-1);
+        assert!(old.connection.call(&late).await.is_err(), "a commit may also have waited in the network");
+        assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 8);
+    });
+}
+
+#[test]
+fn a_member_that_a_move_has_expelled_cannot_undo_it_as_an_outsider() {
+    tell(async |cluster, client, _| {
+        write_each(&client, PATH, "abc").await;
+        sleep(5 * SECOND).await;
+        let mut member = Member::join(cluster).await;
+        assert_eq!(member.commit(1).await, None);
+        client.consumer("group", PATH, ConsumeOptions::default()).await.unwrap();
+        assert_eq!(member.committed().await, Err(CoordinatorLoadInProgress));
+        assert_eq!(member.commit_in(-1, 2).await, Some(UnknownMemberId));
+        assert_eq!(Member::join(cluster).await.committed().await, Ok(1));
+    });
+}
+
+/// A member begins at the end of a partition, commits nothing, and loses its gateway.
+fn expect_quiet_place_to_last(earlier: &'static str) {
+    tell(async move |cluster, client, _| {
+        write_each(&client, PATH, earlier).await;
+        sleep(5 * SECOND).await;
+        let mut member = Member::join(cluster).await;
+        assert_eq!(member.committed().await, Ok(-1));
+        member.gateway.pause();
+        write_each(&client, PATH, "x").await;
+        sleep(5 * SECOND).await;
+        let offset = Member::join(cluster).await.committed().await;
+        assert_eq!(offset, Ok(earlier.len() as i64), "the group has lost its place");
+    });
+}
+
+#[test]
+fn a_groups_place_in_an_empty_partition_outlives_its_gateway() {
+    expect_quiet_place_to_last("");
+}
+
+#[test]
+#[should_panic(expected = "the group has lost its place")] // Known bug W307
+fn a_groups_place_after_older_records_outlives_its_gateway() {
+    expect_quiet_place_to_last("ab");
 }

@@ -394,6 +394,49 @@ fn a_batch_for_a_removed_file_is_refused() {
     tell(async |_, client, [mut gateway, _]| {
         assert_eq!(gateway.produce(batch("a")).await, at(0));
         client.remove(PATH, false).await.unwrap();
+        // The first try goes to the primary, and so is in doubt.
+        assert_eq!(gateway.produce(batch("b")).await, Err(RequestTimedOut));
         assert_eq!(gateway.produce(batch("b")).await, Err(UnknownTopicOrPartition));
+    });
+}
+
+#[test]
+fn a_batch_behind_one_in_doubt_gets_an_error_that_keeps_the_epoch() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        cluster.servers.iter().for_each(|it| it.machine.pause());
+        for text in ["b", "c"] {
+            assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
+        }
+        cluster.servers.iter().for_each(|it| it.machine.resume());
+        sleep(20 * SECOND).await;
+        assert_eq!(gateway.produce(batch("d")).await, Err(RequestTimedOut));
+        for text in ["b", "c", "d"] {
+            gateway.produce(batch(text)).await.unwrap();
+        }
+        expect_by_number(&client, "abcd").await;
+    });
+}
+
+#[test]
+fn a_stored_batch_whose_topic_is_deleted_before_its_answer_stays_in_doubt() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        let [primary, ..] = replicas(cluster);
+        cluster.world.network().cut(&primary.machine, &cluster.clients[0].machine);
+        gateway.send(batch("b")).await;
+        sleep(SECOND / 20).await;
+        client.remove(PATH, false).await.unwrap();
+        assert_eq!(gateway.answer().await, Err(RequestTimedOut));
+    });
+}
+
+#[test]
+#[should_panic(expected = "other records were acknowledged")] // Known bug L250
+fn other_records_under_a_stored_batchs_sequence_number_are_refused() {
+    tell(async |_, _, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let rival = letters(KafkaClaim { id: 7, epoch: 0, sequence: 0 }, "X");
+        assert!(other.produce(rival).await.is_err(), "other records were acknowledged");
     });
 }

@@ -54,6 +54,14 @@ impl Gateway {
         [0, 1].map(|nth| response.topics[0].partitions[nth].offset as u64)
     }
 
+    async fn high_watermark(&mut self, from: i64) -> Result<i64, ResponseError> {
+        let partitions = vec![FetchPartition::default().with_fetch_offset(from)];
+        let topics = vec![FetchTopic::default().with_topic(topic("0")).with_partitions(partitions)];
+        let response = self.0.call(&FetchRequest::default().with_topics(topics)).await.unwrap();
+        let answer = &response.responses[0].partitions[0];
+        outcome(answer.error_code).map(|()| answer.high_watermark)
+    }
+
     async fn metadata(&mut self) -> MetadataResponse {
         self.0.call(&MetadataRequest::default().with_topics(None)).await.unwrap()
     }
@@ -342,5 +350,61 @@ fn a_request_with_too_many_fields_closes_only_its_own_connection() {
         assert!(gateway.0.call(&MetadataRequest::default().with_topics(Some(topics))).await.is_err());
         sleep(5 * SECOND).await;
         assert_eq!(other.metadata().await.brokers.len(), 2);
+    });
+}
+
+#[test]
+fn a_search_by_time_that_waits_for_a_leader_still_gives_the_right_answer() {
+    tell(async |cluster, _, [mut gateway, _]| {
+        gateway.produce_each("ab").await;
+        cluster.coordinators.iter().for_each(|it| it.machine.pause());
+        let after_all = vec![ListOffsetsPartition::default().with_timestamp(1_000_000_000_001)];
+        let topics = vec![ListOffsetsTopic::default().with_name(topic("0")).with_partitions(after_all)];
+        gateway.0.send(&ListOffsetsRequest::default().with_topics(topics)).await.unwrap();
+        sleep(12 * SECOND).await;
+        cluster.coordinators.iter().for_each(|it| it.machine.resume());
+        let response = gateway.0.receive::<ListOffsetsRequest>().await.unwrap();
+        let found = &response.topics[0].partitions[0];
+        assert_eq!((found.error_code, found.offset), (0, -1));
+    });
+}
+
+#[test]
+fn records_can_be_deleted_just_after_another_gateway_has_grown_their_topic() {
+    tell(async |_, _, [mut gateway, mut other]| {
+        gateway.produce_each("abcdef").await;
+        sleep(2 * SECOND).await;
+        gateway.metadata().await;
+        assert_eq!(other.grow("0", 2).await, Ok(()));
+        assert_eq!(gateway.delete_below(4).await, Ok(4));
+    });
+}
+
+#[test]
+fn a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        gateway.produce_each("a").await;
+        assert_eq!(gateway.high_watermark(0).await, Ok(1));
+        for server in &cluster.servers {
+            cluster.world.network().cut(&server.machine, &cluster.clients[0].machine);
+        }
+        write_each(&client, PATH, "b").await;
+        sleep(20 * SECOND).await;
+        assert_eq!(gateway.high_watermark(1).await, Ok(2));
+    });
+}
+
+#[test]
+#[should_panic(expected = "it keeps its clients")] // Known bug H350
+fn a_gateway_that_reaches_no_chunkserver_leaves_the_metadata() {
+    tell(async |cluster, _, [mut gateway, mut other]| {
+        gateway.produce_each("a").await;
+        cluster
+            .servers
+            .iter()
+            .for_each(|it| cluster.world.network().cut(&it.machine, &cluster.clients[0].machine));
+        _ = gateway.produce(batch("b")).await;
+        sleep(30 * SECOND).await;
+        assert_eq!(other.metadata().await.brokers.len(), 1, "it keeps its clients");
     });
 }
