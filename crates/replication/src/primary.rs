@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use protocol::frame::FrameKey;
-use protocol::level::Level;
+use protocol::level::Feature;
 use protocol::messages::data::{Appended, CommitMark};
 use protocol::messages::heartbeat::{Assignment, Cause, Close, LeaseReport, Progress, Release};
 use protocol::messages::replication::{Confirm, Replicate};
@@ -315,7 +315,7 @@ impl<A> Primary<A> {
         let (round, commit) = (self.barrier.begin_round(), self.inflights.commit());
         let offset = self.chunk_size.start_of(batch.index) + u64::from(batch.position);
         out.push(Action::Replicate {
-            request: Replicate { lease: self.lease, offset, commit, level: Level::NEWEST.into() },
+            request: Replicate { lease: self.lease, offset, commit, level: Feature::Packs.level().into() },
             frames: batch.frames.clone(),
             round,
             has_small_records: batch.has_small_records(),
