@@ -60,6 +60,10 @@ impl Search {
             if self.is_target(&header) {
                 return Ok(Some(self.found(TimeOfDay::of(&header))));
             }
+            // Only the pad tells a reader who starts here that the chunk has ended.
+            if header.kind == Kind::Pad && matches!(self.request.target, Target::Ordinal(_)) {
+                break;
+            }
             self.pass(&header);
             if header.kind == Kind::Pad {
                 break;

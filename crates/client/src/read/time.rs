@@ -105,7 +105,7 @@ impl SourceFile {
             return Ok(lowest);
         }
         // Records from before the time may have yet to be numbered too.
-        self.end_number().await?;
+        self.await_numbered(runtime::now()).await?;
         self.call(&request).await
     }
 

@@ -157,3 +157,16 @@ fn a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after() {
         }
     });
 }
+
+#[test]
+fn a_read_can_start_at_a_number_in_a_chunk_that_the_catalog_has_yet_to_hear_of() {
+    usual().tell(async |cluster, client| {
+        append_unreported(cluster, &client).await;
+        let began = runtime::now();
+        for first in [4, 5, 13] {
+            let options = ReadOptions { from: Start::Number(RecordNumber(first)), ..numbered() };
+            assert_eq!(read_numbered(&client, options).await, (ALPHABET[first as usize..].to_owned(), None));
+        }
+        assert!(began.elapsed() < SECOND, "the reads waited for the lease's seal");
+    });
+}

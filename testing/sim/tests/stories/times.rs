@@ -189,3 +189,20 @@ fn windows_of_a_wide_file_keep_each_writers_order_across_failovers_however_they_
         assert_eq!(by_splits, all);
     });
 }
+
+#[test]
+fn a_window_by_number_has_the_records_that_their_primary_has_yet_to_report() {
+    usual().tell(async |cluster, client| {
+        let began = wall_time();
+        let (_, [primary, ..]) = append(cluster, &client, "a").await;
+        sleep(2 * SECOND).await;
+        stop_reports(cluster, &primary);
+        append(cluster, &client, "bcdefg").await;
+        let options = ReadOptions { number_order: true, ..window(began, quiet_moment().await) };
+        let healing = async {
+            sleep(2 * SECOND).await;
+            heal_and_lose_heartbeats(cluster);
+        };
+        assert_eq!(tokio::join!(read_with(&client, options), healing).0, ("abcdefg".to_owned(), None));
+    });
+}

@@ -43,10 +43,14 @@ impl SourceFile {
     pub async fn end_number(&self) -> Result<RecordNumber, Error> {
         let began = runtime::now();
         match self.end_of_live_lease().await {
-            Ok(Some(end)) => return Ok(end),
-            Err(error) if !error.is_transient() => return Err(error),
-            _ => {}
+            Ok(Some(end)) => Ok(end),
+            Err(error) if !error.is_transient() => Err(error),
+            _ => self.await_numbered(began).await,
         }
+    }
+
+    /// Waits until the catalog itself has numbered all the records that have been acknowledged, and gives its next number.
+    pub async fn await_numbered(&self, began: runtime::Instant) -> Result<RecordNumber, Error> {
         let (list, marks) = self.find_marks().await?;
         let marks = list.leases.iter().map(|listed| listed.lease.id.version).zip(marks).collect();
         let request = AwaitNumbered { added: Added, file: self.file, version: list.version, marks };
@@ -62,7 +66,7 @@ impl SourceFile {
         }
     }
 
-    /// The same without waiting for a heartbeat, if the file's last records have their numbers from a base (T4).
+    /// The end without waiting for a heartbeat, if the file's last records have their numbers from a base (T4).
     async fn end_of_live_lease(&self) -> Result<Option<RecordNumber>, Error> {
         let Some(live) = self.list_runs(Range::default()).await?.live else { return Ok(None) };
         let layout = self.locate(live.next.chunk, u32::MAX).await?;
