@@ -8,7 +8,7 @@ use imbl::{OrdMap, OrdSet};
 use protocol::frame::crc;
 use protocol::level::Added;
 use protocol::messages::changes::Revision;
-use protocol::messages::housekeeping::{Retention, SetRetention};
+use protocol::messages::housekeeping::SetRetention;
 use protocol::messages::namespace::Creation;
 use protocol::messages::quotas::{Resource, SetByteQuota, SetQuota};
 use protocol::messages::width::SetWidth;
@@ -214,12 +214,14 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         let nearest = self.nearest_directory_above(to);
         let Some((set_on, rule)) = self.retention_of(nearest) else { return Ok(()) };
+        let set_on =
+            self.deciding_rules(self.ancestors(set_on)).last().map_or(set_on, |(farthest, _)| farthest);
         let below_rule = self.ancestors(nearest).take_while(|id| *id != set_on);
         let mut deciding = below_rule.chain([set_on]).chain(self.ancestors(node));
         let is_new = deciding.any(|id| self.revisions.is_set_since(Setting::Retention(id), seen))
             || self.ancestors(nearest).any(|id| self.namespace[id].moved > seen);
         match rule {
-            _ if rule == Retention::default() => Ok(()),
+            _ if !rule.has_limit() => Ok(()),
             _ if is_new => Err(Setting::Retention(set_on).conflict()),
             _ => self.revisions.check_unset(Setting::RulesBeneath(node), seen),
         }
@@ -228,15 +230,14 @@ impl Catalog {
     /// Refuses to set or clear a rule if that would limit files which a preview at `seen` found under another rule.
     fn check_reach_is_known(&self, change: &SetRetention, seen: LogIndex) -> Result<(), Refusal> {
         let SetRetention { path, node, retention } = change;
-        match retention {
-            Some(rule) if *rule != Retention::default() => {
-                self.revisions.check_unset(Setting::RulesBeneath(*node), seen)
-            }
-            None if *node != ROOT && self.retentions.on(*node).is_some() => {
-                self.check_rule_is_known(*node, path, seen)
-            }
-            _ => Ok(()),
+        if retention.is_some_and(|rule| rule.has_limit()) {
+            self.revisions.check_unset(Setting::RulesBeneath(*node), seen)?;
         }
+        let inherits = retention.is_none_or(|rule| rule.inherits.is_some());
+        if inherits && *node != ROOT && self.retentions.on(*node).is_some() {
+            self.check_rule_is_known(*node, path, seen)?;
+        }
+        Ok(())
     }
 
     /// Notes that `node` has lost its rule, so that the rules above it now reach it.

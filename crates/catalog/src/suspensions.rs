@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use protocol::level::Feature;
-use protocol::messages::housekeeping::Retention;
 use protocol::messages::recovery::Suspended;
 use protocol::{FileId, Refusal, TokenId};
 use serde::{Deserialize, Serialize};
@@ -29,8 +28,9 @@ impl Catalog {
         let suspensions = self.suspensions();
         Suspended::ALL.into_iter().filter(move |what| match what {
             Suspended::Retention => {
-                let mut limits = self.retentions.iter().filter(|(_, rule)| **rule != Retention::default());
-                suspensions.has_retention && limits.any(|(node, _)| self.is_rule_suspended(*node))
+                let mut limits = self.retentions.iter().filter_map(|(node, _)| self.retention_of(*node));
+                suspensions.has_retention
+                    && limits.any(|(node, rule)| rule.has_limit() && self.is_retention_suspended(node))
             }
             Suspended::Trash => {
                 self.recoverable().next().is_some_and(|(expires, _)| self.is_expiry_suspended(expires))
@@ -40,7 +40,7 @@ impl Catalog {
     }
 
     pub fn is_retention_suspended(&self, file: FileId) -> bool {
-        self.retention_of(file).is_some_and(|(set_on, _)| self.is_rule_suspended(set_on))
+        self.deciding_rules(self.ancestors(file)).any(|(set_on, _)| self.is_rule_suspended(set_on))
     }
 
     /// Whether the entry of the trash that was to expire at this time is kept.

@@ -150,7 +150,7 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
             it.commit(Command::Housekeeping(Housekeeping::Purge { trash, chunks_max: 50 }));
         }),
         ("retention and trim", |it| {
-            let retention = Some(Retention { age: None, bytes: Some(1) });
+            let retention = Some(Retention::new(None, Some(1)));
             it.commit(Command::Housekeeping(Housekeeping::SetRetention(SetRetention {
                 path: path("/"),
                 node: super::ROOT,

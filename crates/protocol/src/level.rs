@@ -152,6 +152,10 @@ pub enum Feature {
     #[error("bringing back directories' rules")]
     UndeletedRules,
 
+    /// A retention rule can leave one of its limits to the directories above.
+    #[error("retention rules that inherit a limit")]
+    InheritedLimits,
+
     /// A chunk that lacks nothing takes no new holder on a disk that is being drained.
     #[error("refusing copies onto draining disks")]
     ClosedDrains,
@@ -183,6 +187,7 @@ impl Feature {
             | Self::HeldTrims => Level(1),
             Self::OwnedConsumers
             | Self::UndeletedRules
+            | Self::InheritedLimits
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
         }

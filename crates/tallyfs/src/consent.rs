@@ -92,7 +92,7 @@ fn show_immediate_drop(preview: &DropPreview) -> String {
     )
 }
 
-pub fn show_retention(Retention { age, bytes }: Retention) -> String {
+pub fn show_retention(Retention { age, bytes, .. }: Retention) -> String {
     match (age.map(humantime::format_duration), bytes.map(show_bytes)) {
         (None, None) => "everything".to_owned(),
         (Some(age), None) => format!("the last {age}"),

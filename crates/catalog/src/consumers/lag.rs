@@ -111,7 +111,7 @@ impl Catalog {
         // A rule on size counts all that follows the place, whether or not a pool has finished it.
         let bytes_behind = u128::from(payload_bytes) * u128::from(count_from(place) + unnumbered)
             / u128::from(records.max(1));
-        let Retention { age, bytes } = backlog.retention;
+        let Retention { age, bytes, .. } = backlog.retention;
         let by_age = age.map(|age| percent(lag.as_millis(), age.as_millis()));
         ConsumerInfo {
             name: consumer.name.to_string(),

@@ -37,7 +37,9 @@ impl Catalog {
                 return Ok(DropTarget { top: *file, keep: Some(*keep), kind: Kind::Trim });
             }
             PreviewDrop::SetRetention { path, retention } => {
-                (self.resolve(path)?, retention.or_else(|| self.inherited_retention(path)), Kind::NewRule)
+                let above = self.retention_at(path, []);
+                let own = retention.map(|rule| rule.beneath(above.unwrap_or_default()));
+                (self.resolve(path)?, own.or(above), Kind::NewRule)
             }
             PreviewDrop::Rename { from, to } => {
                 let top = self.resolve(from)?;
@@ -46,9 +48,7 @@ impl Catalog {
             PreviewDrop::Undelete { from, to } => {
                 let top = self.last_removed_from(from)?;
                 let remade = self.removed_directories_above(top, to).into_iter().flatten();
-                let brought_back = self.retentions.nearest([top].into_iter().chain(remade));
-                let retention = brought_back.map(|(_, rule)| rule).or_else(|| self.inherited_retention(to));
-                (top, retention, Kind::Undelete)
+                (top, self.retention_at(to, [top].into_iter().chain(remade)), Kind::Undelete)
             }
         };
         Ok(DropTarget { top, keep: retention.and_then(limit_of), kind })
@@ -65,12 +65,13 @@ impl Catalog {
                 if let (Some(_), Some(keep)) = (self.file(id), keep) {
                     return Some((id, keep));
                 }
-                unvisited.extend(self.children(id, None).filter_map(
-                    |child| match self.retentions.on(child) {
+                unvisited.extend(self.children(id, None).filter_map(|child| {
+                    match self.retentions.on(child) {
                         None => Some((child, keep)),
-                        Some(own) => is_undelete.then_some((child, limit_of(own))),
-                    },
-                ));
+                        Some(own) => (is_undelete || own.inherits.is_some())
+                            .then(|| (child, limit_of(own.beneath(rule_of(keep).unwrap_or_default())))),
+                    }
+                }));
             }
         })
     }
@@ -82,17 +83,17 @@ impl Catalog {
         files.flat_map(|(file, _)| self.live_leases(file)).map(|grant| grant.lease.id).collect()
     }
 
-    /// The rule that a node at `path` would inherit.
-    fn inherited_retention(&self, path: &FilePath) -> Option<Retention> {
-        path.split_last()?;
-        self.retention_of(self.nearest_directory_above(path)).map(|(_, retention)| retention)
+    /// The limits of a node at `path`, if the rules of `nearer` came before those of the directories that are there now.
+    fn retention_at(&self, path: &FilePath, nearer: impl IntoIterator<Item = FileId>) -> Option<Retention> {
+        let above =
+            path.split_last().into_iter().flat_map(|_| self.ancestors(self.nearest_directory_above(path)));
+        self.retention_along(nearer.into_iter().chain(above)).map(|(_, retention)| retention)
     }
 
     /// The rule that a node would come under by moving to `to`, unless it is under the same limits already.
     fn retention_after_move(&self, id: FileId, to: &FilePath) -> Option<Retention> {
-        let before = self.retention_of(id);
-        let is_unchanged = |after| before.is_some_and(|(set_on, before)| set_on == id || before == after);
-        self.inherited_retention(to).filter(|after| !is_unchanged(*after))
+        let before = self.retention_of(id).map(|(_, retention)| retention);
+        self.retention_at(to, [id]).filter(|after| Some(*after) != before)
     }
 
     /// Drops the chunks from this copy of the catalog, by the code that would drop them from the real one, and
@@ -104,7 +105,7 @@ impl Catalog {
         uncounted: &BTreeSet<FileId>,
     ) -> DropPreview {
         self.head.uptime = self.head.uptime.max(now);
-        let retention = if let Some(Keep::Within(retention)) = target.keep { Some(retention) } else { None };
+        let retention = rule_of(target.keep);
         let mut preview = DropPreview { node: target.top, retention, ..DropPreview::default() };
         let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();
@@ -127,7 +128,8 @@ impl Catalog {
                     preview.later_records += self.drop_later(id, keep, &mut dropped)
                 }
             }
-            if Some(keep) != target.keep && (dropped.chunks_left < chunks_left || uncounted.contains(&id)) {
+            let has_other_rule = target.kind == Kind::Undelete && Some(keep) != target.keep;
+            if has_other_rule && (dropped.chunks_left < chunks_left || uncounted.contains(&id)) {
                 preview.retention = None;
             }
             if dropped.chunks_left == 0 {
@@ -166,5 +168,9 @@ impl Catalog {
 
 /// What a rule keeps, unless that is everything.
 fn limit_of(retention: Retention) -> Option<Keep> {
-    (retention != Retention::default()).then_some(Keep::Within(retention))
+    retention.has_limit().then_some(Keep::Within(retention))
+}
+
+fn rule_of(keep: Option<Keep>) -> Option<Retention> {
+    if let Some(Keep::Within(retention)) = keep { Some(retention) } else { None }
 }

@@ -22,9 +22,10 @@ impl Catalog {
     /// The files that have chunks past their retention. This walks the namespace, so it belongs on a clone.
     pub fn files_past_retention(&self, now: Uptime) -> Vec<FileId> {
         let mut past_retention = Vec::new();
-        for (top, retention) in self.retentions.iter().filter(|(top, _)| self.is_within(**top, ROOT)) {
-            let files = self.files_under_rule(*top);
-            past_retention.extend(files.filter(|id| self.expired_until(*id, *retention, now, 1).is_some()));
+        let tops = self.retentions.iter().filter(|(top, _)| self.is_within(**top, ROOT));
+        for (top, retention) in tops.filter_map(|(top, _)| self.retention_of(*top)) {
+            let files = self.files_under_rule(top);
+            past_retention.extend(files.filter(|id| self.expired_until(*id, retention, now, 1).is_some()));
         }
         past_retention
     }

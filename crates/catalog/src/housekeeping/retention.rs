@@ -33,7 +33,7 @@ impl DroppedChunks {
 
 /// Whether something that is no newer than `row`, and is older than `rest_bytes` of its file, can go.
 pub(super) fn exceeds_retention(
-    Retention { age, bytes }: Retention,
+    Retention { age, bytes, .. }: Retention,
     row: &Row,
     rest_bytes: u64,
     now: Uptime,
@@ -43,9 +43,30 @@ pub(super) fn exceeds_retention(
 }
 
 impl Catalog {
-    /// The rule that governs a file, and the node on which it was set.
+    /// The limits that govern a file, and the node on which its nearest rule was set.
     pub fn retention_of(&self, id: FileId) -> Option<(FileId, Retention)> {
-        self.retentions.nearest(self.ancestors(id))
+        self.retention_along(self.ancestors(id))
+    }
+
+    /// The same for a node that would have these ancestors.
+    pub(super) fn retention_along(
+        &self,
+        ancestors: impl Iterator<Item = FileId>,
+    ) -> Option<(FileId, Retention)> {
+        let mut rules = self.deciding_rules(ancestors);
+        let (set_on, nearest) = rules.next()?;
+        Some((set_on, nearest.beneath(rules.next().map(|(_, rule)| rule).unwrap_or_default())))
+    }
+
+    /// The nearest rule of these ancestors, and then the one that it inherits a limit from, if any.
+    pub(crate) fn deciding_rules(
+        &self,
+        ancestors: impl Iterator<Item = FileId>,
+    ) -> impl Iterator<Item = (FileId, Retention)> {
+        let mut rules = ancestors.filter_map(|id| Some((id, self.retentions.on(id)?)));
+        let nearest = rules.next();
+        let inherited = nearest.and_then(|(_, rule)| *rule.inherits);
+        nearest.into_iter().chain(inherited.and_then(|_| rules.find(|(_, rule)| *rule.inherits != inherited)))
     }
 
     /// The files that a rule on `top` applies to: those at or beneath it that have no nearer rule.
@@ -211,7 +232,8 @@ impl Catalog {
         SetRetention { path, node, retention }: SetRetention,
     ) -> Result<(), Refusal> {
         self.check_node_at(&path, node)?;
-        if self.retentions.set(node, retention).is_some() && retention.is_none() {
+        if self.retentions.set(node, retention).is_some() && retention.is_none_or(|it| it.inherits.is_some())
+        {
             self.revise_directories_above(node);
         }
         Ok(())

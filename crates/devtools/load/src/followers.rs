@@ -89,7 +89,7 @@ impl Followers {
             let lag = oldest.map_or(Duration::ZERO, |since| since.elapsed());
             let longest = lag.max(self.take_longest_lag());
             *self.longest_lag.lock() = longest;
-            let wanted = Some(Retention { age: (lag < self.age / 3).then_some(self.age), bytes: None });
+            let wanted = Some(Retention::new((lag < self.age / 3).then_some(self.age), None));
             if wanted != in_force {
                 client.change(&SetRetention { path: path.clone(), node, retention: wanted }).await?;
                 in_force = wanted;

@@ -13,7 +13,10 @@ use kafka_protocol::messages::{
     IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
     incremental_alter_configs_response,
 };
+use protocol::level::Feature;
+use protocol::messages::housekeeping::RetentionLimit::{self, Age, Bytes};
 use protocol::messages::housekeeping::{GetRetention, Retention, SetRetention};
+use protocol::messages::upgrade::GetLevel;
 
 use super::{Failure, outcome};
 use crate::Context;
@@ -79,11 +82,13 @@ impl Change {
         }
     }
 
-    fn applied<T>(self, present: Option<T>, convert: fn(u64) -> T) -> Option<T> {
+    /// The config after the change: `None` if the topic lacks it, and `Some(None)` for no limit.
+    #[expect(clippy::option_option)]
+    fn applied<T>(self, present: Option<Option<T>>, convert: fn(u64) -> T) -> Option<Option<T>> {
         match self {
             Self::Keep => present,
             Self::Remove => None,
-            Self::Set(limit) => limit.map(convert),
+            Self::Set(limit) => Some(limit.map(convert)),
         }
     }
 }
@@ -119,23 +124,31 @@ impl Changes {
         let seen = client.revision(Some(path)).await?;
         let nearest = client.call(&GetRetention { path: path.clone() }).await?;
         let own = nearest.filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
-        let rule = SetRetention { path: path.clone(), node: *node, retention: self.applied(own) };
-        Ok(client.change_over(seen, rule).await?)
+        let mut retention = self.applied(own);
+        if !client.call(&GetLevel).await?.has(Feature::InheritedLimits) {
+            // The other limit is left off, since a copy of the directory's would outlive the directory's rule.
+            retention = retention.map(|rule| Retention::new(rule.age, rule.bytes));
+        }
+        Ok(client.change_over(seen, SetRetention { path: path.clone(), node: *node, retention }).await?)
     }
 
-    /// The topic's own rule after the changes. It never has a directory's limit, which would outlive the directory's rule.
-    ///
-    /// A rule doesn't tell a limit of -1 from one that was never set, so it goes only when both are removed at once.
+    /// The topic's own rule after the changes.
     fn applied(&self, own: Option<Retention>) -> Option<Retention> {
-        let both = [self.age_ms, self.bytes];
-        let sets_a_limit = both.iter().any(|it| matches!(it, Change::Set(_)));
-        let needs_rule = sets_a_limit || (own.is_some() && both.contains(&Change::Keep));
-        let Retention { age, bytes } = own.unwrap_or_default();
-        needs_rule.then(|| Retention {
-            age: self.age_ms.applied(age, Duration::from_millis),
-            bytes: self.bytes.applied(bytes, u64::from),
-        })
+        let age = self.age_ms.applied(setting(own, Age).map(|rule| rule.age), Duration::from_millis);
+        let bytes = self.bytes.applied(setting(own, Bytes).map(|rule| rule.bytes), u64::from);
+        let inherits = match (age, bytes) {
+            (None, None) => return None,
+            (None, Some(_)) => Some(Age),
+            (Some(_), None) => Some(Bytes),
+            (Some(_), Some(_)) => None,
+        };
+        Some(Retention { age: age.flatten(), bytes: bytes.flatten(), inherits: inherits.into() })
     }
+}
+
+/// A topic's own rule, if that sets this limit.
+fn setting(own: Option<Retention>, limit: RetentionLimit) -> Option<Retention> {
+    own.filter(|rule| *rule.inherits != Some(limit))
 }
 
 fn check_fixed(name: &str, value: &str) -> Result<(), Failure> {
@@ -174,11 +187,14 @@ async fn configs_of(
     check_is_topic(resource.resource_type)?;
     let topic = session.topics.fresh(&resource.resource_name).await?;
     let rule = session.client.call(&GetRetention { path: topic.path.clone() }).await?;
-    let source =
-        if rule.as_ref().is_some_and(|rule| rule.set_on == topic.path) { FROM_TOPIC } else { FROM_DEFAULT };
-    let Retention { age, bytes } = rule.map(|rule| rule.retention).unwrap_or_default();
-    let limits = [(RETENTION_MS, age.map(|age| age.as_millis())), (RETENTION_BYTES, bytes.map(u128::from))];
-    let limits = limits.map(|(name, limit)| {
+    let own = rule.as_ref().filter(|rule| rule.set_on == topic.path).map(|rule| rule.retention);
+    let Retention { age, bytes, .. } = rule.map(|rule| rule.retention).unwrap_or_default();
+    let limits = [
+        (RETENTION_MS, Age, age.map(|age| age.as_millis())),
+        (RETENTION_BYTES, Bytes, bytes.map(u128::from)),
+    ];
+    let limits = limits.map(|(name, which, limit)| {
+        let source = if setting(own, which).is_some() { FROM_TOPIC } else { FROM_DEFAULT };
         let value = limit.map_or(UNLIMITED.to_owned(), |limit| limit.to_string());
         fixed(name, &value).with_read_only(false).with_config_source(source)
     });
@@ -256,11 +272,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_topics_rule_goes_only_with_both_of_its_configs() {
-        let own = Some(Retention { age: None, bytes: Some(5) });
+    fn a_topics_rule_goes_with_the_last_of_its_configs() {
         let remove_size = Changes { age_ms: Change::Keep, bytes: Change::Remove };
-        assert_eq!(remove_size.applied(own), Some(Retention::default()));
+        let remove_age = Changes { age_ms: Change::Remove, bytes: Change::Keep };
+        let unlimited_age = remove_size.applied(Some(Retention::new(None, Some(5))));
+        assert_eq!(unlimited_age, Some(Retention { inherits: Some(Bytes).into(), ..Retention::default() }));
+        assert_eq!(remove_size.applied(unlimited_age), unlimited_age);
+        assert_eq!(remove_age.applied(unlimited_age), None);
         assert_eq!(remove_size.applied(None), None);
-        assert_eq!(Changes { age_ms: Change::Remove, bytes: Change::Remove }.applied(own), None);
     }
 }

@@ -281,6 +281,34 @@ pub struct Retention {
     /// Counted from when the chunk was finished.
     pub age: Option<Duration>,
     pub bytes: Option<u64>,
+    /// The limit that a rule leaves to the directories above, as a Kafka topic does with a config that it lacks.
+    pub inherits: crate::level::Since<2, Option<RetentionLimit>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RetentionLimit {
+    Age,
+    Bytes,
+}
+
+impl Retention {
+    pub const fn new(age: Option<Duration>, bytes: Option<u64>) -> Self {
+        Self { age, bytes, inherits: crate::level::Since(None) }
+    }
+
+    pub fn has_limit(&self) -> bool {
+        self.age.is_some() || self.bytes.is_some()
+    }
+
+    /// What this rule comes to in a directory that keeps `above`.
+    #[must_use]
+    pub fn beneath(self, above: Self) -> Self {
+        match *self.inherits {
+            None => self,
+            Some(RetentionLimit::Age) => Self { age: above.age, ..self },
+            Some(RetentionLimit::Bytes) => Self { bytes: above.bytes, ..self },
+        }
+    }
 }
 
 /// A directory's retention applies to each file beneath it that has none nearer.

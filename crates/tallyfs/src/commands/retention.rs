@@ -2,7 +2,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use protocol::FilePath;
-use protocol::messages::housekeeping::{self, GetRetention, PreviewDrop, RetentionInfo, SetRetention};
+use protocol::messages::housekeeping::{
+    self, GetRetention, PreviewDrop, RetentionInfo, RetentionLimit, SetRetention,
+};
 use serde_json::json;
 
 use crate::consent::{Consent, show_drop, show_retention};
@@ -39,8 +41,7 @@ impl Retention {
         let client = global.cluster.connect().await?;
         let is_change = self.age.is_some() || self.size.is_some() || self.forever || self.clear;
         if is_change {
-            let retention =
-                (!self.clear).then_some(housekeeping::Retention { age: self.age, bytes: self.size });
+            let retention = (!self.clear).then_some(housekeeping::Retention::new(self.age, self.size));
             let seen = client.revision(Some(&self.path)).await?;
             let preview =
                 client.call(&PreviewDrop::SetRetention { path: self.path.clone(), retention }).await?;
@@ -53,7 +54,8 @@ impl Retention {
         }
         let info = client.call(&GetRetention { path: self.path.clone() }).await;
         let info = if is_change { after_change("the rule was changed", info)? } else { info? };
-        let housekeeping::Retention { age, bytes } = info.as_ref().map(|it| it.retention).unwrap_or_default();
+        let housekeeping::Retention { age, bytes, inherits } =
+            info.as_ref().map(|it| it.retention).unwrap_or_default();
         let set_on = info.map(|RetentionInfo { set_on, .. }| set_on);
         if global.json {
             let age_s = age.map(|age| age.as_secs_f64());
@@ -61,9 +63,14 @@ impl Retention {
                 &json!({ "path": self.path, "age_s": age_s, "bytes": bytes, "set_on": set_on }),
             );
         }
-        let rule = show_retention(housekeeping::Retention { age, bytes });
+        let rule = show_retention(housekeeping::Retention::new(age, bytes));
         let inherited =
             set_on.filter(|set_on| *set_on != self.path).map(|set_on| format!(", as set on {set_on}"));
-        show!("{} keeps {rule}{}", self.path, inherited.unwrap_or_default())
+        let follows = match *inherits {
+            None => "",
+            Some(RetentionLimit::Age) => "; its limit on age follows the directories above",
+            Some(RetentionLimit::Bytes) => "; its limit on size follows the directories above",
+        };
+        show!("{} keeps {rule}{}{follows}", self.path, inherited.unwrap_or_default())
     }
 }

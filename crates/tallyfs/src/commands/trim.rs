@@ -64,7 +64,7 @@ impl Trim {
             None => housekeeping::Trim {
                 path: self.path.clone(),
                 file: client.open(self.path.as_str(), false).await?.file,
-                keep: Keep::Within(Retention { age: self.age, bytes: self.size }),
+                keep: Keep::Within(Retention::new(self.age, self.size)),
             },
         };
         let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;

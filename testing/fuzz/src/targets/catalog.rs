@@ -146,7 +146,7 @@ impl Log {
         let terms = LeaseTerms { replicas: [0, 1, 2].map(replica), chunk_allowance: 2 };
         log.apply(Command::Grant { file, past: Version(0), terms: vec![terms; 2] });
         assert_eq!(log.leader.width(file), 2);
-        let retention = Some(Retention { age: Some(Duration::from_secs(100)), bytes: None });
+        let retention = Some(Retention::new(Some(Duration::from_secs(100)), None));
         log.apply(Command::Housekeeping(Housekeeping::SetRetention(SetRetention {
             path: "/a".parse().unwrap(),
             node: log.leader.resolve(&"/a".parse().unwrap()).unwrap(),

@@ -56,7 +56,7 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
             servers.push(Chunkserver::start(options).await.unwrap());
         }
         let client = cluster::init_cluster(addr.clone(), CHUNK_BYTES, servers.len()).await;
-        let retention = Some(Retention { age: None, bytes: Some(1 << 20) });
+        let retention = Some(Retention::new(None, Some(1 << 20)));
         client
             .change(&SetRetention {
                 path: protocol::FilePath::root(),

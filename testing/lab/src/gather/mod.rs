@@ -150,7 +150,7 @@ impl<'a> Gatherer<'a> {
         let client = &self.inspector.client;
         for names in self.sets.iter().filter(|_| self.share.index == 0) {
             let node = client.look_up(&names.dir).await?.context("`load` has made no files")?;
-            let retention = Some(Retention { age, bytes: None });
+            let retention = Some(Retention::new(age, None));
             client.change(&SetRetention { path: names.dir.parse()?, node, retention }).await?;
         }
         Ok(())

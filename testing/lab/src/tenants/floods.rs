@@ -49,7 +49,7 @@ use protocol::{
 use self::draw::{Input, KnownValues};
 use super::attacker::{DIRECTORY, FULL_PAGE, Sender};
 
-const RETENTION: Option<Retention> = Some(Retention { age: Some(Duration::from_secs(3600)), bytes: None });
+const RETENTION: Option<Retention> = Some(Retention::new(Some(Duration::from_secs(3600)), None));
 
 // The floods are named for what they change, and not for the requests that carry it.
 type SetCoding = Once<coding::SetCoding>;

@@ -28,7 +28,7 @@ impl Attacker {
         let _ = appender.append("sound").await?.await;
         let (lease, writer) = (self.home.lease(file).await?, WriterId(extreme(random)));
         let (id, handle, disk) = (lease.id, first_chunk(&lease), lease.primary().disk);
-        let retention = Retention { age: Some(Duration::from_secs(1)), bytes: Some(1) };
+        let retention = Retention::new(Some(Duration::from_secs(1)), Some(1));
         let (from, keep) = (Offset(0), Keep::Within(retention));
         let limits = Some(WidthLimits { min: 2, max: 3 });
         let read = Read { disk, handle, version: id.version, position: 0, length: 1 };

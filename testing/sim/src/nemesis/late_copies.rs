@@ -125,7 +125,7 @@ impl Operator {
                 (self.path, self.expected.name) = (to, Some(name.to_owned()));
             }
             2 => {
-                let rule = |bytes| Some(Retention { age: None, bytes: Some(bytes) });
+                let rule = |bytes| Some(Retention::new(None, Some(bytes)));
                 self.overtake(values.map(|it| SetRetention {
                     path: path.clone(),
                     node,

@@ -36,8 +36,7 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
 async fn hold_trim(cluster: &Cluster, client: Client) -> Option<Delivery> {
     // The first file is always left whole.
     let file = cluster.files()[1..].last()?.clone();
-    let keep =
-        Keep::Within(Retention { age: None, bytes: Some(cluster.random().spread(0..=1 << 20) as u64) });
+    let keep = Keep::Within(Retention::new(None, Some(cluster.random().spread(0..=1 << 20) as u64)));
     let late = Trim { path: file.path.parse().ok()?, file: file.id, keep }.prepare(&client).await.ok()?;
     cluster.release(&file, late.start);
     let delivery = async move {

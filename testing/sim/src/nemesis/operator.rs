@@ -73,7 +73,7 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
     let (random, path): (_, FilePath) = (cluster.random(), file.path.parse().expect("it is a path"));
     match random.below(3) {
         0 => {
-            let retention = Retention { age: Some(time / 2), bytes: Some(random.spread(0..=1 << 16) as u64) };
+            let retention = Retention::new(Some(time / 2), Some(random.spread(0..=1 << 16) as u64));
             let _ = client.change(&SetRetention { path, node: file.id, retention: Some(retention) }).await;
         }
         1 => {

@@ -286,13 +286,15 @@ fn a_topic_keeps_no_copy_of_its_directorys_retention() {
         let rule = |age| SetRetention {
             path: "/queues".parse().unwrap(),
             node,
-            retention: Some(Retention { age, bytes: None }),
+            retention: Some(Retention::new(age, None)),
         };
         client.change(&rule(Some(3600 * SECOND))).await.unwrap();
         assert_eq!(gateway.create("new", 1, ["retention.bytes", "5000"]).await, Ok(()));
-        client.change(&rule(None)).await.unwrap();
-        let found = client.call(&GetRetention { path: "/queues/new".parse().unwrap() }).await.unwrap();
-        assert_eq!(found.unwrap().retention, Retention { age: None, bytes: Some(5000) });
+        for age in [None, Some(60 * SECOND)] {
+            client.change(&rule(age)).await.unwrap();
+            let found = client.call(&GetRetention { path: "/queues/new".parse().unwrap() }).await.unwrap();
+            assert_eq!(found.map(|it| (it.retention.age, it.retention.bytes)), Some((age, Some(5000))));
+        }
     });
 }
 

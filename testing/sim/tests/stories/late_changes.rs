@@ -54,7 +54,7 @@ async fn prepare(client: &Client, state: &State, step: u64) -> (Request, Option<
             Request::Rename(Rename { nonce, seen, from: path, node, to, replace })
         }
         _ => {
-            let retention = Some(Retention { age: None, bytes: Some((1 << 30) + step) });
+            let retention = Some(Retention::new(None, Some((1 << 30) + step)));
             let node = client.stat(DIRECTORY).await.unwrap().id;
             let change = SetRetention { path: DIRECTORY.parse().unwrap(), node, retention };
             return (Request::SetRetention(change.prepare(client).await.unwrap()), None);

@@ -145,7 +145,7 @@ fn expect_the_last_retention_rule_to_stand(is_first_try_held_up: bool) {
         let (network, leader) = (cluster.world.network(), &cluster.leader().machine);
 
         // The first try is held up on its way to the leader, so a follower relays a second, which succeeds.
-        let an_hour = Retention { age: Some(3600 * SECOND), bytes: None };
+        let an_hour = Retention::new(Some(3600 * SECOND), None);
         set_retention(cluster, an_hour, || {
             if is_first_try_held_up {
                 network.cut(&cluster.operator, leader);
@@ -176,7 +176,7 @@ fn a_late_copy_of_a_request_does_not_bring_back_a_retention_rule() {
 fn expect_undelete_to_warn(removed: &'static str) {
     usual().tell(async move |cluster, client| {
         append(cluster, &client, "abcdefghij").await;
-        set_retention(cluster, Retention { age: Some(300 * SECOND), bytes: None }, || {}).await;
+        set_retention(cluster, Retention::new(Some(300 * SECOND), None), || {}).await;
         client.remove(removed, true).await.unwrap();
         sleep(400 * SECOND).await;
 

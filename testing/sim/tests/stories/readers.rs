@@ -191,7 +191,7 @@ fn a_slow_lease_holds_back_retention_and_offset_order_for_a_minute_or_two() {
     const BYTES_PER_SECOND: u64 = 20_000;
     tell(Settings::plain(256 << 10), async |cluster, client| {
         set_width(&client, 2).await;
-        let (node, retention) = (cluster.files()[0].id, Some(Retention { age: None, bytes: Some(LIMIT) }));
+        let (node, retention) = (cluster.files()[0].id, Some(Retention::new(None, Some(LIMIT))));
         client.change(&SetRetention { path: PATH.parse().unwrap(), node, retention }).await.unwrap();
         cluster.release(&cluster.files()[0], Offset(u64::MAX));
         let [slow, busy] = one_writer_each(cluster, &client).await.try_into().ok().unwrap();

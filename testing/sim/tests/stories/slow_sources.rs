@@ -388,7 +388,7 @@ fn expire_from_a_slow_disk(chunks_per_entry: Option<u32>) {
         let (slow, other) = (cluster.node(&holders[0].addr).unwrap(), &holders[1]);
         let time = SECOND / 2..=SECOND / 2;
         slow.disks[0].1.set_latency(DiskLatency { call: time.clone(), sync: time });
-        let retention = Some(Retention { age: None, bytes: Some(1) });
+        let retention = Some(Retention::new(None, Some(1)));
         let path = file.path.parse().unwrap();
         let seen = client.revision(Some(&path)).await.unwrap();
         client.change_over(seen, SetRetention { path, node: file.id, retention }).await.unwrap();

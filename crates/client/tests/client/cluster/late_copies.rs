@@ -14,8 +14,8 @@ use tallyfs_client::*;
 use crate::cluster::FOREVER;
 use crate::cluster::nodes::{Cluster, FILE, SECOND, append, on_cluster};
 
-const LITTLE: Retention = Retention { age: None, bytes: Some(20_000) };
-const EVERYTHING: Retention = Retention { age: None, bytes: None };
+const LITTLE: Retention = Retention::new(None, Some(20_000));
+const EVERYTHING: Retention = Retention::new(None, None);
 
 async fn leader(cluster: &Cluster) -> Machine {
     let addr = cluster.client.call(&FindLeader).await.unwrap();

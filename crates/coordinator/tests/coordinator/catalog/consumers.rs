@@ -263,7 +263,7 @@ fn the_report_names_the_consumers_that_retention_is_closest_to_and_the_list_has_
     log.release_at(lease, 5000);
     (0..2000).for_each(|nth| _ = log.open_consumer(large, &nth.to_string(), ALONE));
     log.open_consumer(small, "in danger", ALONE);
-    let retention = Some(Retention { age: Some(Duration::from_secs(2500)), bytes: None });
+    let retention = Some(Retention::new(Some(Duration::from_secs(2500)), None));
     let rule = SetRetention { path: path("/file"), node: small, retention };
     log.apply_housekeeping(Housekeeping::SetRetention(rule)).unwrap();
     let report = log.lag_report(log.uptime());

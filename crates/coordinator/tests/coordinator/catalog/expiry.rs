@@ -1,12 +1,12 @@
 //! What a standing retention rule leaves alone. The log's clock gains a second with each entry.
 
-use protocol::messages::housekeeping::Retention;
+use protocol::messages::housekeeping::{PreviewDrop, Retention, RetentionLimit};
 
 use super::leases::seal;
 use super::*;
 
-const BY_AGE: Retention = Retention { age: Some(Duration::from_secs(10)), bytes: None };
-const BY_SIZE: Retention = Retention { age: None, bytes: Some(1) };
+const BY_AGE: Retention = Retention::new(Some(Duration::from_secs(10)), None);
+const BY_SIZE: Retention = Retention::new(None, Some(1));
 
 impl Log {
     /// Gives a seal's chunks their third holder, and finalizes it.
@@ -100,4 +100,29 @@ fn a_directory_that_undelete_makes_again_has_its_rules() {
         assert_eq!(log.retention_of(file), Some((audit, Retention::default())));
         assert_eq!(log.width_limits(file).max, 1);
     }
+}
+
+#[test]
+fn an_inherited_limit_follows_the_directory_and_its_previews_count_it() {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/queues/topic");
+    log.create("/small/other");
+    let lease = log.grant(file);
+    log.report(progress(lease, 0, 3 * CHUNK));
+    let inherits = Some(RetentionLimit::Bytes).into();
+    log.retain("/queues/topic", Retention { inherits, ..Retention::default() });
+    log.retain("/small", BY_SIZE);
+    assert_eq!(log.seconds_until_expiry(file, 5), None);
+    for change in [
+        PreviewDrop::SetRetention { path: path("/queues"), retention: Some(BY_SIZE) },
+        PreviewDrop::Rename { from: path("/queues"), to: path("/small/queues") },
+        PreviewDrop::Rename { from: path("/queues/topic"), to: path("/small/topic") },
+    ] {
+        let target = log.drop_target(&change).unwrap();
+        let preview = log.catalog.clone().count_drops(target, log.uptime(), &[].into());
+        assert_eq!((preview.files, preview.retention.unwrap().bytes), (1, Some(1)), "{change:?}");
+    }
+    log.retain("/queues", BY_SIZE);
+    assert_eq!(log.files_past_retention(log.uptime()), [file]);
+    assert_eq!(log.seconds_until_expiry(file, 5), Some(1));
 }

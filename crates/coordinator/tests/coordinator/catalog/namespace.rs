@@ -149,7 +149,7 @@ fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_nam
     let (node, staged) = (log.create("/file"), log.create("/staged"));
     log.rename("/file", "/file.1", false).unwrap();
     let new_file = log.create("/file");
-    let (file, retention) = (path("/file"), Some(Retention { age: None, bytes: Some(1) }));
+    let (file, retention) = (path("/file"), Some(Retention::new(None, Some(1))));
     for late in [
         Command::Remove(Remove {
             nonce: Nonce(77),

@@ -92,7 +92,7 @@ fn a_trim_stops_at_a_lease_whose_end_is_unknown_unless_it_takes_all_of_it() {
     log.report(progress(later, 501, 503 * CHUNK));
     log.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(500_999)), chunks_max: 100 });
     assert_eq!((log.locate(file, 0).start, log.indices(file)), (Offset(1000), vec![501, 502]));
-    log.retain("/file", Retention { age: None, bytes: Some(5000) });
+    log.retain("/file", Retention::new(None, Some(5000)));
     log.expire();
     assert!(log.lease(skipped).is_some());
 
@@ -105,7 +105,7 @@ fn a_trim_stops_at_a_lease_whose_end_is_unknown_unless_it_takes_all_of_it() {
 fn the_nearest_retention_rules_and_keeps_at_least_its_size() {
     let mut log = Log::new(3, 3);
     let files = ["/logs/a", "/logs/kept/b", "/other"].map(|name| log.fill(name, 5));
-    log.retain("/logs", Retention { age: None, bytes: Some(1000) });
+    log.retain("/logs", Retention::new(None, Some(1000)));
     log.retain("/logs/kept", Retention::default());
     log.expire();
     assert_eq!(files.map(|file| log.indices(file).len()), [2, 5, 5]);
@@ -116,7 +116,7 @@ fn a_chunk_goes_no_sooner_than_its_age() {
     let mut log = Log::new(3, 3);
     let file = log.fill("/file", 2);
     let finished = log.entries;
-    log.retain("/", Retention { age: Some(Duration::from_secs(10)), bytes: None });
+    log.retain("/", Retention::new(Some(Duration::from_secs(10)), None));
     while !log.indices(file).is_empty() {
         log.expire();
     }

@@ -28,7 +28,7 @@ fn a_catalog_from_a_snapshot_refuses_an_overtaken_change_and_no_other() {
     let mut log = Log::new(4, 1);
     let node = log.create("/file");
     let changes = |n: u64| {
-        let retention = (n > 1).then_some(Retention { age: None, bytes: Some(n) });
+        let retention = (n > 1).then_some(Retention::new(None, Some(n)));
         let quota = |resource| Command::SetQuota(SetQuota { resource, cluster: Some(n), per_token: None });
         [
             Command::Housekeeping(Housekeeping::SetRetention(SetRetention {
@@ -107,7 +107,7 @@ fn a_move_is_refused_if_a_rule_has_come_to_its_destination_since_its_preview() {
     let [node, removed, _] = ["/file", "/removed", "/short/other"].map(|name| log.create(name));
     log.remove("/removed", false).unwrap();
     let seen = log.revision(Some(&path("/short")));
-    let retention = Some(Retention { age: None, bytes: Some(1) });
+    let retention = Some(Retention::new(None, Some(1)));
     let rule = SetRetention { path: path("/short"), node: seen.node.unwrap(), retention };
     log.change_over(seen, Command::Housekeeping(Housekeeping::SetRetention(rule))).unwrap();
 
@@ -141,8 +141,8 @@ impl Log {
     }
 }
 
-const ONE_BYTE: Option<Retention> = Some(Retention { age: None, bytes: Some(1) });
-const FOREVER: Option<Retention> = Some(Retention { age: None, bytes: None });
+const ONE_BYTE: Option<Retention> = Some(Retention::new(None, Some(1)));
+const FOREVER: Option<Retention> = Some(Retention::new(None, None));
 
 /// Neither preview has anything to drop: the first finds no rule above the file, and the second finds the file's own.
 #[test]

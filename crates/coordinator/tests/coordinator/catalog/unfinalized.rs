@@ -21,7 +21,7 @@ fn retention_drops_a_skipped_lease() {
     let (mut log, skipped) = with_a_skipped_lease();
     let later = log.grant(skipped.file);
     log.report(progress(later, 500, 503 * CHUNK));
-    log.retain("/file", Retention { age: Some(Duration::from_secs(50)), bytes: None });
+    log.retain("/file", Retention::new(Some(Duration::from_secs(50)), None));
     log.discards(Housekeeping::Expire { files: vec![skipped.file], chunks_max: 100 });
     assert!(log.lease(skipped).is_some());
     log.entries += 100;

@@ -28,7 +28,7 @@ impl History {
     fn new() -> Self {
         let mut log = Log::new(3, 3);
         let file = log.create("/file");
-        log.retain("/file", Retention { age: None, bytes: Some(KEPT_BYTES) });
+        log.retain("/file", Retention::new(None, Some(KEPT_BYTES)));
         Self { log, file, spans: BTreeMap::new(), buckets: Default::default() }
     }
 

@@ -253,7 +253,7 @@ fn a_trim_passes_no_open_lease_and_a_range_is_remembered_until_it_is_trimmed_awa
 fn a_size_limit_drops_no_record_to_make_room_for_older_ones_at_higher_offsets() {
     let (mut log, file, [low, high]) = wide_file();
     let chunk_bytes = chunks(0, CHUNK)[0].payload_bytes();
-    log.retain("/dir", Retention { age: None, bytes: Some(2 * chunk_bytes) });
+    log.retain("/dir", Retention::new(None, Some(2 * chunk_bytes)));
     log.finish_chunks(high, 5);
     log.finish_chunks(low, 3);
     log.expire();
@@ -269,7 +269,7 @@ fn a_size_limit_drops_no_record_to_make_room_for_older_ones_at_higher_offsets() 
 #[test]
 fn an_age_limit_judges_a_skipped_lease_by_a_chunk_that_is_surely_newer() {
     let (mut log, file, [low, high]) = wide_file();
-    let keep = Keep::Within(Retention { age: Some(Duration::from_secs(50)), bytes: None });
+    let keep = Keep::Within(Retention::new(Some(Duration::from_secs(50)), None));
     log.finish_chunks(high, 1);
     log.entries += 100;
     log.end(low).unwrap();

@@ -14,7 +14,7 @@ const YEAR_SECONDS: i64 = 365 * 24 * 60 * 60;
 
 impl Cluster {
     pub async fn retain_for(&self, age: Duration) {
-        let (path, retention) = (FilePath::root(), Some(Retention { age: Some(age), bytes: None }));
+        let (path, retention) = (FilePath::root(), Some(Retention::new(Some(age), None)));
         self.with_client(|client| async move {
             client.change(&SetRetention { path, node: ROOT, retention }).await.unwrap()
         })

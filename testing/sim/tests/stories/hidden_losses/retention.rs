@@ -8,8 +8,8 @@ use super::story::*;
 
 #[test]
 fn records_outlast_their_retention_while_a_seal_keeps_readers_from_them() {
-    let by_age = Retention { age: Some(30 * SECOND), bytes: None };
-    let by_size = Retention { age: None, bytes: Some(5000) };
+    let by_age = Retention::new(Some(30 * SECOND), None);
+    let by_size = Retention::new(None, Some(5000));
     for retention in [by_age, by_size] {
         let settings = Settings { disks_by_server: vec![1; 6], ..Settings::plain(CHUNK_BYTES) };
         Story::on(settings).damaging_disks().tell(async move |cluster, client| {

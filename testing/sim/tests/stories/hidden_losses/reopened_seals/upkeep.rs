@@ -21,7 +21,7 @@ fn retention_gives_readers_time_for_what_was_put_back() {
     eager().tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
         let cursor = expect(&client, ReadOptions::default(), "ab").await;
-        let retention = Some(Retention { age: Some(600 * SECOND), bytes: None });
+        let retention = Some(Retention::new(Some(600 * SECOND), None));
         let node = cluster.files()[0].id;
         client.change(&SetRetention { path: PATH.parse().unwrap(), node, retention }).await.unwrap();
         sleep(500 * SECOND).await;
