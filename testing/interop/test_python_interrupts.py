@@ -185,7 +185,16 @@ assert stored() == ["record"] * 2
 
 @pytest.mark.parametrize("error", ["ValueError", "SystemExit", "KeyboardInterrupt"])
 @pytest.mark.parametrize(
-    "statement", ["list(map(out.append, source()))", "[out.append('1'), fail()]", "[f('1') for f in [out.append, fail]]"]
+    "statement",
+    [
+        "list(map(out.append, source()))",
+        "[out.append('1'), fail()]",
+        "[f('1') for f in [out.append, fail]]",
+        "[*map(out.append, source())]",
+        "{*map(out.append, source())}",
+        "print(0, *map(out.append, source()))",
+        "for _ in zip(map(out.append, '1'), map(fail, '1')): pass",
+    ],
 )
 @pytest.mark.parametrize("hook", ["pass", "sys.setprofile(debugger)", "import cProfile; cProfile.Profile().enable()"])
 def test_a_later_exception_withdraws_no_record(cluster, path, statement, error, hook):
@@ -200,6 +209,26 @@ with fs.appender(path) as out:
     try:
         {statement}
     except {error}:
+        pass
+assert stored() == ["1"]
+"""
+    run(cluster, path, script)
+
+
+@pytest.mark.parametrize("event", ["call", "c_call", "return"])
+def test_ctrl_c_in_a_profiler_that_is_watching_the_source_withdraws_no_record(cluster, path, event):
+    script = f"""
+def clean(line):
+    return line.strip()
+def profiler(frame, event, _):
+    if event == "{event}" and frame.f_locals.get("line") == "2":
+        raise KeyboardInterrupt
+with fs.appender(path) as out:
+    try:
+        sys.setprofile(profiler)
+        list(map(out.append, map(clean, "12")))
+        sys.exit("it wasn't interrupted")
+    except KeyboardInterrupt:
         pass
 assert stored() == ["1"]
 """

@@ -10,7 +10,6 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 
-use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::{ffi, intern};
@@ -48,7 +47,8 @@ impl Instruction {
 #[derive(Clone, Copy)]
 pub struct CallSite {
     instruction: Instruction,
-    is_profiled: bool,
+    /// The address of the code of the profile function, if one is set and is written in Python.
+    profiler: Option<usize>,
 }
 
 /// Names one result on its way to its caller.
@@ -60,7 +60,7 @@ impl CallSite {
     pub fn enter(py: Python<'_>) -> PyResult<Option<Self>> {
         let Some(frame) = is_main_thread(py)?.then(|| running_frame(py)).flatten() else { return Ok(None) };
         confirm_arrivals(py);
-        Ok(Some(Self { instruction: Instruction::of(&frame)?, is_profiled: is_profiled(py)? }))
+        Ok(Some(Self { instruction: Instruction::of(&frame)?, profiler: profiler(py)? }))
     }
 
     /// Ends the call. `confirm` runs once its result is known to have arrived, or is dropped for any reason but an interrupt.
@@ -86,18 +86,25 @@ impl CallSite {
         Ok(!frame.is_none() && Instruction::of(&frame)? == self.instruction)
     }
 
-    /// Whether `error` has taken the place of the call's result.
+    /// Whether `error` is known to have taken the place of the call's result. In any doubt, the result has arrived.
     ///
-    /// The instruction is then in the traceback already. It isn't yet when native code drops a result that it was given, as
-    /// `list(map(append, source))` does if the source raises. Nor is it when a handler raises inside a profile function,
-    /// but Python then removes that function.
+    /// A call instruction that fails by itself, as `list(map(append, source))` does if the source raises, drops what it has
+    /// gathered before the traceback gains that instruction. So a result that outlasts this is that of a call that succeeded.
+    /// That isn't so for other instructions: `[*map(append, source)]` leaves its unfinished list on the stack.
     fn is_interrupted_by(&self, py: Python<'_>, error: &PyErr) -> PyResult<bool> {
-        let Some(frame) = running_frame(py) else { return Ok(false) };
-        let raised_in = error.traceback(py).map(|it| it.getattr(intern!(py, "tb_frame"))).transpose()?;
-        let is_unwinding = raised_in.is_some_and(|it| it.is(&frame));
-        let is_from_profiler =
-            self.is_profiled && !is_profiled(py)? && !error.is_instance_of::<PyException>(py);
-        Ok((is_unwinding || is_from_profiler) && Instruction::of(&frame)? == self.instruction)
+        let (Some(frame), Some(traceback)) = (running_frame(py), error.traceback(py)) else {
+            return Ok(false);
+        };
+        if Instruction::of(&frame)? != self.instruction || !is_call(&frame, self.instruction.index)? {
+            return Ok(false);
+        }
+        let raised_in = traceback.getattr("tb_frame")?;
+        if raised_in.is(&frame) {
+            return traceback.getattr("tb_lasti")?.eq(self.instruction.index);
+        }
+        // A handler may also raise inside a profile function, while that is being told of the call's return.
+        Ok(self.profiler == Some(raised_in.getattr("f_code")?.as_ptr().addr())
+            && raised_in.getattr("f_back")?.is(&frame))
     }
 }
 
@@ -143,9 +150,18 @@ extern "C" fn check_arrivals(_: *mut c_void) -> c_int {
     0
 }
 
-fn is_profiled(py: Python<'_>) -> PyResult<bool> {
+fn is_call(frame: &Bound<'_, PyAny>, index: i64) -> PyResult<bool> {
+    let opcode = frame.getattr("f_code")?.getattr("co_code")?.get_item(index)?;
+    frame.py().import("tallyfs._interrupts")?.getattr("CALL_OPCODES")?.contains(opcode)
+}
+
+fn profiler(py: Python<'_>) -> PyResult<Option<usize>> {
     static GET_PROFILE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    Ok(!GET_PROFILE.import(py, "sys", "getprofile")?.call0()?.is_none())
+    let function = GET_PROFILE.import(py, "sys", "getprofile")?.call0()?;
+    if function.is_none() {
+        return Ok(None);
+    }
+    Ok(function.getattr_opt(intern!(py, "__code__"))?.map(|code| code.as_ptr().addr()))
 }
 
 fn running_frame(py: Python<'_>) -> Option<Bound<'_, PyAny>> {

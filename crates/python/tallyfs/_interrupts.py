@@ -1,11 +1,15 @@
 """Ctrl-C while an engine is reading a scan. Only text passes through an Arrow stream, so the exception goes round it."""
 
+import dis
 import functools
 import signal
 import sys
 import threading
 from types import FrameType
 from typing import Any
+
+# The only instructions whose result a signal handler's exception can replace. `src/receipt.rs` uses them.
+CALL_OPCODES = frozenset(code for name, code in dis.opmap.items() if name.startswith(("CALL", "PRECALL")))
 
 # An engine that looks for Ctrl-C itself is to find that first, and not the stream's failure.
 _DELAY = 0.5
