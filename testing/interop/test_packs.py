@@ -115,6 +115,14 @@ def test_the_gateway_takes_whole_bodies_in_zstd_and_deflate(cluster, path):
     assert cluster.lines(path) == LINES * len(bodies)
 
 
+def test_a_gateway_that_doesnt_compress_takes_large_records_in_numbered_batches(cluster, path):
+    records, label = [b"a", b"x" * 300_000, b"b"], {"Tallyfs-Producer": "p", "Tallyfs-Sequence": "1"}
+    with cluster.another_gateway("--compression", "none") as plain, cluster.another_gateway("--compression", "zstd") as packing:
+        first, retry = (gateway.post(path, b"\n".join(records), headers=label) for gateway in [plain, packing])
+    assert (first.status, retry.json, retry.headers["Tallyfs-Repeat"]) == (200, first.json, "true")
+    assert cluster.lines(path) == records
+
+
 EXPORTER = """
 from opentelemetry._logs import SeverityNumber
 from opentelemetry.exporter.otlp.proto.http._log_exporter import OTLPLogExporter

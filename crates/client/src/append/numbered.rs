@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::frame::HEADER_BYTES;
-use protocol::level::{Added, Level};
+use protocol::level::{Added, Feature, Level};
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
@@ -164,10 +164,12 @@ impl Appender {
             record_bytes_max,
             is_repeat: !records.is_empty(),
         };
+        let should_pack = self.should_pack(records);
         let mut records = Cow::from(records);
         while outcome.offsets.len() < records.len() {
-            let claimed =
-                self.claim(BatchId { file: self.file(), digest }, producer.take(), deadline).await?;
+            let claimed = self
+                .claim(BatchId { file: self.file(), digest }, producer.take(), should_pack, deadline)
+                .await?;
             let first = claimed.first;
             if outcome.offsets.is_empty() && !*first.is_packed {
                 outcome.record_bytes_max = self.chunk_size().max_record_bytes_at(Level::OLDEST);
@@ -185,17 +187,26 @@ impl Appender {
         Ok(outcome)
     }
 
+    /// A numbered batch's packs are always compressed, so an appender that doesn't compress does without them if it can.
+    /// It can't if a record is over level 0's limit, which every sender applies to a batch that was claimed without packs.
+    fn should_pack(&self, records: &[Bytes]) -> bool {
+        let unpacked_bytes_max = self.chunk_size().max_record_bytes_at(Level::OLDEST);
+        self.level().has(Feature::Packs)
+            && (self.packer.framing().compression() == Compression::Zstd
+                || records.iter().any(|record| record.len() > unpacked_bytes_max))
+    }
+
     async fn claim(
         &self,
         batch: BatchId,
         producer: Option<(Fingerprint, ProducerEpoch)>,
+        should_pack: bool,
         deadline: Instant,
     ) -> Result<Claimed, Error> {
         let client = &self.sender.client;
         let bucket = self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order");
         // From here on another process may send under this writer, so it is used again only on the coordinators' word.
-        let proposed =
-            self.sender.numbering.take_writer(self.packer.framing().compression() == Compression::Zstd);
+        let proposed = self.sender.numbering.take_writer(should_pack);
         let request = ClaimBatch { batch, bucket, proposed, producer: producer.into() };
         let claim = runtime::timeout_at(deadline, client.call(&request)).await;
         let late =
