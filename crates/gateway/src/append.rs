@@ -142,7 +142,7 @@ pub async fn handle<D: Into<Destination>>(
     // has queued stay in memory until each has its outcome, and the claim has to last as long.
     let stalled = appender.clone();
     let work = tokio::spawn(async move {
-        let Batch { records, blank_lines, claim } = batch;
+        let Batch { records, blank_lines, undecodable, claim } = batch;
         let digest = label.as_ref().and_then(|label| label.digest(opened.lost_through, &records));
         let appended = match label.as_ref().zip(digest) {
             Some((label, digest)) => {
@@ -167,7 +167,7 @@ pub async fn handle<D: Into<Destination>>(
             tracing::warn!(%path, oversized, "left oversized records out of a batch");
         }
         Ok(match framing {
-            Framing::Otlp(encoding) => encoding.reply(oversized, limit),
+            Framing::Otlp(encoding) => encoding.reply(undecodable, oversized, limit),
             _ => reply(&offsets, skipped, limit, is_repeat, [claim, request_claim]),
         })
     });

@@ -25,6 +25,7 @@ const ZSTD_WINDOW_LOG_MAX: u32 = 23;
 pub struct Batch {
     pub records: Vec<Bytes>,
     pub blank_lines: u64,
+    pub undecodable: otlp::Undecodable,
     /// Memory is claimed as bytes arrive, not on the word of the headers, so a slow sender holds only what it has sent.
     pub claim: Claim,
 }
@@ -64,7 +65,8 @@ impl Batch {
         let unpack = move || {
             let body =
                 if let Some(coding) = coding { decompress(coding, &sent, &mut claim, limit)? } else { sent };
-            Self { records: Vec::new(), blank_lines: 0, claim }.split(&body.into(), framing, limit)
+            Self { records: Vec::new(), blank_lines: 0, undecodable: Default::default(), claim }
+                .split(&body.into(), framing)
         };
         if is_quick {
             return unpack();
@@ -78,7 +80,7 @@ impl Batch {
         .await
     }
 
-    fn split(mut self, body: &Bytes, framing: Framing, limit: usize) -> Result<Self, Failure> {
+    fn split(mut self, body: &Bytes, framing: Framing) -> Result<Self, Failure> {
         match framing {
             Framing::Lines => {
                 let (mut splitter, mut rest) = (LineSplitter::new(MAX_RECORD_BYTES), body.clone());
@@ -90,12 +92,8 @@ impl Batch {
                 }
             }
             Framing::Otlp(encoding) => {
-                let mut total_bytes = 0;
-                encoding.split(body, |record| {
-                    total_bytes += record.len();
-                    if total_bytes > limit {
-                        return Err(body_too_large(limit));
-                    }
+                self.claim.grow(encoding.scratch_bytes(body))?;
+                self.undecodable = encoding.split(body, |record| {
                     self.claim.grow(record.len())?;
                     self.push(Bytes::copy_from_slice(record))
                 })?;

@@ -31,7 +31,7 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::handler::Handler;
 use axum::http::StatusCode;
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::{get, options, post};
 use monitor::AllowedHosts;
@@ -142,11 +142,12 @@ fn routes(shared: Arc<Shared>) -> Router {
     let lost = async || Failure::new(StatusCode::NOT_FOUND, "there is nothing here; try /v1/files/PATH");
     let health = async |_: Parameters<NoParameters>| "ok\n";
     let is_encrypted = shared.certificate.is_some();
+    let export = post(append::handle::<otlp::Export>).layer(from_fn(otlp::fail_with_status));
     let routes = Router::new()
         .route("/v1/files/", get(list::handle))
         .route("/v1/files/{*path}", get(read_or_list).post(append::handle::<append::Destination>))
-        .route("/v1/logs", post(append::handle::<otlp::Export>))
-        .route("/v1/otlp/{*path}", post(append::handle::<otlp::Export>))
+        .route("/v1/logs", export.clone())
+        .route("/v1/otlp/{*path}", export)
         .route_layer(from_fn_with_state(shared.clone(), metrics::count))
         .route("/v1/producers/{*name}", post(producers::handle))
         .route("/v1/consumers/", get(consumers::list))

@@ -1,15 +1,19 @@
 //! OTLP in Protocol Buffers. The field numbers are those of `opentelemetry/proto/logs/v1` and `common/v1`.
+//!
+//! Strings are taken as bytes, since a collector passes on what it finds in a log whether or not that is UTF-8.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use prost::encoding::{DecodeContext, WireType, check_wire_type, decode_key, skip_field};
 use prost::{DecodeError, Message, Oneof};
 use serde_json::{Map, Value};
 
-use super::{Log, Origin, Scope, bounded, malformed};
+use super::{Found, Log, Origin, Scope, bounded, hex, malformed};
 use crate::failure::Failure;
 
 const RESOURCE_LOGS: u32 = 1;
 const SCOPE_LOGS: u32 = 2;
+/// Where OTLP 0.15 to 0.18 let an exporter put its scopes instead, or as well.
+const LIBRARY_LOGS: u32 = 1000;
 const LOG_RECORDS: u32 = 2;
 /// The resource of a `ResourceLogs`, and the scope of a `ScopeLogs`.
 const ORIGIN: u32 = 1;
@@ -22,10 +26,10 @@ struct Resource {
 
 #[derive(Message)]
 struct InstrumentationScope {
-    #[prost(string, tag = "1")]
-    name: String,
-    #[prost(string, tag = "2")]
-    version: String,
+    #[prost(bytes = "vec", tag = "1")]
+    name: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    version: Vec<u8>,
     #[prost(message, repeated, tag = "3")]
     attributes: Vec<KeyValue>,
 }
@@ -36,8 +40,8 @@ struct LogRecord {
     time_unix_nano: u64,
     #[prost(uint64, tag = "2")]
     severity_number: u64,
-    #[prost(string, tag = "3")]
-    severity_text: String,
+    #[prost(bytes = "vec", tag = "3")]
+    severity_text: Vec<u8>,
     #[prost(message, required, tag = "5")]
     body: AnyValue,
     #[prost(message, repeated, tag = "6")]
@@ -50,14 +54,14 @@ struct LogRecord {
     span_id: Vec<u8>,
     #[prost(fixed64, tag = "11")]
     observed_time_unix_nano: u64,
-    #[prost(string, tag = "12")]
-    event_name: String,
+    #[prost(bytes = "vec", tag = "12")]
+    event_name: Vec<u8>,
 }
 
 #[derive(Message)]
 struct KeyValue {
-    #[prost(string, tag = "1")]
-    key: String,
+    #[prost(bytes = "vec", tag = "1")]
+    key: Vec<u8>,
     #[prost(message, required, tag = "2")]
     value: AnyValue,
 }
@@ -70,7 +74,6 @@ struct AnyValue {
 
 #[derive(Oneof)]
 enum Kind {
-    /// Taken as bytes, since a collector passes on a log's lines whether or not they are UTF-8.
     #[prost(bytes = "vec", tag = "1")]
     String(Vec<u8>),
     #[prost(bool, tag = "2")]
@@ -113,35 +116,44 @@ struct PartialSuccess {
     error_message: String,
 }
 
+/// A `google.rpc.Status`, whose code OTLP doesn't use.
+#[derive(Message)]
+struct Status {
+    #[prost(string, tag = "2")]
+    message: String,
+}
+
 /// Gives `take` each log record, still encoded.
-pub fn walk(
-    body: &[u8],
-    take: &mut impl FnMut(&Origin, &[u8]) -> Result<(), Failure>,
-) -> Result<(), Failure> {
+pub fn walk(body: &[u8], take: &mut impl FnMut(Found<'_>) -> Result<(), Failure>) -> Result<(), Failure> {
     for_each(body, RESOURCE_LOGS, |resource_logs| {
-        let Resource { attributes } = origin_of(resource_logs)?;
-        let mut origin = Origin { resource: map(attributes), ..Origin::default() };
-        for_each(resource_logs, SCOPE_LOGS, |scope_logs| {
-            let InstrumentationScope { name, version, attributes } = origin_of(scope_logs)?;
-            origin.scope = Scope { name, version, attributes: map(attributes) };
-            for_each(scope_logs, LOG_RECORDS, |record| take(&origin, record))
+        let resource = origin_of(resource_logs).map(|Resource { attributes }| map(attributes));
+        let mut scopes = LIBRARY_LOGS;
+        for_each(resource_logs, SCOPE_LOGS, |_| {
+            scopes = SCOPE_LOGS;
+            Ok(())
+        })?;
+        for_each(resource_logs, scopes, |scope_logs| {
+            let scope = origin_of(scope_logs).map(|InstrumentationScope { name, version, attributes }| {
+                Scope { name: text(&name), version: text(&version), attributes: map(attributes) }
+            });
+            let origin = Origin::of(&resource, &scope);
+            for_each(scope_logs, LOG_RECORDS, |record| take(origin.map(|origin| (origin, record))))
         })
     })
 }
 
 pub fn log(encoded: &[u8]) -> Result<Log, Failure> {
     let record = LogRecord::decode(encoded).map_err(malformed)?;
-    let hex = |id: Vec<u8>| id.iter().map(|byte| format!("{byte:02x}")).collect();
     Ok(Log {
         time: record.time_unix_nano,
         observed_time: record.observed_time_unix_nano,
-        severity: record.severity_text,
+        severity: text(&record.severity_text),
         severity_number: record.severity_number,
         body: value(record.body),
-        event_name: record.event_name,
+        event_name: text(&record.event_name),
         attributes: map(record.attributes),
-        trace_id: hex(record.trace_id),
-        span_id: hex(record.span_id),
+        trace_id: hex(&record.trace_id),
+        span_id: hex(&record.span_id),
         flags: record.flags.into(),
     })
 }
@@ -151,6 +163,14 @@ pub fn reply(rejected_log_records: u64, reason: Option<String>) -> Vec<u8> {
         partial_success: reason.map(|error_message| PartialSuccess { rejected_log_records, error_message }),
     }
     .encode_to_vec()
+}
+
+pub fn status(message: String) -> Vec<u8> {
+    Status { message }.encode_to_vec()
+}
+
+fn text(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into_owned()
 }
 
 fn origin_of<T: Message + Default>(message: &[u8]) -> Result<T, Failure> {
@@ -185,13 +205,13 @@ fn take_field<'a>(message: &mut &'a [u8], wanted: u32) -> Result<Option<&'a [u8]
 }
 
 fn map(pairs: Vec<KeyValue>) -> Map<String, Value> {
-    pairs.into_iter().map(|pair| (pair.key, value(pair.value))).collect()
+    pairs.into_iter().map(|pair| (text(&pair.key), value(pair.value))).collect()
 }
 
 fn value(any: AnyValue) -> Value {
     match any.kind {
         None => Value::Null,
-        Some(Kind::String(text)) => String::from_utf8_lossy(&text).into(),
+        Some(Kind::String(bytes)) => text(&bytes).into(),
         Some(Kind::Bool(truth)) => truth.into(),
         Some(Kind::Int(number)) => number.into(),
         Some(Kind::Double(number)) if number.is_finite() => number.into(),
