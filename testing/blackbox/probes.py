@@ -138,7 +138,7 @@ def garbage(c, rng):
         for _ in range(600):
             message, body = b"".join(rng.choices(fields, k=rng.randint(0, 7))), rng.randbytes(rng.choice([0, 0, 41]))
             method = (200 if node.role == "coordinator" else 300) + rng.randrange(6)
-            call = struct.pack("<IIQH", len(message), len(body) | 1 << 24, 1, method) + message  # The top byte is the level.
+            call = struct.pack("<IIQH", len(message), len(body) | 2 << 24, 1, method) + message  # The top byte is the level.
             send(node, hello + struct.pack("<I", crc32c(call)) + call + body)
     expect("no node dies of bad input", [n.name for n in c.nodes if n.died()], [])
     exits(c, 0, "append", "/f", stdin=b"end\n")

@@ -109,7 +109,7 @@ class Maker:
 
             secondary.send_signal(signal.SIGSTOP)
             writer.stdin.write(lines[1] + "\n")
-            logs = [disk / "log" for disk in self.cluster.dirs_of(chunk["primary"])]
+            logs = list(self.cluster.home_of(chunk["primary"]).rglob("log"))
             eventually(
                 "the primary has the record",
                 lambda: any(lines[1].encode() in it.read_bytes() for log in logs for it in log.iterdir()),

@@ -35,7 +35,7 @@ def call(node, method, message, data=b""):
     with tls.wrap_socket(socket.create_connection((node.ip, 7400), 30)) as connection, connection.makefile("rb") as replies:
         connection.sendall(hello)
         replies.read(len(hello))
-        fields = struct.pack("<IIQH", len(message), len(data) | 1 << 24, 1, method) + message
+        fields = struct.pack("<IIQH", len(message), len(data) | 2 << 24, 1, method) + message
         connection.sendall(struct.pack("<I", crc32c(fields)) + fields + data)
         reply = replies.read(struct.unpack("<4xI14x", replies.read(22))[0])
         return None if reply[0] else reply[1:]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use protocol::frame::Header;
+use protocol::level::Level;
 use protocol::messages::amendments::ListAmendments;
 use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
 use protocol::messages::changes::{GetRevision, Once};
@@ -39,7 +40,7 @@ use protocol::messages::snapshots::{
 };
 use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId};
 use protocol::messages::topics::{AddPartitions, CreateTopic, OpenTopic, PARTITIONS_MAX};
-use protocol::messages::upgrade::GetLevel;
+use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
 use protocol::{
@@ -83,6 +84,7 @@ pub fn all() -> Result<Vec<Flood>> {
         FindLeader => it.call(FindLeader).await;
         GetMembers => it.call(GetMembers).await;
         GetLevel => it.call(GetLevel).await;
+        Supports => it.call(Supports { level: Level::NEWEST }).await;
         Stat => it.call(Stat { path: it.attacker.data.0.clone() }).await;
         List => it.call(List { path: path(FULL_PAGE), after: None }).await;
         ListFiles => {
