@@ -100,9 +100,6 @@ impl Connection {
         shared.outbox.push_without_call(Identify::METHOD, &shared.identity.identify(&shared.addr));
         if shared.asks_level {
             shared.outbox.push_without_call(GetLevel::METHOD, &GetLevel);
-            if !shared.identity.is_node {
-                shared.outbox.push_without_call(Supports::METHOD, &Supports { level: Level::NEWEST });
-            }
         }
         shared.outbox.send(false);
         let driven = shared.clone();
@@ -373,6 +370,11 @@ impl Shared {
         let level = answer.unwrap_or(Level(0));
         self.callee_level.raise(level);
         self.identity.handle_callee_level(level);
+        // A request that is sent at an older level doesn't show which level its sender supports.
+        if level < Level::NEWEST && !self.identity.is_node {
+            self.outbox.push_without_call(Supports::METHOD, &Supports { level: Level::NEWEST });
+            self.outbox.send(false);
+        }
         let _ = self.opened.set(());
     }
 
