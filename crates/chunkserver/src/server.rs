@@ -66,6 +66,9 @@ pub(crate) struct Server {
     /// The entries that its primaries' tables of writers can borrow.
     pub writer_table_pool: Arc<MemoryBudget>,
     newest_log_position: Mutex<Option<LogPosition>>,
+    /// What the disks that opened late had saved, until a leader has found it in its history. It may be of another
+    /// history than the newest position, so that one doesn't vouch for it.
+    pub unchecked_positions: Mutex<Vec<(DiskId, LogPosition)>>,
     log_position_unsaved: Notify,
 }
 
@@ -95,6 +98,7 @@ impl Server {
             batch_credits: Credits::new(options.config.secondary_queue_bytes),
             writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
             newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
+            unchecked_positions: Mutex::default(),
             log_position_unsaved: Notify::new(),
             config: options.config,
             identity,
@@ -189,6 +193,17 @@ impl Server {
         }
     }
 
+    /// A disk that fails this keeps its saved position, which may be the only evidence of a lost history (S19).
+    pub fn require_checked_position(&self, store: &Store) -> Result<(), Refusal> {
+        let disk = store.disk();
+        if self.unchecked_positions.lock().iter().any(|(unchecked, _)| *unchecked == disk) {
+            return Err(Refusal::Unavailable(format!(
+                "the leader has yet to check the log position of disk {disk}"
+            )));
+        }
+        Ok(())
+    }
+
     /// Checks that a request's log position is from a trusted leader, and saves it on a disk. It comes before any
     /// change to that disk that can't be undone.
     pub async fn persist_log_position(
@@ -197,6 +212,7 @@ impl Server {
         store: &Store,
     ) -> Result<(), Refusal> {
         self.heartbeat.until_trusted(log_position.epoch).await?;
+        self.require_checked_position(store)?;
         self.note_log_position(log_position);
         // A full disk must still be deleted from, and a broken one reports its own trouble.
         let _ = store.raise_level(self.identity.level()).await;
@@ -214,7 +230,9 @@ impl Server {
             if store.cluster().is_some() {
                 let _ = store.raise_level(self.identity.level()).await;
             }
-            if let Some(log_position) = self.newest_log_position() {
+            if let Some(log_position) = self.newest_log_position()
+                && self.require_checked_position(store).is_ok()
+            {
                 let _ = store.save_log_position(log_position).await;
             }
         };

@@ -56,7 +56,10 @@ async fn bring_up(server: &Server, nth: usize, opening: Option<OpenAttempt>) -> 
             Ok(store) => {
                 runtime::cover("a disk that failed to open comes back");
                 tracing::info!(dir = %disk.dir.display(), "this disk works again");
-                store.log_position().inspect(|log_position| server.note_checked_position(*log_position));
+                if let Some(log_position) = store.log_position() {
+                    server.unchecked_positions.lock().push((store.disk(), log_position));
+                    server.note_checked_position(log_position);
+                }
             }
             Err(error) => {
                 tracing::error!(dir = %disk.dir.display(), %error, "leaving this disk out");

@@ -8,7 +8,7 @@ use protocol::level::Level;
 use protocol::messages::chunkserver_control::{NotifyLease, NotifyLeases, Witness};
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
-use protocol::{ChunkSize, LeaseId, Refusal};
+use protocol::{ChunkSize, LeaseId, LogPosition, Refusal};
 use replication::Renewal;
 use replication::lease_reports::Reported;
 use rpc::{CallError, Connection, Identity};
@@ -92,17 +92,39 @@ async fn register(server: &Server, has_registered: bool) -> Result<ChunkSize, Ca
         details: Vec::from_iter(server.disks.iter().map(Store::details)).into(),
     };
     let disks = request.disks.clone();
-    let Registered { cluster, chunk_size } = if request.disks.len() == server.disks.configured() {
-        server.coordinators.call(&request, COORDINATOR_TIMEOUT).await?
-    } else {
-        server.coordinators.call(&RegisterPartial(request), COORDINATOR_TIMEOUT).await?
-    };
+    let registered = send_registration(server, request.clone()).await;
+    // A leader that has raised the alarm refuses every registration, and must go on being shown the cause.
+    if matches!(registered, Ok(_) | Err(CallError::Refused(_))) {
+        show_unchecked_positions(server, &request).await?;
+    }
+    let Registered { cluster, chunk_size } = registered?;
     server.identity.join(cluster).map_err(|error| Refusal::Invalid(error.to_string()))?;
     server.checked_disks.set(disks);
     if server.disks.iter().any(|store| store.cluster().is_none()) {
         server.save_identities().await;
     }
     Ok(chunk_size)
+}
+
+async fn send_registration(server: &Server, request: Register) -> Result<Registered, CallError> {
+    if request.disks.len() == server.disks.configured() {
+        server.coordinators.call(&request, COORDINATOR_TIMEOUT).await
+    } else {
+        server.coordinators.call(&RegisterPartial(request), COORDINATOR_TIMEOUT).await
+    }
+}
+
+/// Repeats a registration with the position of each of its disks that opened late, so that the leader checks that too.
+async fn show_unchecked_positions(server: &Server, request: &Register) -> Result<(), CallError> {
+    let unchecked = server.unchecked_positions.lock().clone();
+    let mut outcome = Ok(());
+    for (disk, position) in unchecked.into_iter().filter(|(disk, _)| request.disks.contains(disk)) {
+        match send_registration(server, Register { log_position: Some(position), ..request.clone() }).await {
+            Ok(_) => server.unchecked_positions.lock().retain(|(other, _)| *other != disk),
+            Err(error) => outcome = Err(error),
+        }
+    }
+    outcome
 }
 
 /// The disks that seemed to work, but whose identity can't be read now. A process that registers again takes its working
@@ -239,8 +261,16 @@ async fn fetch_leases(server: &Server, leases: &[LeaseId]) -> Result<(), Refusal
 pub(crate) async fn witness(server: Arc<Server>, Witness(_, position): Witness) -> Result<(), Refusal> {
     server.heartbeat.until_trusted(position.epoch).await?;
     server.note_log_position_in_memory(position);
-    let store = server.disks.iter().find(|it| it.failure().is_none() && !it.is_stalled());
-    let store = store.ok_or(Refusal::NoDisk)?;
+    // Every working disk saves it, since the server may next start with any one of them alone.
+    let mut saves = Vec::new();
+    for store in server.disks.iter().filter(|it| it.failure().is_none() && !it.is_stalled()) {
+        saves.push(save_witnessed(&server, store, position));
+    }
+    futures::future::join_all(saves).await.into_iter().reduce(Result::or).unwrap_or(Err(Refusal::NoDisk))
+}
+
+async fn save_witnessed(server: &Server, store: &Store, position: LogPosition) -> Result<(), Refusal> {
+    server.require_checked_position(store)?;
     // The position may be the one that finalized an upgrade, and no disk of the old format may hold that.
     store.raise_level(server.identity.level()).await?;
     Ok(store.save_log_position(position).await?)

@@ -212,3 +212,53 @@ fn witnesses_that_are_dead_or_hung_hold_up_neither_a_grant_nor_a_change() {
         });
     }
 }
+
+/// The coordinators go back to before a change, and each server starts with its first disk hung.
+async fn lose_a_change_beside_late_disks(cluster: &Cluster, client: &Client, is_on_second_disks: bool) {
+    sleep(3 * SECOND).await;
+    let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+    let restart_without = |late: usize| {
+        for server in &cluster.servers {
+            server.disks[1 - late].1.end_hang();
+            server.disks[late].1.hang(Hang::AllCalls);
+            server.restart();
+        }
+    };
+    if !is_on_second_disks {
+        cut_power(&cluster.servers);
+        restart_without(1);
+        sleep(5 * SECOND).await;
+    }
+    client.make_directory("/confirmed").await.unwrap();
+    cut_power(&cluster.servers);
+    cluster.restore_coordinators(&old);
+    restart_without(0);
+    sleep(20 * SECOND).await;
+}
+
+fn with_two_disks_a_server() -> Story {
+    Story::on(Settings { disks_by_server: vec![2; 4], ..Settings::plain(1 << 20) })
+}
+
+#[test]
+fn any_one_disk_of_a_witness_shows_lost_history() {
+    with_two_disks_a_server().tell(async |cluster, client| {
+        lose_a_change_beside_late_disks(cluster, &client, true).await;
+        assert!(has_lost_history(&client).await);
+    });
+}
+
+#[test]
+fn a_disk_that_opens_after_the_log_has_passed_its_position_still_shows_lost_history() {
+    with_two_disks_a_server().tell(async |cluster, client| {
+        lose_a_change_beside_late_disks(cluster, &client, false).await;
+        for nth in 0..50 {
+            client.make_directory(&format!("/later-{nth}")).await.unwrap();
+        }
+        cluster.servers[0].disks[0].1.end_hang();
+        for seconds in [10, 300] {
+            sleep(seconds * SECOND).await;
+            assert!(has_lost_history(&client).await);
+        }
+    });
+}
