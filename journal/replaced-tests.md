@@ -1978,3 +1978,12 @@ The demand and the random draws that choose the servers are the same, and other 
 
 **An independent check** read the change, without running it. The old fault went beyond the stated limit of promise 75, and the new one is **as strict** as S19.
 It is **a milder fault** in that one case. It times the whole change, so it would also spare a leader that was slow for another reason and then settled early.
+
+## Two stories that passed by the luck of their seeds
+
+Level 2 changed the simulator's random draws, and two stories failed with no fault in the product.
+
+- `a_coordinator_that_answers_polls_but_gets_no_entries_is_an_alarm` holds back writes of over 200 bytes, and then commits an entry of about 300.
+  The simulator shortens some writes at random, so the entry could pass in two parts. The log showed no error of replication, so no alarm was due. The entry now has about 3,000 bytes. The limit, the waits and the demands are the same.
+- `a_drain_moves_pieces_and_one_that_would_leave_under_nine_servers_waits_until_coding_is_off` drained the first three of twelve servers, and demanded that nothing be left to code.
+  If one of them has the open lease, the drain closes a thirteenth chunk, which nine servers rightly can't code. It now drains servers outside the lease, as it did by chance before. Its demands are the same.

@@ -117,12 +117,16 @@ fn a_lost_racks_pieces_are_rebuilt_as_far_as_servers_allow_and_it_takes_them_bac
 #[test]
 fn a_drain_moves_pieces_and_one_that_would_leave_under_nine_servers_waits_until_coding_is_off() {
     tell_coded(async |cluster, client| {
-        let drain = |nth: usize| SetMode { addr: cluster.servers[nth].addr.clone(), mode: Mode::Draining };
+        // A drain of the lease's servers would close its chunk, which the nine that are left can't code.
+        let leased = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let others = cluster.servers.iter().filter(|server| leased.iter().all(|it| it.addr != server.addr));
+        let drained = Vec::from_iter(others.take(4));
+        let drain = |nth: usize| SetMode { addr: drained[nth].addr.clone(), mode: Mode::Draining };
         for nth in 0..3 {
             client.change(&drain(nth)).await.unwrap();
         }
         await_coded(cluster, client).await;
-        assert_eq!(piece_counts(cluster)[..4], [0, 0, 0, CHUNKS]);
+        assert_eq!(Vec::from_iter(drained.iter().map(|it| it.stored_pieces().len())), [0, 0, 0, CHUNKS]);
 
         client.change(&drain(3)).await.unwrap();
         await_repair(client, |info| info.stuck.iter().any(|(reason, _)| reason.contains("--off"))).await;

@@ -117,7 +117,8 @@ fn a_coordinator_that_answers_polls_but_gets_no_entries_is_an_alarm() {
     tell(plain(), async |cluster| {
         let follower = followers(cluster).remove(0);
         cluster.world.network().limit_packets(&follower.machine, Some(200));
-        cluster.client().open(&format!("/{}", "long".repeat(60)), true).await.unwrap();
+        // The simulator splits some writes, so the entry is many times the limit.
+        cluster.client().open(&format!("/{}", "long".repeat(60)).repeat(12), true).await.unwrap();
         sleep(15 * SECOND).await;
         let ClusterStatus { alarms, .. } = status(cluster).await;
         let alarm = format!("{} is running, but is taking no log entries", follower.addr);
