@@ -163,6 +163,25 @@ def test_a_receipt_is_good_at_any_gateway_of_its_own_cluster_and_at_no_other(clu
         assert gateway.request("POST", f"/v1/batches/{receipt}/commit").status == 204
 
 
+def test_a_receipt_of_a_removed_file_gets_a_final_answer(cluster, path):
+    fill(cluster, path, 1)
+    receipt = cluster.gateway.request("POST", f"/v1/consumers{path}?name=c&shared=true").getheader("tallyfs-receipt")
+    cluster.run("rm", path)
+    for action in ["commit", "renew", "release"]:
+        assert cluster.gateway.request("POST", f"/v1/batches/{receipt}/{action}").status == 404
+
+
+def test_a_pools_batch_that_outgrows_the_gateways_memory_is_streamed(cluster, path):
+    fill(cluster, path, 200_000)
+    pages = "".join(f"{number:0>200000}\n" for number in range(1500))
+    cluster.run("append", path, "--compression", "zstd", input=pages.encode())
+    cluster.run("consumer", "seek", "c", path, "--to-number", "200000", "--create")
+    eventually("the pages have numbers", lambda: shown(cluster, path)["lag_records"] == 1500)
+    batch = cluster.gateway.request("POST", f"/v1/consumers{path}?name=c&shared=true&batch=1500")
+    assert (batch.status, batch.text == pages) == (200, True)
+    assert cluster.gateway.request("POST", f"/v1/batches/{batch.getheader('tallyfs-receipt')}/commit").status == 204
+
+
 def test_keys_count_towards_the_size_of_a_batch(cluster, path):
     with tallyfs.connect(cluster.addrs).appender(path) as out:
         for _ in range(200):

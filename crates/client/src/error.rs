@@ -185,6 +185,9 @@ pub enum Error {
     /// A pool's batch has gone to another worker, since its claim wasn't renewed in time (T12).
     #[error("{}", Superseded::ClaimLapsed)]
     ClaimLapsed,
+    /// A receipt's batch has been committed, so long ago that the cluster can't say whether that was by this receipt (T12).
+    #[error("{}", Superseded::CommitterForgotten(protocol::level::Added))]
+    CommitterForgotten,
     /// Records that the consumer hadn't committed have been trimmed.
     #[error(
         "records that consumer {name} hadn't committed have been trimmed; to go on without them, run it once with gaps \
@@ -281,7 +284,7 @@ impl Error {
             | Self::Unfinalized { .. }
             | Self::Damaged { .. } => ErrorKind::Unhealthy,
             Self::Unreachable(_) => ErrorKind::Unreachable,
-            Self::Unknown(_) => ErrorKind::Unknown,
+            Self::Unknown(_) | Self::CommitterForgotten => ErrorKind::Unknown,
             _ => ErrorKind::Failed,
         }
     }
@@ -327,6 +330,7 @@ impl From<Refusal> for Error {
             Refusal::Forbidden(reason) => Self::Forbidden(reason),
             Refusal::Superseded(_, Superseded::Fenced) => Self::Fenced,
             Refusal::Superseded(_, Superseded::ClaimLapsed) => Self::ClaimLapsed,
+            Refusal::Superseded(_, Superseded::CommitterForgotten(_)) => Self::CommitterForgotten,
             Refusal::Full => Self::Full,
             Refusal::OverQuota(_, reason) => Self::OverQuota(reason),
             other => Self::Unavailable(other.to_string()),

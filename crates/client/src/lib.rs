@@ -103,7 +103,7 @@ pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;
 pub use config::Config;
-pub use consume::{Batch, BatchReceipt, ConsumeOptions, Consumer};
+pub use consume::{Batch, BatchReceipt, BatchRest, ConsumeOptions, Consumer};
 pub use error::{AppendError, Error, ErrorKind};
 #[doc(hidden)]
 pub use found_file::FoundFile;

@@ -2,6 +2,7 @@
 //!
 //! A receipt holds all that a commit needs, so each request may go to a different gateway.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,18 +10,21 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
-use client::{Batch, BatchReceipt, ConsumeOptions};
-use futures::{StreamExt, stream};
+use client::{Batch, BatchReceipt, ConsumeOptions, Error, Record};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryFutureExt, future, stream};
+use runtime::Task;
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::Shared;
 use crate::failure::Failure;
-use crate::read::Format;
+use crate::quota::Claim;
+use crate::read::{Format, check_can_show_failure};
 use crate::request::{NoParameters, OwnSite, Parameters, Target};
-use crate::session::Admitted;
+use crate::session::{Admitted, Session};
 
 /// Smaller than a client's batches, since a gateway fills many at once.
 const BATCH_BYTES: u32 = 4 << 20;
@@ -51,6 +55,7 @@ pub enum Action {
 pub async fn next_batch(
     State(shared): State<Arc<Shared>>,
     Target(path): Target,
+    version: Version,
     Admitted { session, deadline, request_claim }: Admitted,
     Parameters(options): Parameters<Options>,
 ) -> Result<Response, Failure> {
@@ -70,37 +75,84 @@ pub async fn next_batch(
     consumer.close().await;
     let Some(batch) = batch? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
 
+    let (warning, body) = match prepare(&shared, &session, &batch, options.format, version).await {
+        Ok(prepared) => prepared,
+        Err(failure) => {
+            batch.release().await;
+            return Err(failure);
+        }
+    };
     let format = options.format.unwrap_or_default();
-    let encoded = encode(&batch, options.format)
-        .and_then(|body| Ok((shared.memory.claim(session.owner, body.len())?, body)));
-    if encoded.is_err() {
-        batch.release().await;
-    }
-    let (memory_claim, body) = encoded?;
     let headers = [
-        (header::CONTENT_LENGTH.as_str(), body.len().to_string()),
         ("tallyfs-receipt", batch.receipt().to_string()),
         ("tallyfs-first-number", batch.numbers().start.to_string()),
     ];
-    let warning = batch.skipped.first().map(|error| [("tallyfs-warning", error.to_string())]);
-    let claims = [request_claim, read_claim, memory_claim];
-    let body = stream::iter([body]).map(move |body| {
-        let _held_until_sent = &claims;
-        Ok::<_, std::io::Error>(body)
+    let length = body.rest.is_none().then_some([(header::CONTENT_LENGTH, body.first.len())]);
+    let warning = warning.map(|error| [("tallyfs-warning", error.to_string())]);
+    // The batch renews its claim while the rest is being sent.
+    let held = (request_claim, read_claim, body.memory_claim, body.rest.is_some().then_some(batch));
+    let mut token_ended = Task::spawn(session.until_token_ends());
+    let rest = stream::iter(body.rest).flatten().map(move |record| {
+        if let Some(Failure { message, .. }) = (&mut token_ended).now_or_never() {
+            return Err(io::Error::other(message));
+        }
+        let mut piece = Vec::new();
+        format.write(&record.map_err(io::Error::other)?, &mut piece);
+        Ok(piece)
     });
-    Ok((format.headers(), headers, warning, Body::from_stream(body)).into_response())
+    let pieces = stream::iter([Ok(body.first)]).chain(rest).inspect(move |_| {
+        let _until_sent = &held;
+    });
+    Ok((format.headers(), headers, length, warning, Body::from_stream(pieces)).into_response())
 }
 
-fn encode(batch: &Batch, format: Option<Format>) -> Result<Vec<u8>, Failure> {
-    if format.is_none() && batch.records.iter().any(|record| record.data.contains(&b'\n')) {
+struct BatchBody {
+    first: Vec<u8>,
+    memory_claim: Claim,
+    rest: Option<BoxStream<'static, Result<Record, Error>>>,
+}
+
+/// Also gives the first pack that was left out. The rest of a large batch is read twice, since whatever is wrong with it must
+/// be known before the status is sent.
+async fn prepare(
+    shared: &Shared,
+    session: &Session,
+    batch: &Batch,
+    format: Option<Format>,
+    version: Version,
+) -> Result<(Option<Error>, BatchBody), Failure> {
+    let mut first = Vec::new();
+    for record in &batch.records {
+        check_fits(record, format)?;
+        format.unwrap_or_default().write(record, &mut first);
+    }
+    let mut body =
+        BatchBody { memory_claim: shared.memory.claim(session.owner, first.len())?, first, rest: None };
+    let mut warning = batch.skipped.first().cloned();
+    if let Some(rest) = &batch.rest {
+        check_can_show_failure(version)?;
+        let mut records = rest.read().await?.boxed();
+        while let Some(record) = records.next().await {
+            match record {
+                Err(skipped @ Error::Undecodable { .. }) => _ = warning.get_or_insert(skipped),
+                record => check_fits(&record?, format)?,
+            }
+        }
+        let is_sent =
+            |record: &Result<_, _>| future::ready(!matches!(record, Err(Error::Undecodable { .. })));
+        body.rest = Some(rest.read().await?.filter(is_sent).boxed());
+    }
+    Ok((warning, body))
+}
+
+fn check_fits(record: &Record, format: Option<Format>) -> Result<(), Failure> {
+    if format.is_none() && record.data.contains(&b'\n') {
         return Err(Failure::bad(
             "a record of this batch has a newline in it, and would be taken for several; use 'format=json', or \
              'format=lines' if that doesn't matter",
         ));
     }
-    let mut body = Vec::new();
-    batch.records.iter().for_each(|record| format.unwrap_or_default().write(record, &mut body));
-    Ok(body)
+    Ok(())
 }
 
 pub async fn finish_batch(
@@ -111,11 +163,20 @@ pub async fn finish_batch(
 ) -> Result<StatusCode, Failure> {
     let Path((receipt, action)) = target.map_err(Failure::bad)?;
     let (client, receipt) = (&session.client, receipt.parse::<BatchReceipt>()?);
-    match action {
-        Action::Commit => deadline.run("committing", client.commit(&receipt)).await?,
-        Action::Renew => deadline.run("renewing the claim", client.renew_claim(&receipt, false)).await?,
-        Action::Release => deadline.run("releasing the claim", client.renew_claim(&receipt, true)).await?,
-    }
+    let (doing, work) = match action {
+        Action::Commit => ("committing", client.commit(&receipt).boxed()),
+        Action::Renew => ("renewing the claim", client.renew_claim(&receipt, false).boxed()),
+        Action::Release => ("releasing the claim", client.renew_claim(&receipt, true).boxed()),
+    };
+    // A receipt names its file by id, so no retry would find another one.
+    let to_failure = |error| match error {
+        Error::Removed => Failure::new(
+            StatusCode::NOT_FOUND,
+            "this batch's file has been removed or replaced; ask for the next batch",
+        ),
+        other => other.into(),
+    };
+    deadline.run(doing, work.map_err(to_failure)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

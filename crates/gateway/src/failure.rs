@@ -56,7 +56,9 @@ impl From<Error> for Failure {
                      use 'at'"
                 ));
             }
-            Error::Overtaken { .. } | Error::ConsumerGap { .. } => StatusCode::GONE,
+            Error::Overtaken { .. } | Error::ConsumerGap { .. } | Error::CommitterForgotten => {
+                StatusCode::GONE
+            }
             Error::BadEpoch(BadEpoch::Fenced) | Error::Fenced | Error::ClaimLapsed => StatusCode::CONFLICT,
             Error::BadEpoch(BadEpoch::Unknown) => StatusCode::GONE,
             Error::Unauthenticated(_) => StatusCode::UNAUTHORIZED,

@@ -148,6 +148,10 @@ pub enum Feature {
     #[error("consumers that belong to a token")]
     OwnedConsumers,
 
+    /// The catalog remembers who committed the batches that changed hands, so that it can answer a resent commit (T11, T12).
+    #[error("remembering who committed a batch")]
+    KnownCommitters,
+
     /// A directory that `undelete` makes again has the rules that it was removed with.
     #[error("bringing back directories' rules")]
     UndeletedRules,
@@ -186,6 +190,7 @@ impl Feature {
             | Self::DiskDrains
             | Self::HeldTrims => Level(1),
             Self::OwnedConsumers
+            | Self::KnownCommitters
             | Self::UndeletedRules
             | Self::InheritedLimits
             | Self::ClosedDrains

@@ -130,6 +130,7 @@ impl Scope {
     ) -> Verdict {
         let end = (state.place.next() + length).min(RecordNumber(self.records));
         let Ok(Some(numbers)) = state.place.claim(epoch, nonce, lapsed, end) else { return Ok(()) };
+        state.place.forget_takeovers(1);
         // A worker takes only one answer, so a late copy of its request gets a range that nobody works on.
         if state.batches.iter().any(|batch| batch.claim == Some(nonce)) {
             return Ok(());

@@ -37,6 +37,8 @@ pub(crate) struct WireState {
 #[derive(Default)]
 pub(crate) struct ReplicatedChunk {
     pub bytes: Vec<u8>,
+    /// The chunk as far as it has been read, if that is beyond `bytes`. A seal can keep batches that no secondary answered.
+    served: Vec<u8>,
     /// Batches that were answered before one ahead of them, by position.
     pub early: Vec<(usize, Bytes)>,
     /// The chunk's length up to the end of the last record that was acknowledged.
@@ -131,6 +133,17 @@ impl FileWireState {
 }
 
 impl ReplicatedChunk {
+    /// All that any replica is known to have stored.
+    pub fn stored(&self) -> &[u8] {
+        if self.served.len() > self.bytes.len() { &self.served } else { &self.bytes }
+    }
+
+    pub fn note_read(&mut self, position: usize, bytes: &[u8]) {
+        if (position..position + bytes.len()).contains(&self.stored().len()) {
+            self.served = [self.stored(), &bytes[self.stored().len() - position..]].concat();
+        }
+    }
+
     pub fn acknowledged(&self) -> &[u8] {
         &self.bytes[..self.acknowledged_bytes]
     }

@@ -16,6 +16,8 @@ use crate::{Answer, Catalog};
 
 /// The most unfinished ranges that one pool may have.
 const CLAIMS_MAX: usize = 10_000;
+/// Of how many ranges that changed hands one pool remembers the last claim.
+const TAKEOVERS_MAX: usize = 256;
 
 /// One of the many commits and claims that share a log entry (T11).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,10 +189,17 @@ impl Catalog {
         self.live_file(file)?;
         self.check_reached(file, numbers.end)?;
         self.check_may_run((file, id), token)?;
+        let knows_committers = self.has(Feature::KnownCommitters);
+        let at_level = |refusal| match refusal {
+            Superseded::CommitterForgotten(_) if !knows_committers => Superseded::ClaimLapsed,
+            other => other,
+        };
         self.update_consumer((file, id), |it| {
             let end = numbers.end;
             match claim {
-                Some(nonce) => it.place.commit_claim(epoch, &RangeClaim { numbers, nonce })?,
+                Some(nonce) => {
+                    it.place.commit_claim(epoch, &RangeClaim { numbers, nonce }).map_err(at_level)?
+                }
                 None => it.place.commit_to(epoch, end)?,
             }
             if it.place.next() == end {
@@ -214,7 +223,14 @@ impl Catalog {
         if !has_range && pool.next() < end {
             self.check_room_for_claim((file, id))?;
         }
-        Ok(self.update_consumer((file, id), |it| it.place.claim(epoch, request.claim, lapsed, end))??)
+        let has_room =
+            pool.takeover_count() < TAKEOVERS_MAX && self.check_quota_for_claim((file, id)).is_ok();
+        let takeovers_max = pool.takeover_count() + usize::from(has_room);
+        Ok(self.update_consumer((file, id), |it| {
+            let claimed = it.place.claim(epoch, request.claim, lapsed, end);
+            it.place.forget_takeovers(takeovers_max);
+            claimed
+        })??)
     }
 
     fn range_length(&self, request: &ClaimRange) -> Result<u64, Refusal> {
@@ -228,12 +244,17 @@ impl Catalog {
     /// The refusal is a passing one, since every commit makes room.
     fn check_room_for_claim(&self, key: Key) -> Result<(), Refusal> {
         let consumer = self.consumers.get(key).ok_or(Superseded::Fenced)?;
-        let count = consumer.place.claims().len();
-        if count >= CLAIMS_MAX {
+        if consumer.place.claims().len() >= CLAIMS_MAX {
             return Err(Refusal::Unavailable(format!(
                 "a pool may have at most {CLAIMS_MAX} unfinished batches"
             )));
         }
+        self.check_quota_for_claim(key)
+    }
+
+    fn check_quota_for_claim(&self, key: Key) -> Result<(), Refusal> {
+        let consumer = self.consumers.get(key).ok_or(Superseded::Fenced)?;
+        let count = consumer.place.kept_claims();
         match quota_units(count + 1) - quota_units(count) {
             0 => Ok(()),
             more => {
@@ -247,9 +268,13 @@ impl Catalog {
         key: Key,
         change: impl FnOnce(&mut Consumer) -> T,
     ) -> Result<T, Refusal> {
+        let knows_committers = self.has(Feature::KnownCommitters);
         let consumer = self.consumers.get_mut(key).ok_or(Superseded::Fenced)?;
         let units_before = consumer.quota_units();
         let outcome = change(consumer);
+        if !knows_committers {
+            consumer.place.forget_committers();
+        }
         self.ledgers.names.resize(consumer.owner, units_before, consumer.quota_units());
         Ok(outcome)
     }

@@ -4,9 +4,12 @@
 
 use std::ops::Range;
 
+use protocol::level::{Added, Since};
 use protocol::messages::consumers::{ConsumerEpoch, Superseded};
 use protocol::{Nonce, RecordNumber};
 use serde::{Deserialize, Serialize};
+
+const EARLIER_RUNS_MAX: usize = 8;
 
 /// Every number below `next` has been committed, unless it is in one of the claims.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,8 +19,12 @@ pub struct ConsumerPlace {
     next: RecordNumber,
     /// In order. Only a pool has any.
     claims: Vec<RangeClaim>,
-    /// No range from here on has had a second claim.
+    /// No range from here on has had a second claim, unless it is in `takeovers`.
     contested_below: RecordNumber,
+    /// The last claim of each range that has lately changed hands, oldest first.
+    takeovers: Since<2, Vec<RangeClaim>>,
+    /// How far each of the last lone consumers that committed anything had got when it was fenced, oldest first.
+    earlier_runs: Since<2, Vec<(ConsumerEpoch, RecordNumber)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +35,15 @@ pub struct RangeClaim {
 
 impl ConsumerPlace {
     pub fn new(epoch: ConsumerEpoch, is_shared: bool, place: RecordNumber) -> Self {
-        Self { epoch, is_shared, next: place, claims: Vec::new(), contested_below: place }
+        Self {
+            epoch,
+            is_shared,
+            next: place,
+            claims: Vec::new(),
+            contested_below: place,
+            takeovers: Since::default(),
+            earlier_runs: Since::default(),
+        }
     }
 
     pub fn epoch(&self) -> ConsumerEpoch {
@@ -70,19 +85,54 @@ impl ConsumerPlace {
         if self.is_shared && (is_shared || !self.claims.is_empty()) {
             return is_shared;
         }
-        self.is_shared = is_shared;
-        self.seek(new_epoch, self.next);
+        let mut earlier_runs = std::mem::take(&mut self.earlier_runs);
+        if !self.is_shared && self.contested_below < self.next {
+            if earlier_runs.len() == EARLIER_RUNS_MAX {
+                earlier_runs.remove(0);
+            }
+            earlier_runs.push((self.epoch, self.next));
+        }
+        *self = Self { earlier_runs, ..Self::new(new_epoch, is_shared, self.next) };
         true
+    }
+
+    /// How many claims it keeps, whether they are unfinished or only remembered.
+    pub fn kept_claims(&self) -> usize {
+        self.claims.len() + self.takeovers.len()
+    }
+
+    pub fn takeover_count(&self) -> usize {
+        self.takeovers.len()
+    }
+
+    /// Forgets all but the newest `kept` takeovers.
+    pub fn forget_takeovers(&mut self, kept: usize) {
+        let count = self.takeovers.len().saturating_sub(kept);
+        let ends = self.takeovers.drain(..count).map(|claim| claim.numbers.end);
+        self.contested_below = ends.fold(self.contested_below, RecordNumber::max);
+    }
+
+    /// Forgets all that a cluster below level 2 can't store.
+    pub fn forget_committers(&mut self) {
+        self.forget_takeovers(0);
+        self.earlier_runs.clear();
     }
 
     pub fn seek(&mut self, new_epoch: ConsumerEpoch, place: RecordNumber) {
         *self = Self::new(new_epoch, self.is_shared, place);
     }
 
-    /// Commits every number below `end` (T11).
+    /// Commits every number below `end` (T11). A consumer that has been fenced is only told whether it had done so before.
     pub fn commit_to(&mut self, epoch: ConsumerEpoch, end: RecordNumber) -> Result<(), Superseded> {
-        self.check(epoch, false)?;
-        self.next = self.next.max(end);
+        let runs = &*self.earlier_runs;
+        match self.check(epoch, false) {
+            Ok(()) => self.next = self.next.max(end),
+            Err(_) if runs.iter().any(|(run, reached)| *run == epoch && end <= *reached) => {}
+            Err(_) if runs.len() == EARLIER_RUNS_MAX && epoch < runs[0].0 && end < runs[0].1 => {
+                return Err(Superseded::CommitterForgotten(Added));
+            }
+            fenced => return fenced,
+        }
         Ok(())
     }
 
@@ -101,7 +151,8 @@ impl ConsumerPlace {
         }
         if let Some(claim) = self.claims.iter_mut().find(|claim| Some(claim.nonce) == lapsed) {
             claim.nonce = nonce;
-            self.contested_below = self.contested_below.max(claim.numbers.end);
+            self.takeovers.retain(|earlier| earlier.numbers != claim.numbers);
+            self.takeovers.push(claim.clone());
         } else if self.next < end {
             self.claims.push(RangeClaim { numbers: self.next..end, nonce });
             self.next = end;
@@ -111,15 +162,15 @@ impl ConsumerPlace {
 
     /// Commits a claim's range (T12). Of all the claims that a range has had, this succeeds for at most one.
     ///
-    /// A finished range that only ever had one claim was finished by that claim, so a repeat succeeds. For any other, the catalog
-    /// no longer knows who finished it, and refuses. A worker whose first attempt had no answer is then left in doubt.
+    /// A finished range was finished by its last claim, so a repeat of that claim's commit succeeds, for as long as the catalog
+    /// knows which claim that was.
     pub fn commit_claim(&mut self, epoch: ConsumerEpoch, claim: &RangeClaim) -> Result<(), Superseded> {
         self.check(epoch, true)?;
         let Range { start, end } = claim.numbers;
         let nth = self.claims.partition_point(|other| other.numbers.end <= start);
         match self.claims.get(nth).filter(|other| other.numbers.start < end) {
             Some(holder) if holder == claim => _ = self.claims.remove(nth),
-            None if self.contested_below <= start && end <= self.next => {}
+            None if end <= self.next => self.check_was_last(claim)?,
             _ => return Err(Superseded::ClaimLapsed),
         }
         if self.claims.is_empty() {
@@ -128,11 +179,21 @@ impl ConsumerPlace {
         Ok(())
     }
 
+    fn check_was_last(&self, claim: &RangeClaim) -> Result<(), Superseded> {
+        match self.takeovers.iter().find(|last| last.numbers.start == claim.numbers.start) {
+            Some(last) if last != claim => Err(Superseded::ClaimLapsed),
+            None if claim.numbers.start < self.contested_below => Err(Superseded::CommitterForgotten(Added)),
+            _ => Ok(()),
+        }
+    }
+
     /// Takes back every number from `end` on, since those will be given to new records (T4).
     pub fn lower(&mut self, new_epoch: ConsumerEpoch, end: RecordNumber) {
         assert!(end < self.next, "a consumer that hasn't passed the end keeps its epoch");
         self.claims.retain(|claim| claim.numbers.start < end);
         self.claims.iter_mut().for_each(|claim| claim.numbers.end = claim.numbers.end.min(end));
+        self.takeovers.clear();
+        self.earlier_runs.clear();
         self.next = end;
         self.epoch = new_epoch;
     }

@@ -42,7 +42,7 @@ pub(super) enum Runners {
 
 impl Consumer {
     pub fn quota_units(&self) -> u64 {
-        quota_units(self.place.claims().len())
+        quota_units(self.place.kept_claims())
     }
 }
 

@@ -25,6 +25,9 @@ pub struct Batch {
     pub records: Vec<Record>,
     /// An [`Error::Undecodable`] for each pack among the batch's numbers that had to be left out. Report them.
     pub skipped: Vec<Error>,
+    /// The records that follow `records`. Only [`poll`](crate::Consumer::poll) leaves any.
+    #[doc(hidden)]
+    pub rest: Option<super::BatchRest>,
     pub(super) _reservations: Vec<Box<dyn Send + Sync>>,
     pub(super) client: Client,
     pub(super) receipt: BatchReceipt,
@@ -64,7 +67,9 @@ impl Batch {
                 Err(error) if is_passing(&error) => return Err(error),
                 Err(error) => {
                     self.claim.lock().take();
-                    return Err(doubt.unwrap_or(error));
+                    let forgotten =
+                        (error == Error::CommitterForgotten).then(|| Error::Unknown(error.to_string()));
+                    return Err(doubt.or(forgotten).unwrap_or(error));
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! A worker's claim on a range of a pool's numbers, which is renewed for as long as it is held (T12).
+//! A worker's claim on a range of a pool's numbers, which is renewed while its batch is being filled or worked on (T12).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::level::Added;
 use protocol::messages::consumers::{CLAIM_TIMEOUT, ClaimRange, Claimed, ConsumerHandle, RenewClaim};
 use protocol::{Nonce, RecordNumber};
-use runtime::Task;
+use runtime::{Instant, Task};
 
 use crate::{Client, ConsumeOptions, Error};
 
@@ -19,18 +19,20 @@ pub(super) struct Claim {
     client: Client,
     renewal: RenewClaim,
     held: Option<HeldRange>,
+    _renewing: Option<Task>,
 }
 
 struct HeldRange {
     numbers: Range<RecordNumber>,
-    _renewing: Task,
+    /// When the leader was last known to have renewed it.
+    confirmed: Instant,
     _counted: Arc<()>,
 }
 
 impl Claim {
     pub fn new(client: &Client, consumer: ConsumerHandle) -> Self {
         let renewal = RenewClaim { added: Added, consumer, claim: Nonce(runtime::random()), release: false };
-        Self { client: client.clone(), renewal, held: None }
+        Self { client: client.clone(), renewal, held: None, _renewing: None }
     }
 
     pub fn nonce(&self) -> Nonce {
@@ -53,6 +55,7 @@ impl Claim {
             return Ok(Claimed::Range(numbers));
         }
         let RenewClaim { added, consumer, claim, .. } = self.renewal;
+        let asked = runtime::now();
         let claimed = self
             .client
             .call(&ClaimRange {
@@ -66,14 +69,35 @@ impl Claim {
             })
             .await?;
         if let Claimed::Range(numbers) = claimed.clone() {
-            let _renewing = Task::spawn(keep_renewing(self.client.clone(), self.renewal.clone()));
-            self.held = Some(HeldRange { numbers, _renewing, _counted: live_claims.clone() });
+            self.held = Some(HeldRange { numbers, confirmed: asked, _counted: live_claims.clone() });
         }
         Ok(claimed)
     }
 
+    /// Whether its range has gone to another worker since the call that was filling it was cancelled.
+    pub async fn has_lapsed(&mut self) -> Result<bool, Error> {
+        let is_due = |held: &&mut HeldRange| held.confirmed.elapsed() >= CLAIM_TIMEOUT / RENEWALS_PER_TIMEOUT;
+        let Some(held) = self.held.as_mut().filter(is_due) else { return Ok(false) };
+        match self.client.call(&self.renewal).await {
+            Err(Error::ClaimLapsed) => return Ok(true),
+            renewed => renewed?,
+        }
+        held.confirmed = runtime::now();
+        Ok(false)
+    }
+
+    /// Renews the claim until the task is dropped.
+    pub fn start_renewing(&self) -> Task {
+        Task::spawn(keep_renewing(self.client.clone(), self.renewal.clone()))
+    }
+
+    /// Has it renewed for as long as it exists.
+    pub fn kept_renewed(self) -> Self {
+        Self { _renewing: Some(self.start_renewing()), ..self }
+    }
+
     pub async fn release(self) {
-        drop(self.held);
+        drop((self.held, self._renewing));
         let _ = self.client.call_within(&RenewClaim { release: true, ..self.renewal }, RELEASE_TIMEOUT).await;
     }
 }

@@ -16,21 +16,22 @@ pub(super) struct Filling {
     pub records: Vec<Record>,
     pub skipped: Vec<Error>,
     pub reservations: Vec<Box<dyn Send + Sync>>,
-    payload_bytes: usize,
+    pub payload_bytes: usize,
 }
 
 impl Filling {
     /// Reads until the batch has reached its limits, or a follower has nothing more to read. A pool's batch has no limits but
-    /// the reader's end. Returns false at that end. Cancelling this loses nothing.
+    /// `held_bytes_max` and the reader's end. Returns false at that end. Cancelling this loses nothing.
     pub async fn fill(
         &mut self,
         reader: &mut Reader,
         limits: Option<&ConsumeOptions>,
+        held_bytes_max: usize,
         config: &Config,
     ) -> Result<bool, Error> {
         // An idle follower returns now and then, so that it commits past any duplicates at the file's end.
         let mut deadline = runtime::now() + if self.records.is_empty() { LONG_POLL } else { LINGER };
-        while !limits.is_some_and(|limits| self.is_full(limits)) {
+        while self.payload_bytes < held_bytes_max && !limits.is_some_and(|limits| self.is_full(limits)) {
             let next = match self.reserve(config).map(|()| reader.next_ready()) {
                 Ok(None) if limits.is_some_and(|it| it.follow) => {
                     let Ok(next) = runtime::timeout_at(deadline, reader.next()).await else { break };

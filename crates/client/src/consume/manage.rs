@@ -11,6 +11,7 @@ use crate::{Client, Error, Opened, ReadOptions, Reader, Start};
 /// How often a change is tried, if somebody else opens the consumer each time between the look and the request.
 const TRIES_MAX: usize = 64;
 
+#[derive(Clone)]
 pub(super) struct NamedConsumer {
     pub client: Client,
     pub name: ConsumerName,

@@ -7,6 +7,7 @@ mod batch;
 mod claim;
 mod filling;
 mod manage;
+mod rest;
 
 use std::fmt;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use self::batch::{Batch, BatchReceipt};
 use self::claim::Claim;
 use self::filling::Filling;
 use self::manage::NamedConsumer;
+pub use self::rest::BatchRest;
 use crate::{Client, Error, ReadOptions, Reader, Start, Stop};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -79,6 +81,8 @@ pub struct Consumer {
     /// How far a lone consumer's batches have been committed.
     committed: Arc<AtomicU64>,
     fence_checked: Instant,
+    /// No more of a pool's batch than this is held in memory.
+    held_bytes_max: usize,
 }
 
 impl Client {
@@ -106,6 +110,7 @@ impl Client {
             live_claims: Arc::default(),
             committed: Arc::new(state.place.0.into()),
             fence_checked: runtime::now(),
+            held_bytes_max: usize::MAX,
             state,
         })
     }
@@ -132,10 +137,12 @@ impl Consumer {
     }
 
     /// Gives one batch of a consumer that doesn't follow its file, and waits for up to `wait` if there is none yet. It doesn't
-    /// wait for other workers. This is for the gateway, which keeps nothing between requests.
+    /// wait for other workers. This is for the gateway, which keeps nothing between requests. A pool's batch that is far larger
+    /// than was estimated comes with a [`rest`](Batch::rest).
     #[doc(hidden)]
     pub async fn poll(&mut self, wait: Duration) -> Result<Option<Batch>, Error> {
         let deadline = runtime::now() + wait;
+        self.held_bytes_max = 2 * self.options.batch_bytes as usize;
         let batch = self.next_batch(false).await?;
         if batch.is_some() || deadline <= runtime::now() {
             return Ok(batch);
@@ -146,8 +153,8 @@ impl Consumer {
         runtime::timeout_at(deadline, self.next_batch(true)).await.unwrap_or(Ok(None))
     }
 
-    /// Gives back any claim that a cancelled call of [`next`](Self::next) was getting. If the consumer is only dropped, such a
-    /// claim lapses after 30 s.
+    /// Gives back any claim that a cancelled call of [`next`](Self::next) was getting. Otherwise such a claim lapses after 30 s,
+    /// unless `next` is called again.
     pub async fn close(mut self) {
         self.release_claim().await;
     }
@@ -157,6 +164,8 @@ impl Consumer {
             if self.options.shared && !self.get_claim(may_wait).await? {
                 return Ok(None);
             }
+            // A caller who cancels this may never call again, so the renewals must stop with it.
+            let _renewing = self.claim.as_ref().map(Claim::start_renewing);
             let has_more = match self.options.shared {
                 true => self.fill_claimed_range().await.map(|()| true)?,
                 false => self.fill(None).await?,
@@ -190,30 +199,34 @@ impl Consumer {
         }
     }
 
+    fn read_options(&self, from: Start, stop: Option<RecordNumber>) -> ReadOptions {
+        ReadOptions {
+            from,
+            to: stop.map(Stop::Number),
+            follow: self.options.follow && stop.is_none(),
+            give_up_after: self.options.give_up_after,
+            at_least_once: true,
+            allow_repeats: self.options.allow_gaps,
+            skip_trimmed_below: match self.options.allow_gaps {
+                true => RecordNumber(u64::MAX),
+                false => self.state.known_trim.below,
+            },
+            ..ReadOptions::default()
+        }
+    }
+
     /// Returns false at the reader's end.
     async fn fill(&mut self, stop: Option<RecordNumber>) -> Result<bool, Error> {
         let reader = match &mut self.reader {
             Some(reader) => reader,
             None => {
-                let options = ReadOptions {
-                    from: Start::Number(self.from),
-                    to: stop.map(Stop::Number),
-                    follow: self.options.follow && stop.is_none(),
-                    give_up_after: self.options.give_up_after,
-                    at_least_once: true,
-                    allow_repeats: self.options.allow_gaps,
-                    skip_trimmed_below: match self.options.allow_gaps {
-                        true => RecordNumber(u64::MAX),
-                        false => self.state.known_trim.below,
-                    },
-                    ..ReadOptions::default()
-                };
+                let options = self.read_options(Start::Number(self.from), stop);
                 self.reader.insert(self.named.reader(options).await?)
             }
         };
         let limits = Some(&self.options).filter(|_| stop.is_none());
         self.filling
-            .fill(reader, limits, self.named.client.config())
+            .fill(reader, limits, self.held_bytes_max, self.named.client.config())
             .await
             .map_err(|error| self.named.explain(error))
     }
@@ -230,6 +243,11 @@ impl Consumer {
 
     /// Returns false if there is no range to be had.
     async fn get_claim(&mut self, may_wait: bool) -> Result<bool, Error> {
+        if let Some(claim) = &mut self.claim
+            && claim.has_lapsed().await?
+        {
+            self.release_claim().await;
+        }
         // Finding a wide file's end can take a heartbeat, so a caller that may not wait first tries without it.
         let mut needs_end = !self.options.follow && may_wait;
         loop {
@@ -280,8 +298,13 @@ impl Consumer {
     }
 
     fn take_batch(&mut self, receipt: BatchReceipt) -> Batch {
-        let Filling { records, skipped, reservations, .. } = std::mem::take(&mut self.filling);
+        let Filling { records, skipped, reservations, payload_bytes } = std::mem::take(&mut self.filling);
         self.from = receipt.numbers().end;
+        let is_partial = self.options.shared && payload_bytes >= self.held_bytes_max;
+        let rest = self.reader.as_ref().filter(|_| is_partial).map(|reader| BatchRest {
+            named: self.named.clone(),
+            options: self.read_options(Start::Cursor(reader.cursor()), Some(self.from)),
+        });
         if self.options.shared {
             self.reader = None;
         }
@@ -291,7 +314,8 @@ impl Consumer {
             _reservations: reservations,
             client: self.named.client.clone(),
             receipt,
-            claim: self.claim.take().into(),
+            claim: self.claim.take().map(Claim::kept_renewed).into(),
+            rest,
             committed: self.committed.clone(),
             retries_without_limit: self.options.follow,
         }

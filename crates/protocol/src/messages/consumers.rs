@@ -151,7 +151,7 @@ pub struct ClaimRange {
     pub bytes: u32,
     /// Where the worker stops. Without it, ranges go as far as the catalog has numbered the file.
     pub until: Option<RecordNumber>,
-    /// Whether to wait for a range, for up to a long poll.
+    /// Whether to wait, for up to a long poll, until there is a range to ask for.
     pub wait: bool,
 }
 
@@ -194,6 +194,11 @@ pub enum Superseded {
     Fenced,
     #[error("the claim on this batch lapsed, and the batch has gone to another worker")]
     ClaimLapsed,
+    #[error(
+        "this batch has been committed, but the cluster no longer knows by which worker; if an earlier commit of it had \
+         no clear answer, keep its output"
+    )]
+    CommitterForgotten(Added<2>),
 }
 
 /// Lists the consumers of the file at `path`, or of the files beneath it.

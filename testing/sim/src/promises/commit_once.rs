@@ -202,7 +202,7 @@ fn was_left_to_a_trimmed_range(
     let chunks = wire_state.chunks.iter().filter(|(handle, _)| handle.lease.file == file);
     let mut copies = chunks.flat_map(|(handle, chunk)| {
         let mut end = cluster.chunk_size().start_of(handle.index);
-        let records = super::frames(&chunk.bytes).flat_map(move |(header, _)| {
+        let records = super::frames(chunk.stored()).flat_map(move |(header, _)| {
             let start = end;
             end = end + header.frame_bytes() as u64;
             Vec::from_iter(RecordId::all_in(&header, start))

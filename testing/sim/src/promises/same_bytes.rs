@@ -37,6 +37,9 @@ pub(crate) fn on_read(
     exchange: &Exchange,
     &Read { disk, handle, version, position, .. }: &Read,
 ) {
+    if let Some(chunk) = cluster.wire_state.borrow_mut().chunks.get_mut(&handle) {
+        chunk.note_read(position as usize, &exchange.reply.payload);
+    }
     let server = cluster.node(&exchange.callee).expect("a read goes to a server");
     if server.with_replica(handle, version, |_| ()).is_some() {
         return;

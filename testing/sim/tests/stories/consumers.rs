@@ -13,6 +13,8 @@ use protocol::messages::consumers::{CLAIM_TIMEOUT, ChangeConsumer, CommitRange, 
 use protocol::{ChunkIndex, Nonce, RecordNumber};
 use tallyfs_sim::{Cluster, QueueFile, Settings, Story};
 
+use crate::hidden_losses::story;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 fn plain() -> Settings {
@@ -330,5 +332,123 @@ fn measure_seals_beside_10000_consumers() {
                 began.elapsed()
             );
         }
+    });
+}
+
+/// A gateway knows nothing of a commit's earlier tries, so it commits by the receipt.
+#[test]
+fn a_resent_commit_is_never_told_that_its_batch_went_to_another_worker() {
+    Story::on(plain()).tell(async |cluster, client| {
+        let path = &cluster.files()[0].path;
+        append(&client, path, 4 * 300).await;
+        let mut worker = open(&client, path, true).await;
+        let uncontested = next(&mut worker).await;
+        uncontested.commit().await.unwrap();
+        let mut take_over = async || {
+            let loser = next(&mut worker).await;
+            loser.release().await;
+            let winner = next(&mut worker).await;
+            winner.commit().await.unwrap();
+            (loser, winner)
+        };
+        let (loser, winner) = take_over().await;
+        assert_eq!(client.commit(uncontested.receipt()).await, Ok(()));
+        assert_eq!(client.commit(winner.receipt()).await, Ok(()));
+        assert_eq!(client.commit(loser.receipt()).await, Err(Error::ClaimLapsed));
+        for _ in 0..298 {
+            take_over().await;
+        }
+        let forgotten = client.commit(winner.receipt()).await.unwrap_err();
+        assert!(forgotten.to_string().contains("no longer knows by which"), "{forgotten}");
+        assert!(matches!(winner.commit().await, Err(Error::Unknown(_))));
+    });
+}
+
+#[test]
+fn a_dead_workers_batch_reaches_one_that_asks_as_a_gateway_does() {
+    Story::on(plain()).tell_each(0..4, async |cluster, client| {
+        let path = &cluster.files()[0].path;
+        append(&client, path, 4).await;
+        drop(next(&mut open(&client, path, true).await).await);
+        let died = runtime::now();
+        let mut batch = None;
+        while batch.is_none() {
+            assert!(died.elapsed() < CLAIM_TIMEOUT + 3 * SECOND, "a request that had ended took the batch");
+            let mut worker = open(&client, path, true).await;
+            batch = worker.poll(SECOND).await.unwrap();
+            worker.close().await;
+            runtime::sleep(SECOND / 50).await;
+        }
+    });
+}
+
+#[test]
+fn wherever_a_workers_call_is_cancelled_its_batch_goes_to_another_and_not_to_both() {
+    Story::on(plain()).tell(async |cluster, client| {
+        let path = &cluster.files()[0].path;
+        for (closes, step) in [(false, SECOND / 400), (true, SECOND / 2000)] {
+            for patience in (1..).map(|nth| nth * step) {
+                append(&client, path, 4).await;
+                let mut worker = Some(open(&client, path, true).await);
+                if let Ok(batch) = runtime::timeout(patience, next(worker.as_mut().unwrap())).await {
+                    batch.commit().await.unwrap();
+                    break;
+                }
+                if let Some(worker) = worker.take_if(|_| closes) {
+                    worker.close().await;
+                }
+                let limit = if closes { 3 * SECOND } else { CLAIM_TIMEOUT + 3 * SECOND };
+                let other = count_to_the_end(open(&client, path, true).await);
+                assert_eq!(runtime::timeout(limit, other).await.ok(), Some(Ok(4)), "{closes}, {patience:?}");
+                if let Some(worker) = worker {
+                    assert_eq!(count_to_the_end(worker).await, Ok(0));
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_lone_consumers_resent_commit_is_confirmed_after_another_has_taken_its_name() {
+    Story::on(plain()).tell(async |cluster, client| {
+        let path = &cluster.files()[0].path;
+        append(&client, path, 60).await;
+        let take_over = async || next(&mut open(&client, path, false).await).await;
+        let committed = take_over().await;
+        committed.commit().await.unwrap();
+        let fenced = take_over().await;
+        take_over().await.commit().await.unwrap();
+        assert_eq!(client.commit(committed.receipt()).await, Ok(()));
+        assert_eq!(client.commit(fenced.receipt()).await, Err(Error::Fenced));
+        for _ in 0..10 {
+            take_over().await.commit().await.unwrap();
+        }
+        assert_eq!(client.commit(committed.receipt()).await, Err(Error::CommitterForgotten));
+    });
+}
+
+/// Only the primary ever stored the first copy of "b", so no secondary's answer shows that copy to the checker.
+#[test]
+fn a_pool_that_dropped_a_resend_is_told_when_a_trim_takes_the_first_copy_from_an_unfinished_batch() {
+    Story::on(plain()).tell(async |cluster, client| {
+        let file = cluster.files().remove(0);
+        let (lease, [_, secondaries @ ..]) = story::append(cluster, &client, "a").await;
+        secondaries.iter().for_each(|node| node.machine.pause());
+        story::append(cluster, &client, "bc").await;
+        story::while_down(&secondaries, || {});
+        runtime::sleep(30 * SECOND).await;
+        let options = ConsumeOptions { shared: true, batch_records: 2, ..ConsumeOptions::default() };
+        let mut worker = client.consumer("pool", &file.path, options).await.unwrap();
+        let unfinished = next(&mut worker).await;
+        assert_eq!((unfinished.records.len(), client.numbers(&file.path).await.unwrap().end.0), (2, 4));
+        while client.consumer_info("pool", &file.path).await.unwrap().lag_records > 2 {
+            cluster.consume_for_a_while(&client, &file, true).await;
+        }
+        let until = cluster.chunk_size().start_of(lease.first + 1);
+        cluster.release(&file, until);
+        client.change(&client.prepare_trim(&file.path, &Stop::Seek(until)).await.unwrap()).await.unwrap();
+        unfinished.release().await;
+        assert!(matches!(worker.next().await, Err(Error::Overtaken { .. })));
+        cluster.run_liveness_phase().await;
     });
 }

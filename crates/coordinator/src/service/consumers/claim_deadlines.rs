@@ -1,6 +1,6 @@
 //! When each claim on a pool's range lapses (T12). Only the leader knows, and a new leader starts every claim's time afresh.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use protocol::Nonce;
 use protocol::messages::consumers::{CLAIM_TIMEOUT, ConsumerId};
@@ -8,10 +8,15 @@ use runtime::Instant;
 
 use crate::catalog::RangeClaim;
 
+/// A release overtakes its claim by no more than a few entries of the log.
+const RELEASES_KEPT: usize = 1024;
+
 pub struct ClaimDeadlines {
     /// The deadline of a claim that isn't listed.
     inherited: Instant,
     pools: BTreeMap<ConsumerId, PoolDeadlines>,
+    /// The latest claims to have been released, some of which may have yet to get their ranges.
+    released: VecDeque<Nonce>,
 }
 
 struct PoolDeadlines {
@@ -22,7 +27,16 @@ struct PoolDeadlines {
 
 impl ClaimDeadlines {
     pub fn new(elected: Instant) -> Self {
-        Self { inherited: elected + CLAIM_TIMEOUT, pools: BTreeMap::new() }
+        Self { inherited: elected + CLAIM_TIMEOUT, pools: BTreeMap::new(), released: VecDeque::new() }
+    }
+
+    pub fn note_release(&mut self, claim: Nonce) {
+        self.released.truncate(RELEASES_KEPT - 1);
+        self.released.push_front(claim);
+    }
+
+    pub fn was_released(&self, claim: Nonce) -> bool {
+        self.released.contains(&claim)
     }
 
     pub fn set(&mut self, pool: ConsumerId, claim: Nonce, deadline: Instant) {

@@ -35,6 +35,7 @@ impl Consumers {
 }
 
 /// What a worker that asks for a range needn't wait for.
+#[derive(Clone, Copy)]
 enum Prospect {
     Range,
     Finished,
@@ -68,13 +69,16 @@ impl Leader {
         caller: Principal,
     ) -> Result<Claimed, Refusal> {
         let find = |catalog: &Catalog| self.prospect(catalog, &request);
+        let at_first = self.read(find)?;
         let prospect = match request.wait {
             true => self.await_numbers(request.consumer.file, find).await?,
-            false => self.read(find)?,
+            false => at_first,
         };
         Ok(match prospect {
             None => Claimed::Nothing,
             Some(Prospect::Finished) => Claimed::Finished,
+            // The worker may have stopped waiting, and the range would then be stuck until its claim lapsed. So it asks again.
+            Some(Prospect::Range) if at_first.is_none() => Claimed::Nothing,
             Some(Prospect::Range) => {
                 let numbers = self.propose_step(ConsumerStep::Claim(request, None), caller).await?;
                 numbers.map_or(Claimed::Nothing, Claimed::Range)
@@ -95,6 +99,9 @@ impl Leader {
 
     pub async fn renew_claim(self: Arc<Self>, request: RenewClaim) -> Result<(), Refusal> {
         let RenewClaim { consumer, claim, release, .. } = request;
+        if release {
+            self.consumers.deadlines.lock().note_release(claim);
+        }
         self.read(|catalog| {
             catalog.pool(consumer)?.range_of(claim).ok_or(Refusal::from(Superseded::ClaimLapsed))
         })?;

@@ -100,6 +100,7 @@ impl Leader {
             let has_range = matches!(outcome, Ok(Some(_)));
             let is_wanted = reply.send(outcome).is_ok();
             if let (ConsumerStep::Claim(request, _), true) = (step, has_range) {
+                let is_wanted = is_wanted && !deadlines.was_released(request.claim);
                 let deadline = if is_wanted { runtime::now() + CLAIM_TIMEOUT } else { runtime::now() };
                 deadlines.set(request.consumer.id, request.claim, deadline);
             }
