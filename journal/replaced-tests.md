@@ -1990,3 +1990,18 @@ Level 2 changed the simulator's random draws, and two stories failed with no fau
 ## The checker `commit_once`, for a first copy that no secondary answered
 
 It excuses a pool's dropped resend if a trim took the first copy and the pool was told. It now finds that copy among the bytes that servers have served, too. [W317](bugs/W317-a-pool-seemed-to-miss-a-record.md) has the trace.
+## Retention waits for a final seal (L204)
+
+`retention_waits_for_a_seal_and_then_as_long_again_but_at_least_five_minutes` and `retention_takes_a_lease_that_was_failed_over_whole_or_not_at_all` now finalize their seals.
+
+**An independent check** read the change and ran both. The old tests were wrong, since they demanded that retention drop a provisional chunk, which is L204. The new ones are **as strict**.
+The first still demands the exact second, counted from the seal. The second still demands the same chunks, and its refusal can now come only from the rule on failed leases. Both also pass with L204's fix taken out, so they lean on nothing in it.
+
+## A forgotten Kafka producer (L221)
+
+`a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again` makes a trim forget a producer, which level 2 refuses. It now runs at level 1, with the same steps and demands.
+
+## A log device that misses a start (L206, H320)
+
+The two marked tests in `separate_log` stood in for an unmounted device by wiping it and putting its image back. An empty device in the old one's place is how a dead SSD is replaced, which another test demands.
+They now unmount the device, as the finds did. Their demand is the same, and both fail without the fix.

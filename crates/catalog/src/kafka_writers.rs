@@ -190,6 +190,11 @@ impl Catalog {
         self.kafka_writers.writers.get(&(file, writer)).map_or(&[], |it| &it.batches)
     }
 
+    /// Whether a chunk may have the only trace of a producer that has yet to expire.
+    pub(super) fn awaits_fold(&self, file: FileId, row: &Row, now: Uptime) -> bool {
+        self.kafka_writers.unfolded.get(&(file, row.index)).is_some_and(|at| now <= *at + WRITER_RETENTION)
+    }
+
     /// A file's unfolded chunks in order, but for those that a second seal could still shorten (S13).
     pub fn unfolded_rows(&self, file: FileId) -> impl Iterator<Item = &Row> {
         let unfolded =

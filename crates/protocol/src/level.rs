@@ -156,6 +156,18 @@ pub enum Feature {
     #[error("bringing back directories' rules")]
     UndeletedRules,
 
+    /// A disk records where its separate log's device is mounted.
+    #[error("telling an unmounted log device from an empty one")]
+    LogMounts,
+
+    /// A restored catalog can list the pieces that it finds of a chunk, though there are fewer than nine (S19).
+    #[error("taking back fewer than nine pieces")]
+    TakenBackPieces,
+
+    /// No trim takes a chunk that readers or Kafka's producers would go wrong without (W8).
+    #[error("guarding every trim")]
+    GuardedTrims,
+
     /// A retention rule can leave one of its limits to the directories above.
     #[error("retention rules that inherit a limit")]
     InheritedLimits,
@@ -192,6 +204,9 @@ impl Feature {
             Self::OwnedConsumers
             | Self::KnownCommitters
             | Self::UndeletedRules
+            | Self::LogMounts
+            | Self::TakenBackPieces
+            | Self::GuardedTrims
             | Self::InheritedLimits
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),

@@ -28,7 +28,8 @@ pub enum OpenError {
     UnknownFormat { path: PathBuf, format: u32 },
     #[error(
         "the log of {dir} isn't in {home}; mount its device and name it with --log-dir, \
-         or if the device is lost, name an empty directory"
+         or only if the device is gone for good, run `touch {dir}/{}` and name an empty directory",
+        crate::log_home::LOG_IS_LOST
     )]
     MissingLog { dir: PathBuf, home: PathBuf },
     #[error("can't keep a disk's log in {dir}: {error}")]

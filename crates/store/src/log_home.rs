@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use protocol::DiskId;
+use protocol::level::{Feature, Level};
 use runtime::disk::{self, BLOCK_BYTES, Mode};
 
 use crate::layout::{FREE, LOG, QUARANTINE, RESERVE, SUMS, SegmentId};
@@ -21,6 +22,10 @@ use crate::{OpenError, stamp};
 const POINTER_NUMBER: u32 = u32::MAX - 1;
 const SESSION_PREFIX: &str = "session-";
 const PROBE: &str = "probe";
+/// A file in the disk's directory that says where the log's device was last mounted.
+const LOG_MOUNT: &str = "log-mount";
+/// An operator makes this file in the disk's directory to say that the log's device won't come back.
+pub const LOG_IS_LOST: &str = "log-is-lost";
 const PIECE_BYTES: usize = 4 << 20;
 
 struct Pointer {
@@ -58,6 +63,53 @@ pub async fn create(home: &Path) -> io::Result<()> {
     }
     disk::create_dir_all(&home.join(QUARANTINE)).await?;
     disk::create_dir_all(&home.join(LOG)).await
+}
+
+/// Refuses to begin a new log at `home` while the old one's device may only be away. Each would then have records that the other
+/// lacks. An empty device in the old one's place shows that the log is lost, and so does an operator's word.
+pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), OpenError> {
+    let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
+    let Some(pointer) = read_pointer(dir).await.map_err(failed)? else { return Ok(()) };
+    let is_away = async {
+        if find_session(&pointer, dir, home).await?.is_some()
+            || disk::read(&dir.join(LOG_IS_LOST)).await?.is_some()
+        {
+            return Ok(false);
+        }
+        let old_home = if pointer.home.as_os_str().is_empty() { home } else { &pointer.home };
+        let (old, new) = (disk::mount_of(old_home).await.ok().flatten(), disk::mount_of(home).await?);
+        // A bare mount point is on a file system further up.
+        let former = disk::read(&dir.join(LOG_MOUNT)).await.ok().flatten().unwrap_or_default();
+        let former = Path::new(OsStr::from_bytes(&former));
+        let is_unmounted =
+            old.as_ref().is_some_and(|it| it.path.starts_with(former) && !it.point.starts_with(former));
+        let is_same_device =
+            old.zip(new).is_some_and(|(old, new)| old.point == new.point && new.point.parent().is_some());
+        let changes_device = old_home != home && !is_same_device;
+        Ok(is_unmounted || (changes_device && disk::list(&old_home.join(LOG)).await.is_err()))
+    };
+    match is_away.await.map_err(failed)? {
+        true => Err(OpenError::MissingLog { dir: dir.to_owned(), home: pointer.home }),
+        false => Ok(()),
+    }
+}
+
+/// Notes where a separate log's device is mounted. A full disk must still open, and tries again at its next start.
+pub async fn record_mount(dir: &Path, home: &Path, level: Level) {
+    let recording = async {
+        let (path, Some(mount)) = (dir.join(LOG_MOUNT), disk::mount_of(home).await?) else { return Ok(()) };
+        let point = mount.point.as_os_str().as_bytes();
+        if disk::read(&path).await.ok().flatten().is_none_or(|former| *former != *point) {
+            disk::replace(&path, Bytes::copy_from_slice(point)).await?;
+        }
+        io::Result::Ok(())
+    };
+    if home != dir
+        && level.has(Feature::LogMounts)
+        && let Err(error) = recording.await
+    {
+        tracing::warn!(dir = %dir.display(), %error, "can't record where the log's device is mounted");
+    }
 }
 
 pub fn unmounted(mount_point: &Path) -> io::Error {
@@ -118,6 +170,9 @@ pub async fn settle(dir: &Path, id: DiskId, home: &Path) -> Result<bool, OpenErr
         if source != home && source != dir {
             crate::disk::remove_leftover(&source.join(RESERVE)).await;
             clear(source).await?;
+        }
+        if pointer.is_some() {
+            crate::disk::remove_leftover(&dir.join(LOG_IS_LOST)).await;
         }
         Ok(is_lost)
     };

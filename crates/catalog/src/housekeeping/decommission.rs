@@ -54,15 +54,19 @@ impl Catalog {
         Ok(())
     }
 
+    /// Whether a disk is being drained, by itself or with its server.
+    pub fn is_draining(&self, disk: DiskNumber) -> bool {
+        *self.disk(disk).is_draining
+            || self.server(self.disk(disk).server).is_some_and(|server| server.mode == Mode::Draining)
+    }
+
     /// Refuses a copy that ends on a disk which is being drained, since the operator may have been told that the disk is empty.
     ///
     /// A chunk that lacks a holder takes any, as that may be its last copy. A drain already waits for a provisional seal's disks.
     pub(super) fn check_may_gain(&self, disk: DiskNumber, handle: Handle) -> Result<(), Refusal> {
-        let is_draining = *self.disk(disk).is_draining
-            || self.server(self.disk(disk).server).is_some_and(|server| server.mode == Mode::Draining);
         let is_complete = self.row_of(handle).is_some_and(|row| self.is_complete(handle, row));
         let is_awaited = || self.is_provisional(handle) && self.own_disks(handle.lease).contains(&disk);
-        if self.has(Feature::ClosedDrains) && is_draining && is_complete && !is_awaited() {
+        if self.has(Feature::ClosedDrains) && self.is_draining(disk) && is_complete && !is_awaited() {
             return Err(super::stale_command("the disk is being drained"));
         }
         Ok(())

@@ -6,6 +6,7 @@ use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention
 use protocol::{FileId, FilePath, LeaseId, Offset, Refusal};
 
 use super::retention::DroppedChunks;
+use super::trim_limit::Trimmer;
 use crate::{Catalog, Uptime};
 
 /// Bounds the work and the memory of one dry run. At 64 MiB a chunk, it counts up to 4 TiB.
@@ -104,6 +105,8 @@ impl Catalog {
         now: Uptime,
         uncounted: &BTreeSet<FileId>,
     ) -> DropPreview {
+        self = self.as_if_folded();
+        let trimmer = if target.kind == Kind::Trim { Trimmer::Request } else { Trimmer::Unguarded };
         self.head.uptime = self.head.uptime.max(now);
         let retention = rule_of(target.keep);
         let mut preview = DropPreview { node: target.top, retention, ..DropPreview::default() };
@@ -111,7 +114,7 @@ impl Catalog {
         let original = self.clone();
         for (id, keep) in original.limited_files(target) {
             let chunks_left = dropped.chunks_left;
-            self.drop_oldest(id, keep, &mut dropped);
+            self.drop_oldest(id, keep, trimmer, &mut dropped);
             let [before, after] = [&original, &self].map(|it| it.file(id).expect("it is a file").totals);
             preview.files += u64::from(dropped.chunks_left < chunks_left);
             preview.records += before.records - after.records;
@@ -142,7 +145,12 @@ impl Catalog {
     /// Drops what a trim has left, however much that is, and returns where the file then starts.
     fn finish_trim(&mut self, file: FileId, keep: Keep) -> Offset {
         while self.can_trim(file, keep, self.uptime()) {
-            self.drop_oldest(file, keep, &mut DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX));
+            self.drop_oldest(
+                file,
+                keep,
+                Trimmer::Request,
+                &mut DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX),
+            );
         }
         self.file_mut(file).start
     }
@@ -161,7 +169,7 @@ impl Catalog {
             self.leases.remove(lease);
         }
         let before = self.file_mut(file).totals.records;
-        self.drop_oldest(file, keep, dropped);
+        self.drop_oldest(file, keep, Trimmer::Unguarded, dropped);
         before - self.file_mut(file).totals.records
     }
 }

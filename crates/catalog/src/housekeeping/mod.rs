@@ -12,6 +12,7 @@ mod provisional_seals;
 mod resend_horizon;
 mod retention;
 mod trash;
+mod trim_limit;
 
 use std::time::SystemTime;
 

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use protocol::coding::{CodedChunk, PIECES, PieceId, PieceName, PieceNumber};
+use protocol::coding::{CodedChunk, DATA_PIECES, PIECES, PieceId, PieceName, PieceNumber};
 use protocol::inventory::Item;
-use protocol::level::Feature;
+use protocol::level::{Added, Feature};
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::coding::{LocatedPieces, PieceHolders};
 use protocol::{FileId, Handle, Refusal, Version};
@@ -25,6 +25,8 @@ pub enum PieceChange {
     Remove { piece: PieceId, version: Version, disk: DiskNumber },
     /// Forgets the pieces of a chunk that has three replicas again. They stay on their disks until they are invalidated.
     Uncode { handle: Handle, version: Version },
+    /// Lists enough pieces to decode a chunk that a lost history coded (S19). They haven't been decoded, so its holders stay.
+    TakeBack { added: Added<2>, chunk: CodedChunk, receipts: Vec<(PieceNumber, AdoptReceipt)> },
 }
 
 impl Catalog {
@@ -78,30 +80,51 @@ impl Catalog {
                 PieceChange::Put { piece, version, receipt } => self.put_piece(piece, version, receipt),
                 PieceChange::Remove { piece, version, disk } => self.remove_piece(piece, version, disk),
                 PieceChange::Uncode { handle, version } => self.uncode(handle, version),
+                PieceChange::TakeBack { chunk, receipts, .. } => self.take_back(chunk, &receipts),
             });
         }
         answer
     }
 
     fn code(&mut self, chunk: CodedChunk, receipts: &[AdoptReceipt; PIECES]) -> Result<(), Refusal> {
+        let mut row = self.list_pieces(chunk, &Vec::from_iter(PieceNumber::all().zip(*receipts)))?;
+        row.holders = Default::default();
+        self.set_row(chunk.handle.lease.file, row.index, Some(row));
+        Ok(())
+    }
+
+    fn take_back(
+        &mut self,
+        chunk: CodedChunk,
+        receipts: &[(PieceNumber, AdoptReceipt)],
+    ) -> Result<(), Refusal> {
+        if self.pieces_of(chunk.handle).is_some() || receipts.len() < DATA_PIECES {
+            return Err(stale_command("the chunk is coded already, or too few of its pieces can be read"));
+        }
+        self.list_pieces(chunk, receipts).map(drop)
+    }
+
+    fn list_pieces(
+        &mut self,
+        chunk: CodedChunk,
+        receipts: &[(PieceNumber, AdoptReceipt)],
+    ) -> Result<Row, Refusal> {
         let file = chunk.handle.lease.file;
-        let mut row = self.row_at_version(chunk.handle, chunk.version)?;
+        let row = self.row_at_version(chunk.handle, chunk.version)?;
         if row.digest() != chunk.digest || !self.is_immutable(file, &row) {
             return Err(stale_command("the chunk's bytes have changed, or may yet"));
         }
         let mut pieces = Pieces::default();
-        for (number, receipt) in PieceNumber::all().zip(receipts) {
-            self.check_piece_receipt(*receipt)?;
+        for &(number, receipt) in receipts {
+            self.check_piece_receipt(receipt)?;
             self.check_may_gain(receipt.disk, chunk.handle)?;
             pieces.set(number, Some(receipt.disk));
         }
-        if BTreeSet::from_iter(pieces.disks().map(|disk| self.disk(disk).server)).len() < PIECES {
+        if BTreeSet::from_iter(pieces.disks().map(|disk| self.disk(disk).server)).len() < receipts.len() {
             return Err(stale_command("two of the pieces are on one server"));
         }
         self.table.set_pieces(file, row.index, Some(pieces));
-        row.holders = Default::default();
-        self.set_row(file, row.index, Some(row));
-        Ok(())
+        Ok(row)
     }
 
     fn put_piece(&mut self, piece: PieceId, version: Version, receipt: AdoptReceipt) -> Result<(), Refusal> {

@@ -74,6 +74,12 @@ impl Catalog {
         Ok(self.chunk_size().start_of(old_until.min(self.start_of_overlap(file, first_kept))))
     }
 
+    /// Whether writers had stopped resending the records of `row` before anything was stored in `later`.
+    pub(super) fn is_beyond_resending(&self, file: FileId, row: &Row, later: &Row, now: Uptime) -> bool {
+        let window = self.resend_window(file, DEFAULT_RESEND_WINDOW).unwrap_or(RETRY_TIME_MAX);
+        Some(row.finished() + ROW_TIME_RESOLUTION + window) <= self.stored_since(file, later.index, now)
+    }
+
     /// A time before which nothing was stored in chunk `from` or above it, if the table shows one.
     fn stored_since(&self, file: FileId, from: ChunkIndex, now: Uptime) -> Option<Uptime> {
         let first = self.untrimmed_rows(file, from).next();

@@ -9,6 +9,7 @@ use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkIndex, FileId, Handle, Lease, Offset, Refusal, Version};
 
+use super::trim_limit::Trimmer;
 use crate::namespace::TrimmedGap;
 use crate::{Answer, Catalog, DiskNumber, Grant, Row, Stage, Uptime};
 
@@ -83,9 +84,16 @@ impl Catalog {
         })
     }
 
+    /// Whether a caller's trim would drop anything.
     pub fn can_trim(&self, file: FileId, keep: Keep, now: Uptime) -> bool {
-        self.oldest_droppable_chunk(file, keep, now).is_some()
-            || self.droppable_skipped_lease(file, keep, now).is_some()
+        self.can_drop(file, keep, Trimmer::Request, now)
+    }
+
+    pub(super) fn can_drop(&self, file: FileId, keep: Keep, trimmer: Trimmer, now: Uptime) -> bool {
+        self.trim_limit(file, keep, trimmer, now, 1).is_some_and(|limit| {
+            self.oldest_droppable_chunk(file, keep, limit, now).is_some()
+                || self.droppable_skipped_lease(file, keep, now).is_some()
+        })
     }
 
     /// A skipped lease at the front of the file goes whole or not at all, since its end isn't known (S12).
@@ -97,7 +105,9 @@ impl Catalog {
         }
         let next = self.untrimmed_rows(file, ChunkIndex(0)).next();
         let is_droppable = match keep {
-            Keep::From(offset) => self.chunk_size().start_of(grant.lease.limit) <= offset,
+            Keep::From(offset) | Keep::InOrderFrom(_, offset) => {
+                self.chunk_size().start_of(grant.lease.limit) <= offset
+            }
             Keep::Within(retention) => {
                 let overlaps = self.later_overlaps(file, grant.lease.first);
                 let newer_from = overlaps.last().map_or(grant.lease.limit, |record| record.lease.chunks.end);
@@ -108,19 +118,18 @@ impl Catalog {
         (is_droppable && next.is_none_or(|row| row.index >= grant.lease.limit)).then_some(grant)
     }
 
-    fn oldest_droppable_chunk(&self, file: FileId, keep: Keep, now: Uptime) -> Option<Row> {
+    fn oldest_droppable_chunk(
+        &self,
+        file: FileId,
+        keep: Keep,
+        limit: ChunkIndex,
+        now: Uptime,
+    ) -> Option<Row> {
         let row = *self.untrimmed_rows(file, ChunkIndex(0)).next()?;
         // A lease that was skipped may yet put chunks before this one, and the start mustn't pass them (S12).
         let is_first = self.leases_of(file).all(|grant| row.index < grant.lease.unrecorded);
-        let is_droppable = match keep {
-            // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
-            Keep::From(offset) => self.chunk_size().start_of(row.index + 1) <= offset,
-            Keep::Within(retention) => {
-                let rest_bytes = self.bytes_from(file, row.index) - row.digest().retained_bytes();
-                exceeds_retention(retention, &row, rest_bytes, now)
-            }
-        };
-        (is_first && is_droppable).then_some(row)
+        (is_first && row.index < limit && self.lets_go(file, keep, &row, row.digest().retained_bytes(), now))
+            .then_some(row)
     }
 
     /// What the file holds from its first chunk, `first`, on, less what may be older than that chunk. The lowest lease
@@ -133,14 +142,26 @@ impl Catalog {
     pub(super) fn trim(&mut self, file: FileId, keep: Keep, chunks_max: u32) -> Result<Answer, Refusal> {
         self.live_file(file)?;
         let mut dropped = DroppedChunks::with_limit(chunks_max);
-        self.drop_oldest(file, keep, &mut dropped);
+        self.drop_oldest(file, keep, Trimmer::Request, &mut dropped);
         Ok(self.discard_requests(dropped.replicas, dropped.pieces))
     }
 
-    pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut DroppedChunks) {
+    pub(super) fn drop_oldest(
+        &mut self,
+        file: FileId,
+        keep: Keep,
+        trimmer: Trimmer,
+        dropped: &mut DroppedChunks,
+    ) {
+        let Some(limit) = self.trim_limit(file, keep, trimmer, self.uptime(), dropped.chunks_left) else {
+            return;
+        };
+        // This keeps a rule from taking a skipped lease, since its limit lies before any.
+        let keep =
+            if trimmer == Trimmer::Rule { Keep::From(self.chunk_size().start_of(limit)) } else { keep };
         while dropped.chunks_left > 0 {
             let (until, records_end) =
-                if let Some(row) = self.oldest_droppable_chunk(file, keep, self.uptime()) {
+                if let Some(row) = self.oldest_droppable_chunk(file, keep, limit, self.uptime()) {
                     self.note_gap_before(file, row.index);
                     if self.is_lost(file, &row) {
                         self.note_loss(file);

@@ -8,6 +8,7 @@ use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
 use protocol::{ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal};
 
 use super::retention::DroppedChunks;
+use super::trim_limit::Trimmer;
 use crate::{Answer, Catalog, Change, NodeLocation, Uptime};
 
 /// The expiry that marks an entry as being purged. It can no longer be restored, and is freed a little at a time.
@@ -94,7 +95,7 @@ impl Catalog {
     fn is_ready_for_purge(&self, id: FileId) -> bool {
         match self.leases_of(id).next() {
             None if !self.pins.is_source(id) => !self.has_leased_entries(id),
-            _ => self.can_trim(id, Keep::From(Offset(u64::MAX)), self.uptime()),
+            _ => self.can_drop(id, Keep::From(Offset(u64::MAX)), Trimmer::Unguarded, self.uptime()),
         }
     }
 
@@ -166,7 +167,7 @@ impl Catalog {
     }
 
     fn purge_some_of(&mut self, id: FileId, dropped: &mut DroppedChunks) {
-        self.drop_oldest(id, Keep::From(Offset(u64::MAX)), dropped);
+        self.drop_oldest(id, Keep::From(Offset(u64::MAX)), Trimmer::Unguarded, dropped);
         dropped.chunks_left = dropped.chunks_left.saturating_sub(1);
         if self.purge_a_consumer(id) || self.kafka_writers.purge_some(id) {
             return;

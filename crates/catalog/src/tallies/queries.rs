@@ -263,6 +263,10 @@ impl Catalog {
         undecided.filter(is_awaited).map(|lease| lease.file)
     }
 
+    pub(crate) fn awaits_late_numbers(&self, file: FileId, row: &crate::Row) -> bool {
+        self.tallies.get(file).awaits_late_numbers(row.lease, row.index)
+    }
+
     /// The active lease that has to end before a reopened seal's records can be numbered (T5).
     pub fn lease_before_late_records(&self, file: FileId) -> Option<LeaseId> {
         let lease = LeaseId { file, version: self.live_lease(file)?.lease };

@@ -450,6 +450,11 @@ impl Tally {
         std::iter::successors(first, |(lease, first)| file.lease_after(*lease, *first))
     }
 
+    /// Whether a chunk has records that came after its lease had settled, and that have no numbers yet.
+    pub fn awaits_late_numbers(&self, lease: Version, chunk: ChunkIndex) -> bool {
+        self.unsettled.iter().any(|it| it.lease == lease && !it.is_in_turn() && it.next.chunk <= chunk)
+    }
+
     /// Whether a reopened seal's records are waiting only for a lease with a base to end.
     pub fn has_late_records(&self, file: &impl FileView) -> bool {
         self.next_late_lease(file).is_some()

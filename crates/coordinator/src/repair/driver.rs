@@ -54,6 +54,7 @@ async fn run(leader: Arc<Leader>, job: Job) {
         Work::Piece { number, target, sources } => {
             piece_calls::put(&leader, &job, *number, *target, sources).await
         }
+        Work::TakeBack(pieces) => piece_calls::take_back(&leader, &job, *pieces).await,
         Work::Code { targets, sources } => piece_calls::code(&leader, &job, targets, sources).await,
         Work::Uncode(pieces) => piece_calls::uncode(&leader, &job, *pieces).await,
     };

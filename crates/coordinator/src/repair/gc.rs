@@ -63,6 +63,20 @@ pub async fn discard_loop(leader: Arc<Leader>) {
     }
 }
 
+/// How many of a disk's unlisted parts are of chunks that couldn't be read from the holders which audits have verified.
+pub fn count_needed_orphans(leader: &Leader, disk: DiskNumber, orphans: &[Item]) -> usize {
+    let catalog = leader.read(Catalog::clone);
+    let is_verified =
+        |disk: &DiskNumber| leader.repair.audits.lock().is_verified(*disk, catalog.incarnation_of(*disk));
+    let is_needed = |item: &&Item| {
+        let ReplicaState::Excess(row) = classify(&catalog, disk, item) else { return false };
+        let pieces = catalog.pieces_of(item.handle).unwrap_or_default();
+        !row.holders.iter().any(|disk| is_verified(&disk))
+            && pieces.disks().filter(is_verified).count() < protocol::coding::DATA_PIECES
+    };
+    orphans.iter().filter(is_needed).count()
+}
+
 /// Has a disk discard those of these parts that can safely go. Returns whether that was all of them.
 pub async fn discard_parts(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[Item]) -> bool {
     if unwanted.is_empty() {

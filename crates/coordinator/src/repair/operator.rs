@@ -10,8 +10,9 @@ use protocol::messages::housekeeping::{
 };
 use protocol::{FileId, Holder, Refusal, TokenId};
 
+use super::disk_status::Liveness;
 use super::replication_stats;
-use crate::catalog::{Catalog, Command, DiskNumber, Holdings, Housekeeping, Server};
+use crate::catalog::{Catalog, Command, DiskNumber, Holdings, Housekeeping, Server, ServerNumber};
 use crate::servers::ServerRegistry;
 use crate::service::Leader;
 
@@ -20,6 +21,7 @@ const DRAIN_REASONS_MAX: usize = 3;
 pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Result<Vec<ServerInfo>, Refusal> {
     let catalog = leader.read(Catalog::clone);
     let holdings = catalog.holdings();
+    let mut unlisted = describe_unlisted_parts(&leader);
     let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
         let (report, usage) = (registry.disk_report(*disk), holdings.replicas_on(*disk));
@@ -47,11 +49,41 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             silent_for: down.map(|state| state.downtime(runtime::now())),
             leases: holdings.lease_count_on(server),
             earlier_leases: holdings.earlier_lease_count_on(server),
-            drain_waits_for: describe_drain(&catalog, &holdings, &registry, server),
+            drain_waits_for: describe_drain(&catalog, &holdings, &registry, server)
+                .into_iter()
+                .chain(unlisted.remove(&number))
+                .collect(),
             disks: server.disks.iter().map(disk_info).collect(),
         }
     });
     Ok(info.collect())
+}
+
+/// For each draining server that may have a chunk's last copy unknown to the table, as after a restore (S19), a sentence that
+/// says so.
+fn describe_unlisted_parts(leader: &Leader) -> BTreeMap<ServerNumber, String> {
+    let (catalog, status_table) = leader.repair.cached_disk_status(leader);
+    let audits = leader.repair.audits.lock();
+    let describe = |disk| {
+        let liveness = status_table.status(disk).liveness;
+        let reason = match audits.unlisted_parts(disk) {
+            None if liveness.is_up() || liveness == Liveness::Unknown => {
+                "an audit of what it holds".to_owned()
+            }
+            None | Some(0) => return None,
+            Some(count) => format!(
+                "repair to save {count} replicas or pieces that an audit found there, which may be their chunks' last; if \
+                 that lasts, `tallyfs status` says why"
+            ),
+        };
+        Some((catalog.disk(disk).server, reason))
+    };
+    catalog
+        .disks()
+        .map(|(disk, _)| disk)
+        .filter(|disk| catalog.is_draining(*disk))
+        .filter_map(describe)
+        .collect()
 }
 
 /// What keeps a draining server's replicas where they are, other than the copying of recorded chunks.
@@ -61,7 +93,7 @@ fn describe_drain(
     registry: &ServerRegistry,
     server: &Server,
 ) -> Vec<String> {
-    let is_draining = |disk: &DiskNumber| server.mode == Mode::Draining || *catalog.disk(*disk).is_draining;
+    let is_draining = |disk: &DiskNumber| catalog.is_draining(*disk);
     let server =
         &Server { disks: server.disks.iter().copied().filter(is_draining).collect(), ..server.clone() };
     let describe = |what: &str, file: FileId, disks: Vec<DiskNumber>| {

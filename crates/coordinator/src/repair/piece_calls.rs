@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use protocol::Refusal;
 use protocol::coding::{CodedChunk, PIECES, PieceNumber, piece_bytes};
 use protocol::level::Added;
@@ -120,6 +120,16 @@ pub async fn uncode(leader: &Arc<Leader>, job: &Job, pieces: Pieces) -> Result<(
     runtime::cover("a chunk goes back to replicas");
     pieces.iter().for_each(|(number, disk)| gc::discard_soon(leader, disk, job.chunk().piece(number).item()));
     Ok(())
+}
+
+/// Lists those of these pieces that read back.
+pub async fn take_back(leader: &Arc<Leader>, job: &Job, pieces: Pieces) -> Result<(), Failure> {
+    let chunk = job.chunk();
+    let adopting = Vec::from_iter(pieces.iter().map(|(number, disk)| adopt(leader, chunk, number, disk)));
+    let outcomes = join_all(adopting).await.into_iter().zip(pieces.iter());
+    let receipts = outcomes.filter_map(|(receipt, (number, _))| Some((number, receipt.ok()?))).collect();
+    let change = PieceChange::TakeBack { added: Added, chunk, receipts };
+    commit(leader, change).await.map_err(|refusal| Failure { target: None, reason: refusal.to_string() })
 }
 
 /// Has a disk read back a piece that it has already.

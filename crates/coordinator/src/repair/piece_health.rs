@@ -89,7 +89,7 @@ impl PieceHealth<'_> {
             Liveness::Draining => Some(Priority::Drain),
             Liveness::Up => {
                 let is_crowded = |(number, disk)| self.others_in_rack(number, disk) >= PIECES_PER_RACK_MAX;
-                (self.status_table.can_spread_pieces && self.pieces.iter().any(is_crowded))
+                (self.status_table.racks > 1 && self.pieces.iter().any(is_crowded))
                     .then_some(Priority::RackSpread)
             }
             Liveness::Unknown | Liveness::InGrace => None,

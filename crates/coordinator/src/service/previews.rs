@@ -43,7 +43,9 @@ impl Leader {
     async fn await_finished_chunks(&self, file: FileId, keep: Keep) {
         let is_behind = |catalog: &Catalog| {
             catalog.live_leases(file).any(|grant| match keep {
-                Keep::From(offset) => catalog.chunk_size().index_of(offset) > grant.lease.unrecorded,
+                Keep::From(offset) | Keep::InOrderFrom(_, offset) => {
+                    catalog.chunk_size().index_of(offset) > grant.lease.unrecorded
+                }
                 Keep::Within(_) => true,
             })
         };

@@ -48,7 +48,7 @@ pub struct ServerInfo {
     pub leases: u64,
     /// How many of those are from before it last started. It can't hand those over, and they wait for their seals.
     pub earlier_leases: u64,
-    /// If it is being drained, the first few seals that this is waiting for, a sentence each.
+    /// If it is being drained, the first few seals and audits that this is waiting for, a sentence each.
     pub drain_waits_for: Vec<String>,
     pub disks: Vec<DiskInfo>,
 }
@@ -273,6 +273,8 @@ pub struct TrimTo {
 pub enum Keep {
     From(Offset),
     Within(Retention),
+    /// Like `From`, but more stays if a cut there could leave a writer's records out of order, as with `Within` (W8).
+    InOrderFrom(crate::level::Added<2>, Offset),
 }
 
 /// How much of a file to keep. A chunk goes as soon as either limit lets it.

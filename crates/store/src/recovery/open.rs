@@ -93,10 +93,12 @@ pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError
     if home != dir {
         let failed = |error| OpenError::LogDir { dir: home.clone(), error };
         log_home::create(&home).await.map_err(failed)?;
+        log_home::check_device_is_present(dir, &home).await?;
         claims.push(claim(&home, disk::hold_dir(&home).await.map_err(failed)?, config.lock_timeout).await?);
         config = config.with_log_on(disk::space(&home).await.map_err(failed)?);
     }
     let has_lost_log = log_home::settle(dir, identity.disk, &home).await?;
+    log_home::record_mount(dir, &home, identity.level).await;
 
     sync_partial_files(dir).await.map_err(failed)?;
 

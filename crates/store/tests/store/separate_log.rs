@@ -270,18 +270,27 @@ fn a_start_removes_the_reserve_of_a_separate_log() {
     });
 }
 
+async fn write_at_the_newest_level(machine: &Machine) {
+    on(machine, async |_| {
+        let store = open_separate().await;
+        store.raise_level(protocol::level::Level::NEWEST).await.unwrap();
+        chunk(0).append_each(&store).await;
+    })
+    .await;
+    machine.cut_power();
+}
+
 /// Starts once with this `--log-dir` while the log's device is away, and then as before.
 fn start_without_the_device(log_dir: &'static str) {
     with_a_machine(async move |machine| {
         let ssd = machine.mount(SSD);
         machine.mount("/other");
-        write_and_cut_power(&machine, Some(SSD), 0).await;
-        let image = ssd.image();
-        ssd.wipe();
+        write_at_the_newest_level(&machine).await;
+        machine.unmount(Path::new(SSD));
         on(&machine, async move |_| drop(TestStore::open(Path::new(DIR), with_log_in(Some(log_dir))).await))
             .await;
         machine.cut_power();
-        ssd.restore(&image);
+        machine.remount(Path::new(SSD), &ssd);
         let found = on(&machine, async |_| {
             open_separate().await.examine_rest(chunk(0).handle, chunk(0).whole(), u32::MAX).await
         });
@@ -290,13 +299,29 @@ fn start_without_the_device(log_dir: &'static str) {
 }
 
 #[test]
-#[should_panic(expected = "a whole log is in doubt")] // Known bug L206
 fn a_move_that_misses_the_old_device_can_be_undone() {
     start_without_the_device("/other");
 }
 
 #[test]
-#[should_panic(expected = "a whole log is in doubt")] // Known bug H320
 fn a_log_whose_device_missed_one_start_is_whole() {
     start_without_the_device(SSD);
+}
+
+#[test]
+fn a_log_whose_device_is_away_is_given_up_only_on_the_operators_word() {
+    with_a_machine(async |machine| {
+        machine.mount(SSD);
+        write_at_the_newest_level(&machine).await;
+        machine.unmount(Path::new(SSD));
+        on(&machine, async |disk| {
+            let refused = TestStore::open(Path::new(DIR), with_log_in(Some(SSD))).await;
+            assert!(matches!(refused, Err(OpenError::MissingLog { .. })));
+            let consent = Path::new(DIR).join("log-is-lost");
+            runtime::disk::open(&consent, runtime::disk::Mode::Create).await.unwrap();
+            expect_no_denial(&open_separate().await, chunk(0)).await;
+            assert!(disk.read(consent).is_none());
+        })
+        .await;
+    });
 }

@@ -87,7 +87,8 @@ impl Target {
             let disks = || servers.iter().flat_map(|server| self.disks(server));
             let (replicas, bytes) =
                 (disks().map(|it| it.replicas).sum(), disks().map(|it| it.replica_bytes).sum());
-            if replicas == 0 && leases == 0 {
+            if replicas == 0 && leases == 0 && servers.iter().all(|server| server.drain_waits_for.is_empty())
+            {
                 drop(progress);
                 say!("{name} is drained. {advice}");
                 return Ok(());

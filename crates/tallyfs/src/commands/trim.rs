@@ -73,7 +73,7 @@ impl Trim {
                 "what is from offset {offset} on, which the reader may need in order to recognise a resent record \
                  (see --resend-window)"
             ),
-            Keep::From(offset) => format!("what is from offset {offset} on"),
+            Keep::From(offset) | Keep::InOrderFrom(_, offset) => format!("what is from offset {offset} on"),
             Keep::Within(retention) => show_retention(retention),
         };
         self.consent.ask(&format!("{} would keep at least {kept}. {}", self.path, show_drop(&preview)))?;

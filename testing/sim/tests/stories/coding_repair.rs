@@ -1,13 +1,14 @@
 //! The leader's jobs for coded chunks: converting, rebuilding, moving, and going back to replicas (S24).
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
-use protocol::level::Added;
+use protocol::level::{Added, Level};
 use protocol::messages::coding::{CodingRule, SetCoding};
-use protocol::messages::housekeeping::{Limits, Mode, RepairInfo, SetLimits, SetMode};
+use protocol::messages::housekeeping::{Limits, ListServers, Mode, RepairInfo, SetLimits, SetMode};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Stop};
+use tallyfs_sim::{Cluster, Node, Stop};
 
 use crate::rolled_back_coordinators::accept_loss;
 use crate::space::{
@@ -199,4 +200,79 @@ fn a_target_that_has_failed_is_tried_again_if_its_rack_has_no_other() {
         disk.set_out_of_descriptors(false);
         await_coded(cluster, client).await;
     });
+}
+
+/// Restores a catalog from before the coding, in a cluster that is down to eight servers, and drains five of those.
+fn drain_after_a_restore(level: Level) {
+    let mut settings = settings(12, 4096);
+    settings.cluster.level = level.into();
+    tell(settings, async move |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        await_repair(client, |info| info.replication.chunks == CHUNKS as u64).await;
+        let lost_history = async {
+            code(cluster, client).await;
+            assert!(drain(client, &cluster.servers[9..]).await);
+            sleep(20 * SECOND).await;
+            cluster.servers[8..].iter().for_each(|server| server.stop(Stop::PowerCut));
+        };
+        restore_after(cluster, client, lost_history).await;
+        let is_drained = drain(client, &cluster.servers[3..8]).await;
+        assert_eq!(is_drained, level == Level::NEWEST, "only level 2 can list eight pieces");
+        if is_drained {
+            cluster.servers[3..8].iter().for_each(|server| server.stop(Stop::PowerCut));
+            let mut reader = client.reader(PATH, Default::default()).await.unwrap();
+            for _ in 0..4 * CHUNKS {
+                reader.next().await.unwrap().expect("the full chunks have four records each");
+            }
+        }
+        cluster.servers.iter().filter(|it| !it.machine.is_running()).for_each(|server| server.restart());
+    });
+}
+
+/// Returns whether `server drain` would call the servers drained within two minutes.
+async fn drain(client: &Client, servers: &[Rc<Node>]) -> bool {
+    for server in servers {
+        client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+    }
+    for _ in 0..120 {
+        let mut listed = client.call(&ListServers).await.unwrap();
+        listed.retain(|info| servers.iter().any(|server| server.addr == info.addr));
+        if listed
+            .iter()
+            .all(|it| it.disks[0].replicas == 0 && !it.drain_waits_for.iter().any(|it| it.contains("audit")))
+        {
+            return true;
+        }
+        sleep(SECOND).await;
+    }
+    false
+}
+
+#[test]
+fn a_restored_catalog_takes_back_pieces_with_under_nine_servers() {
+    drain_after_a_restore(Level::NEWEST);
+}
+
+#[test]
+fn a_drain_waits_for_pieces_that_a_restored_catalog_cannot_list() {
+    drain_after_a_restore(Level(1));
+}
+
+#[test]
+fn a_chunk_whose_pieces_would_crowd_a_rack_goes_back_to_replicas() {
+    for is_drain in [false, true] {
+        tell_coded(async move |cluster, client| {
+            // This leaves racks of two, four and four.
+            let leaving = [0, 3].map(|nth| cluster.servers[nth].clone());
+            if is_drain {
+                assert!(drain(client, &leaving).await);
+            }
+            remove_servers(client, &leaving).await;
+            sleep(120 * SECOND).await;
+            let rack = || cluster.servers.iter().skip(1).step_by(3);
+            rack().for_each(|server| server.stop(Stop::PowerCut));
+            expect_records(client, RECORDS).await;
+            rack().for_each(|server| server.restart());
+        });
+    }
 }

@@ -8,6 +8,7 @@ use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::{InitProducerIdRequest, TransactionalId};
 use protocol::RecordNumber;
 use protocol::frame::crc;
+use protocol::level::Level;
 use protocol::messages::width::WidthLimits;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Node, Produced, Settings, Stop, Story};
@@ -16,13 +17,17 @@ use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, forget, read, while
 use crate::numbered_reads::expect_by_number;
 
 pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
-    Story::on(Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) }).damaging_disks().tell(
-        async |cluster, client| {
-            cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
-            sleep(2 * SECOND).await;
-            story(cluster, client, [Gateway::open(cluster, 0).await, Gateway::open(cluster, 1).await]).await;
-        },
-    );
+    tell_at(Level::NEWEST, story);
+}
+
+fn tell_at(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+    let mut settings = Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) };
+    settings.cluster.level = level.into();
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
+        sleep(2 * SECOND).await;
+        story(cluster, client, [Gateway::open(cluster, 0).await, Gateway::open(cluster, 1).await]).await;
+    });
 }
 
 pub struct Gateway(pub KafkaConnection);
@@ -291,7 +296,8 @@ fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_un
 
 #[test]
 fn a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again() {
-    tell(async |cluster, client, [mut one, mut other]| {
+    // At later levels the trim waits for the fold.
+    tell_at(Level(1), async |cluster, client, [mut one, mut other]| {
         assert_eq!(one.produce(batch("ab")).await, at(0));
         let options = ReadOptions { follow: true, ..ReadOptions::default() };
         let mut follower = client.reader(PATH, options.clone()).await.unwrap();

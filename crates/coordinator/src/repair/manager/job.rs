@@ -43,6 +43,8 @@ pub enum Work {
     Code { targets: [DiskNumber; PIECES], sources: PieceSources },
     /// Drops the pieces of a chunk that has three replicas again.
     Uncode(Pieces),
+    /// Lists these pieces of a chunk that the table has as replicated, since there is no place for all nine.
+    TakeBack(Pieces),
 }
 
 /// The disks from which a piece can be made.

@@ -171,7 +171,7 @@ impl RepairManager {
             match job.work {
                 Work::Replica { to, .. } => self.recent_writes.add(to.target, length),
                 Work::Piece { target, .. } => self.recent_writes.add(target, piece_bytes(length)),
-                Work::Code { .. } | Work::Uncode(_) => {}
+                Work::Code { .. } | Work::Uncode(_) | Work::TakeBack(_) => {}
             }
             self.partial_sources.remove(&job.handle);
             self.found_pieces.remove(&job.handle);

@@ -1,6 +1,7 @@
 //! Planning the jobs that code a chunk, keep its nine pieces, and bring it back to replicas.
 
 use protocol::coding::{DATA_PIECES, PIECES, PieceNumber, piece_bytes};
+use protocol::level::Feature;
 
 use super::job::{Flow, Plan, Skip};
 use super::replicas::check_target_is_settled;
@@ -35,8 +36,15 @@ impl RepairManager {
                 Err(Skip::Stuck(_)) if priority <= Priority::Drain => piece(),
                 planned => planned,
             }
+        } else if priority == Priority::RackSpread && !context.status_table.can_spread_pieces {
+            replica()
         } else {
             match piece() {
+                // Nothing has failed, so the chunk mustn't come to depend on one rack even for a while.
+                Ok(plan) if priority == Priority::Drain && crowds_a_rack(health, &plan) => match replica() {
+                    Err(Skip::Stuck(_)) => Ok(plan),
+                    planned => planned,
+                },
                 Err(Skip::Stuck(_)) if priority == Priority::LastCopy => replica(),
                 planned => planned,
             }
@@ -102,7 +110,7 @@ impl RepairManager {
             self.may_take_piece(context, disk, priority)
                 && ![avoided, health.pieces.get(number)].contains(&Some(disk))
         };
-        // A fourth piece in a rack is better than none, and is spread later.
+        // A fourth piece in a rack is better than none, and is spread later, or gives way to replicas.
         let per_rack_max = if priority == Priority::RackSpread { PIECES_PER_RACK_MAX } else { PIECES };
         Some((number, registry.place_pieces(catalog, &staying, 1, per_rack_max, is_acceptable)?[0]))
     }
@@ -202,9 +210,14 @@ impl RepairManager {
                     |disk| self.may_take_piece(context, disk, priority) && Some(disk) != avoided;
                 registry.place_pieces(catalog, &staying, PIECES - staying.len(), PIECES, is_acceptable)
             };
-            let mut new = place(avoided)
-                .or_else(|| place(None))
-                .ok_or_else(|| Skip::Stuck(NO_PIECE_TARGET.to_owned()))?;
+            let Some(mut new) = place(avoided).or_else(|| place(None)) else {
+                if staying.len() < DATA_PIECES || !catalog.has(Feature::TakenBackPieces) {
+                    return Err(Skip::Stuck(NO_PIECE_TARGET.to_owned()));
+                }
+                let bytes = piece_bytes(row.digest().length).into();
+                let flows = staying.iter().map(|&disk| Flow { from: disk, to: disk, bytes }).collect();
+                return Ok(Plan { row: *row, work: Work::TakeBack(kept.pieces), flows });
+            };
             let targets =
                 PieceNumber::all().filter_map(|number| kept.pieces.get(number).or_else(|| new.pop()));
             Ok(plan_code(row, targets.collect(), PieceSources { replicas: Vec::new(), pieces: found }))
@@ -217,6 +230,14 @@ impl RepairManager {
             && Pieces::can_name(disk)
             && self.has_room(context, disk, priority)
     }
+}
+
+/// Whether a plan would put too many pieces in one rack, where replicas could be in several.
+fn crowds_a_rack(health: &PieceHealth, plan: &Plan) -> bool {
+    let Work::Piece { number, target, .. } = plan.work else { return false };
+    health.status_table.racks > 1
+        && !health.status_table.can_spread_pieces
+        && health.others_in_rack(number, target) >= PIECES_PER_RACK_MAX
 }
 
 /// A parity's target reads a whole replica, and a data piece's target a sixth of one. Then the first target reads all nine.

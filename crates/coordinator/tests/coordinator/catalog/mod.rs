@@ -23,6 +23,7 @@ mod retention;
 mod revisions;
 mod servers;
 mod snapshots;
+mod trim_limits;
 mod unfinalized;
 mod wide_histories;
 mod wide_offsets;
