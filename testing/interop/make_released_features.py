@@ -4,7 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from confluent_kafka import Consumer, Producer
 from harness import TIMEOUT, eventually, running
