@@ -402,3 +402,22 @@ fn retention_holds_files_to_their_size_and_age() {
     assert!(cluster.run("cat /q/0") == lines(0));
     assert!(cluster.run("cat /q/1").lines().eq(lines(1).lines().skip(40)));
 }
+
+/// Each server that is drained gives its chunks to others, which are drained next.
+#[test]
+fn fsck_finds_no_problem_in_chunks_that_move_again_and_again() {
+    let shape = Shape { servers: 6, racks: 1, coordinators: 1, chunk_bytes: 64 << 10, ..Shape::default() };
+    let cluster = Stocked(Cluster::new(shape));
+    cluster.tallyfs("append /moving --compression none").feed(("x".repeat(8000) + "\n").repeat(2000)).ok();
+    let addrs = Vec::from_iter(cluster.servers().into_iter().map(|node| cluster.addr(node)));
+    for half in addrs.chunks(3).cycle().take(4) {
+        let checks = [(); 3].map(|()| cluster.tallyfs("fsck --jobs 1").start());
+        half.iter().for_each(|addr| _ = cluster.run(&format!("server drain {addr} --no-wait")));
+        eventually("the servers are drained", || {
+            cluster.run("fsck --jobs 1");
+            (cluster.json("repair status")["to_drain"] == 0).then_some(())
+        });
+        checks.into_iter().for_each(|check| _ = check.finish().ok());
+        half.iter().for_each(|addr| _ = cluster.run(&format!("server resume {addr}")));
+    }
+}

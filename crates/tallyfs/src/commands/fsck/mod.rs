@@ -182,9 +182,11 @@ impl Checker<'_> {
             self.starts.extend(listed.first().map(|first| (file.id, first.index())));
         }
         let mut checked = self.check_chunks(file, listed).await;
-        if checked.iter().any(|(_, faults)| !faults.is_empty()) {
+        // A fault counts only once its chunk has been listed alike before and after the check.
+        let mut has_unconfirmed_faults = has_faults(&checked);
+        while has_unconfirmed_faults {
             let Some(rechecked) = self.check_again(file, checked).await? else { return Ok(()) };
-            checked = rechecked;
+            (checked, has_unconfirmed_faults) = rechecked;
         }
         self.report.files += u64::from(file.snapshot.is_none());
         self.report.problems.extend(file.short_seal.clone().map(|(index, server)| Problem {
@@ -241,12 +243,12 @@ impl Checker<'_> {
     }
 
     /// A chunk may have been trimmed, moved or sealed since it was listed. And a lease whose end wasn't known may have
-    /// chunks that weren't listed at all.
+    /// chunks that weren't listed at all. Also returns whether the check of such a chunk found a fault.
     async fn check_again(
         &mut self,
         file: &FoundFile,
         checked: Vec<CheckedChunk>,
-    ) -> Result<Option<Vec<CheckedChunk>>> {
+    ) -> Result<Option<(Vec<CheckedChunk>, bool)>> {
         let doubts = Doubts::of(&checked);
         let deadline = runtime::now() + self.seal_timeout;
         let chunks_now = loop {
@@ -272,10 +274,12 @@ impl Checker<'_> {
                 None => changed.push(now),
             }
         }
-        results.extend(self.check_chunks(file, changed).await);
+        let changed = self.check_chunks(file, changed).await;
+        let has_new_faults = has_faults(&changed);
+        results.extend(changed);
         // A chunk that was checked twice keeps its later result.
         let results: BTreeMap<_, _> = results.into_iter().map(|it| (it.0.index(), it)).collect();
-        Ok(Some(results.into_values().collect()))
+        Ok(Some((results.into_values().collect(), has_new_faults)))
     }
 }
 
@@ -311,6 +315,10 @@ impl Doubts {
             || self.unended_leases.contains(&handle.lease) && !self.clean.contains(&handle)
             || self.leases_with_faults.contains(&handle.lease) && has_unknown_end(chunk)
     }
+}
+
+fn has_faults(checked: &[CheckedChunk]) -> bool {
+    checked.iter().any(|(_, faults)| !faults.is_empty())
 }
 
 fn has_unknown_end(chunk: &Location) -> bool {
