@@ -47,6 +47,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -95,6 +96,8 @@ pub(crate) struct Repair {
     /// The parts that jobs have just made excess, by their disks.
     pending_discards: Mutex<BTreeMap<DiskNumber, Vec<Item>>>,
     totals: Mutex<RepairTotals>,
+    /// The latest scan found nothing to move, but a disk that awaits its share couldn't be offered any.
+    is_rebalance_paused: AtomicBool,
     scan_requests: watch::Sender<u64>,
     /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
@@ -116,6 +119,7 @@ impl Repair {
             audits: Mutex::default(),
             pending_discards: Mutex::default(),
             totals: Mutex::default(),
+            is_rebalance_paused: AtomicBool::new(false),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }

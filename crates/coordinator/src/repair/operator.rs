@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use protocol::messages::changes::{Once, Revision};
 use protocol::messages::housekeeping::{
@@ -233,6 +234,7 @@ pub async fn get_repair_info(
         copies_under_way,
         disks_to_reconcile,
         rebalancing: catalog.disks().any(|(disk, _)| catalog.is_awaiting_rebalance(disk))
+            && !repair.is_rebalance_paused.load(Ordering::Relaxed)
             || (!status_table.underfilled.is_empty() && copies_under_way > 0),
         limits,
         totals: *repair.totals.lock(),

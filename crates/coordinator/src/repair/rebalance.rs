@@ -61,6 +61,40 @@ impl Vacancies {
         }
         Self(by_partner)
     }
+
+    fn targets(&self) -> BTreeSet<DiskNumber> {
+        self.0.values().flatten().map(|vacancy| vacancy.target).collect()
+    }
+}
+
+/// The disks that await their share, in order, each with whether a scan that found no move shows that it needs none. That
+/// isn't so for a disk that is away, out of service or in no copyset, since nothing was offered to it.
+fn awaiting_disks(
+    catalog: &Catalog,
+    status_table: &DiskStatusTable,
+) -> impl Iterator<Item = (DiskNumber, bool)> {
+    let targets = status_table.vacancies.targets();
+    catalog.disks().filter(|(disk, _)| catalog.is_awaiting_rebalance(*disk)).map(move |(disk, _)| {
+        let status = status_table.status(disk);
+        let is_available = status.liveness == Liveness::Up
+            && status.total_bytes > 0
+            && !status.in_maintenance
+            && !status.is_flapping;
+        let was_offered = targets.contains(&disk) || status_table.underfilled.binary_search(&disk).is_err();
+        (disk, status.liveness == Liveness::Destroyed || is_available && was_offered)
+    })
+}
+
+/// After a scan that found no move, the last disk up to which none awaits its share any longer.
+pub fn rebalanced_through(catalog: &Catalog, status_table: &DiskStatusTable) -> Option<DiskNumber> {
+    awaiting_disks(catalog, status_table).take_while(|(_, is_done)| *is_done).last().map(|(disk, _)| disk)
+}
+
+/// Whether some disk can't be given its share for now, and none is merely about to send its first report.
+pub fn waits_for_unavailable_disk(catalog: &Catalog, status_table: &DiskStatusTable) -> bool {
+    let waiting = awaiting_disks(catalog, status_table).filter(|(_, is_done)| !is_done);
+    let mut statuses = waiting.map(|(disk, _)| status_table.status(disk)).peekable();
+    statuses.peek().is_some() && statuses.all(|it| it.total_bytes > 0 || it.liveness >= Liveness::InGrace)
 }
 
 /// Those of the sampled chunks that have a move, and the reach that this took. The reach widens only when no move along the

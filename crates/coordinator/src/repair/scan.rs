@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use protocol::Handle;
@@ -12,7 +13,7 @@ use protocol::messages::housekeeping::ReplicationStats;
 use super::disk_status::{DiskStatus, DiskStatusTable, Liveness, NetworkLocation};
 use super::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_going_back};
 use super::priority::{ChunkHealth, Priority};
-use super::rebalance::{Reach, movable_chunks};
+use super::rebalance::{Reach, movable_chunks, rebalanced_through, waits_for_unavailable_disk};
 use super::shares::{self, Share};
 use super::{SCAN_PAUSE_FACTOR, propose};
 use crate::catalog::{Catalog, Form, Housekeeping, Pieces, Row, Uptime};
@@ -244,9 +245,11 @@ pub async fn scan_loop(leader: Arc<Leader>) {
         }
         repair.manager.lock().handle_scan(scan.queues, scan.rebalance_reach);
         repair.manager_changed.notify_one();
+        let is_paused = is_balanced && waits_for_unavailable_disk(&catalog, &status_table);
+        repair.is_rebalance_paused.store(is_paused, Ordering::Relaxed);
         repair.replication.send_replace(Some((asked, scan.replication)));
-        if is_balanced {
-            finish_rebalance(&leader, &catalog, &status_table).await;
+        if is_balanced && let Some(last) = rebalanced_through(&catalog, &status_table) {
+            let _ = propose(&leader, Housekeeping::SetRebalancedThrough(Some(last))).await;
         }
         drop((catalog, status_table));
 
@@ -272,18 +275,6 @@ fn is_fully_replicated(catalog: &Catalog, status_table: &DiskStatusTable) -> boo
 
 fn is_coding_in_use(catalog: &Catalog) -> bool {
     catalog.has_coding_rules() || catalog.table().coded().chunks > 0
-}
-
-async fn finish_rebalance(leader: &Arc<Leader>, catalog: &Catalog, status_table: &DiskStatusTable) {
-    let new_disks: Vec<_> =
-        catalog.disks().map(|(disk, _)| disk).filter(|it| catalog.is_awaiting_rebalance(*it)).collect();
-    let was_considered = |disk: &_| {
-        let status = status_table.status(*disk);
-        status.total_bytes > 0 || status.liveness >= Liveness::InGrace
-    };
-    if let Some(last) = new_disks.last().filter(|_| new_disks.iter().all(was_considered)) {
-        let _ = propose(leader, Housekeeping::SetRebalancedThrough(Some(*last))).await;
-    }
 }
 
 /// The counts of a scan begun after this call, or of the last one if the table is so large that a new one times out.

@@ -6,7 +6,9 @@ use std::time::Duration;
 use client::{Client, ReadOptions};
 use protocol::level::Added;
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{DrainDisk, Forget, GetRepairInfo, ListServers, RepairInfo};
+use protocol::messages::housekeeping::{
+    DrainDisk, Forget, GetRepairInfo, ListServers, Mode, RepairInfo, SetMode,
+};
 use runtime::{now, sleep};
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
@@ -113,6 +115,34 @@ fn empty_servers_are_filled_from_disks_that_are_full() {
         let counts = part_counts(client).await;
         assert!(counts.iter().all(|count| (8..=12).contains(count)), "{counts:?}");
     });
+}
+
+#[test]
+fn a_new_server_that_is_out_of_service_at_first_is_filled_afterwards() {
+    for is_maintenance in [true, false] {
+        tell(settings(4, 4096), async move |cluster, client| {
+            remove_servers(client, &cluster.servers[3..]).await;
+            append(cluster, client, PATH, 161).await;
+            await_repair(client, is_settled).await;
+
+            let new = &cluster.servers[3];
+            let set_mode = async |mode| client.change(&SetMode { addr: new.addr.clone(), mode }).await;
+            let until = runtime::wall_time() + 3600 * SECOND;
+            new.restart();
+            while set_mode(if is_maintenance { Mode::Maintenance { until } } else { Mode::Draining })
+                .await
+                .is_err()
+            {}
+            sleep(30 * SECOND).await;
+            await_repair(client, is_settled).await;
+
+            set_mode(Mode::InService).await.unwrap();
+            sleep(30 * SECOND).await;
+            await_repair(client, is_settled).await;
+            let counts = part_counts(client).await;
+            assert!(counts.iter().all(|count| *count >= 15), "{counts:?}");
+        });
+    }
 }
 
 #[test]
