@@ -21,6 +21,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::release_buffers;
 pub use self::disk::on_thread_done;
+pub use self::names::guard_look_ups_against_forks;
 pub use self::overflow::{overflow_from, wake_idle_overflow};
 use crate::{Clock, Host, Instant};
 

@@ -3,9 +3,11 @@
 //! The C library waits five seconds for one before it asks the next, which is longer than most calls may take. So a look-up
 //! goes on after its caller has given up, and the last answer is used while a look-up is slow or fails.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -15,8 +17,13 @@ use tokio::time::{Instant, timeout_at};
 /// How long a look-up is waited for, if there is an earlier answer.
 const PATIENCE: Duration = Duration::from_millis(50);
 
+/// How long a fork waits for the look-ups that are under way. One that takes longer is waiting for a name server.
+const FORK_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// The key has the process's id, since a child of a fork lacks the threads that its parent's look-ups are on.
-static NAMES: Mutex<BTreeMap<(u32, String), Name>> = Mutex::new(BTreeMap::new());
+type Names = BTreeMap<(u32, String), Name>;
+
+static NAMES: Mutex<Names> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone, Default)]
 struct Name {
@@ -28,6 +35,7 @@ struct Name {
 
 struct LookUp {
     began: Instant,
+    is_in_library: AtomicBool,
     answer: SetOnce<io::Result<Vec<SocketAddr>>>,
 }
 
@@ -75,10 +83,12 @@ fn begin(addr: &str, ask: Ask) -> io::Result<(Arc<LookUp>, Option<Vec<SocketAddr
     if let Some(look_up) = &name.under_way {
         return Ok((look_up.clone(), name.last_answer.clone()));
     }
-    let look_up = Arc::new(LookUp { began: Instant::now(), answer: SetOnce::new() });
+    let look_up =
+        Arc::new(LookUp { began: Instant::now(), is_in_library: true.into(), answer: SetOnce::new() });
     let answered = look_up.clone();
     std::thread::Builder::new().name("resolver".to_owned()).spawn(move || {
         let answer = ask(&key.1);
+        answered.is_in_library.store(false, SeqCst);
         let mut all = names();
         let name = all.entry(key).or_default();
         name.under_way = None;
@@ -92,7 +102,33 @@ fn begin(addr: &str, ask: Ask) -> io::Result<(Arc<LookUp>, Option<Vec<SocketAddr
     Ok((look_up, name.last_answer.clone()))
 }
 
-fn names() -> MutexGuard<'static, BTreeMap<(u32, String), Name>> {
+/// Keeps a fork from copying a lock that one of the look-ups holds, whether ours or the C library's. Its child would wait for
+/// that lock for ever. A program whose children go on using the network calls this before its first look-up.
+#[allow(unsafe_code)]
+pub fn guard_look_ups_against_forks() {
+    thread_local!(static HELD: Cell<Option<MutexGuard<'static, Names>>> = const { Cell::new(None) });
+    extern "C" fn before() {
+        let all = names();
+        let own = all.iter().filter(|((process, _), _)| *process == std::process::id());
+        for look_up in own.filter_map(|(_, name)| name.under_way.as_ref()) {
+            while look_up.is_in_library.load(SeqCst) && look_up.began.elapsed() < FORK_TIMEOUT {
+                std::thread::sleep(Duration::from_micros(100));
+            }
+        }
+        HELD.set(Some(all));
+    }
+    extern "C" fn after() {
+        HELD.take();
+    }
+    static REGISTERED: std::sync::Once = std::sync::Once::new();
+    REGISTERED.call_once(|| {
+        // SAFETY: in the child, `after` only releases a futex that this thread holds.
+        let error = unsafe { libc::pthread_atfork(Some(before), Some(after), Some(after)) };
+        assert_eq!(error, 0, "it fails only for want of memory");
+    });
+}
+
+fn names() -> MutexGuard<'static, Names> {
     NAMES.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -122,4 +158,22 @@ fn a_slow_look_up_outlives_its_caller_and_the_last_answer_serves_meanwhile() {
     drop(slow);
     while port_within(long, at::<2>) != Some(2) {}
     assert_eq!(port_within(long, |_| Err(io::Error::other("no name server answers"))), Some(2));
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_child_that_is_forked_while_the_names_are_locked_can_lock_them() {
+    use std::os::unix::process::CommandExt;
+
+    guard_look_ups_against_forks();
+    let (locked, is_locked) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let _all = names();
+        locked.send(()).unwrap();
+        std::thread::sleep(PATIENCE);
+    });
+    is_locked.recv().unwrap();
+    let try_lock = || NAMES.try_lock().map(drop).map_err(|_| io::Error::from_raw_os_error(libc::EDEADLK));
+    // SAFETY: trying a lock takes only atomics.
+    unsafe { std::process::Command::new("true").pre_exec(try_lock).status().unwrap() };
 }
