@@ -118,3 +118,23 @@ def test_the_gateway_compresses_a_reply_and_holds_none_of_a_tail_back(cluster, w
     while not received.endswith(b"\n"):
         received += decoder.decompress(tail.read1())
     assert received == data[-1] + b"\n"
+
+
+def test_the_column_number_changes_no_window_of_a_wide_file(cluster, path):
+    fs = tallyfs.connect(cluster.addrs)
+    writers = [fs.appender(path, producer=f"host-{nth}") for nth in range(8)]
+    fs.set_width_limits(path, min=3)
+
+    def write_and_note_the_time():
+        for writer in writers * 10:
+            writer.append("click").result()
+        return time.time()
+
+    def scan(*columns, **bounds):
+        return sorted(pyarrow.table(fs.scan(path, columns=columns, **bounds)).to_pylist(), key=lambda row: row["offset"])
+
+    first, second, _ = (write_and_note_the_time() for _ in range(3))
+    numbers = {row["offset"]: row["number"] for row in scan("offset", "number")}
+    for bounds in [dict(until=first), dict(since=first, until=second), dict(since=second)]:
+        expected = [{**row, "number": numbers[row["offset"]]} for row in scan("offset", **bounds)]
+        assert expected and scan("offset", "number", **bounds) == expected

@@ -209,7 +209,9 @@ def test_logs_in_json_give_the_same_records(cluster, path):
     assert list(map(json.loads, cluster.lines(path))) == [EXPORTED]
 
 
-def test_every_reply_of_the_gateway_tells_of_a_pack_that_cant_be_decoded():
+@pytest.fixture(scope="module")
+def with_faulty_pack():
+    """A cluster and a token. Its `/file` has a pack that can't be decoded, between two records."""
     with wire.Secured.start(servers=3) as cluster:
         token = cluster.token("read,append")["token"]
         tenant = wire.Tenant(cluster, token)
@@ -218,14 +220,45 @@ def test_every_reply_of_the_gateway_tells_of_a_pack_that_cant_be_decoded():
         faulty = wire.frame(1, 0, b"not zstd", wire.crc(b"not zstd"), flags=wire.ZSTD_PACK)
         tenant.connect(lease.primary, file).call(wire.APPEND, lease.id + wire.numbers(1, 0), faulty)
         cluster.run("append", "/file", input=b"after")
+        yield cluster, token
 
-        def get(query):
-            connection = http.client.HTTPSConnection(cluster.gateway.addr, context=cluster.tls, timeout=TIMEOUT)
-            connection.request("GET", f"/v1/files/file?{query}", headers={"Authorization": f"Bearer {token}"})
-            return connection.getresponse()
 
-        assert ["skipped" in json.loads(line) for line in get("format=json")] == [False, True, False]
-        for query in ["format=lines", "format=lines&follow=true"]:
-            with pytest.raises(http.client.IncompleteRead) as cut:
-                get(query).read()
-            assert cut.value.partial == b"before\nafter\n"
+def test_every_reply_of_the_gateway_tells_of_a_pack_that_cant_be_decoded(with_faulty_pack):
+    cluster, token = with_faulty_pack
+
+    def get(query):
+        connection = http.client.HTTPSConnection(cluster.gateway.addr, context=cluster.tls, timeout=TIMEOUT)
+        connection.request("GET", f"/v1/files/file?{query}", headers={"Authorization": f"Bearer {token}"})
+        return connection.getresponse()
+
+    assert ["skipped" in json.loads(line) for line in get("format=json")] == [False, True, False]
+    for query in ["format=lines", "format=lines&follow=true"]:
+        with pytest.raises(http.client.IncompleteRead) as cut:
+            get(query).read()
+        assert cut.value.partial == b"before\nafter\n"
+
+
+@pytest.mark.parametrize(
+    "command, consent",
+    [
+        ("cat /file {flag}", "--allow-repeats"),
+        ("cat /file {flag} --cursor {directory}/place{flag}", "--allow-repeats"),
+        ("consume job{flag} /file {flag} -- cat", "--allow-gaps"),
+    ],
+)
+def test_a_command_gives_the_other_records_and_then_fails_for_such_a_pack(with_faulty_pack, tmp_path, command, consent):
+    cluster, _ = with_faulty_pack
+    with pytest.raises(subprocess.CalledProcessError) as failed:
+        cluster.run(*command.format(flag="", directory=tmp_path).split())
+    assert (failed.value.returncode, failed.value.stdout) == (1, b"before\nafter\n")
+    assert cluster.run(*command.format(flag=consent, directory=tmp_path).split()) == b"before\nafter\n"
+
+
+def test_python_gives_the_other_records_and_then_raises_for_such_a_pack(with_faulty_pack):
+    cluster, token = with_faulty_pack
+    fs, records = tallyfs.connect(cluster.addrs, token=token), []
+    with pytest.raises(pyarrow.ArrowException, match="stored wrongly"):
+        pyarrow.table(fs.scan("/file"))
+    with pytest.raises(tallyfs.Error, match="stored wrongly"):
+        records.extend(record.data for record in fs.read("/file"))
+    assert pyarrow.table(fs.scan("/file", allow_repeats=True))["data"].to_pylist() == records == [b"before", b"after"]

@@ -110,7 +110,7 @@ impl Reader {
                     return Poll::Ready(Ok(None));
                 }
                 let Some((mut record, given)) = ready!(polled)? else {
-                    return Poll::Ready(Ok(None));
+                    return Poll::Ready(state.reader.check_nothing_skipped().map(|()| None));
                 };
                 if let Some(site) = site {
                     let receipt = site.leave(py, || ());

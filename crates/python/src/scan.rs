@@ -93,6 +93,7 @@ async fn produce(
     sender: &mpsc::Sender<BatchResult>,
 ) -> Result<(), Error> {
     let mut records = Vec::new();
+    let mut outcome = Ok(());
     for part in parts {
         let (mut reader, path) = match part {
             Part::Split(split) => (client.read_split(&split).await?, split.path),
@@ -103,8 +104,9 @@ async fn produce(
         while read_batch(&mut reader, &mut records).await? {
             _ = sender.send(Ok(Some(columns.batch(&records, &path)))).await;
         }
+        outcome = outcome.and(reader.check_nothing_skipped());
     }
-    Ok(())
+    outcome
 }
 
 /// Replaces `records` with the next batch's, and says whether there are any.

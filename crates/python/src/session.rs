@@ -415,6 +415,9 @@ fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
         fields.set_item("next_number", file.numbers.map(|numbers| numbers.next.0))?;
         fields.set_item("_trimmed_below", file.numbers.map_or(0, |numbers| numbers.trimmed_below.0))?;
         fields.set_item("size", file.payload_bytes)?;
+    } else if let Some(usage) = *entry.usage {
+        fields.set_item("records", usage.size.records)?;
+        fields.set_item("size", usage.size.payload_bytes)?;
     }
     Ok(fields)
 }

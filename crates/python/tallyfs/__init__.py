@@ -181,9 +181,11 @@ class FileSystem:
         fs = self.at_snapshot(snapshot)
         return fs._splits(path, target_bytes, _numbers(from_number, to_number), window(since, until), number_order)
 
-    def _splits(self, path: str, target_bytes: int, numbers: dict[str, int], times: dict[str, str], number_order: bool) -> list[Split]:
-        if numbers or number_order:
-            arguments = {**numbers, **times, "number_order": True}
+    def _splits(
+        self, path: str, target_bytes: int, numbers: dict[str, int], times: dict[str, str], number_order: bool, with_numbers: bool = False
+    ) -> list[Split]:
+        if numbers or number_order or with_numbers:
+            arguments = {**numbers, **times, "number_order": number_order}
             if {"from_number", "since"} <= arguments.keys() or {"to_number", "until"} <= arguments.keys():
                 raise Invalid("give only one of from_number and since, and only one of to_number and until")
             return [Split._parse(text) for text in self._session.splits_by_number(path, arguments, target_bytes)]
@@ -223,7 +225,7 @@ class FileSystem:
             splits, is_numbered = [source], source.from_number is not None
         elif cursor is None:
             is_numbered = bool(numbers) or number_order or "number" in names
-            splits = fs._splits(source, _WHOLE_FILE, numbers, times, is_numbered)
+            splits = fs._splits(source, _WHOLE_FILE, numbers, times, number_order, is_numbered)
         elif numbers or times or number_order:
             raise Invalid("a scan from a cursor takes its place and its order from that, and not from numbers or times")
         else:
@@ -397,7 +399,10 @@ class Scan:
 
 @dataclass(frozen=True)
 class Entry:
-    """A file or directory. A file's figures include duplicates, and lag its appends by a heartbeat."""
+    """A file or directory. Its figures include duplicates, and lag appends by a heartbeat.
+
+    A directory's `records` and `size` are the totals of the files beneath it.
+    """
 
     id: int
     """A rename doesn't change it, and nothing else ever has it."""

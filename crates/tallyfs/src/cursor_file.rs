@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use client::Cursor;
-use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::fs::FileType;
+
+use crate::records::Printer;
+use crate::stdout::Stdout;
 
 pub struct CursorFile {
     path: PathBuf,
-    stdout: FileType,
+    pub stdout: Stdout,
     /// Cursors yet to be saved, oldest first, each with the length of the output that comes before it.
     checkpoints: VecDeque<(u64, Cursor)>,
     saved: Option<Cursor>,
@@ -26,7 +27,7 @@ impl CursorFile {
             text => anyhow::Ok(Some(text?.trim().parse()?)),
         };
         let saved = load().with_context(|| format!("can't resume from {}", path.display()))?;
-        let stdout = FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode);
+        let stdout = Stdout::new()?;
         Ok(Self { path: std::path::absolute(path)?, stdout, checkpoints: VecDeque::new(), saved })
     }
 
@@ -49,15 +50,10 @@ impl CursorFile {
         !self.checkpoints.is_empty()
     }
 
-    /// Saves the newest checkpoint that the consumer has read up to, given how much has been written to stdout.
-    pub fn save(&mut self, written_bytes: u64) -> Result<()> {
-        // A pipe keeps its contents, and counts them, for as long as either end is open. So this holds after the
-        // consumer has died, too.
-        let unread_bytes = match self.stdout {
-            FileType::Fifo => rustix::io::ioctl_fionread(io::stdout())?,
-            _ => 0,
-        };
-        let read_bytes = written_bytes.saturating_sub(unread_bytes);
+    /// Saves the newest checkpoint that the consumer has read up to.
+    pub fn save(&mut self, printer: &Printer) -> Result<()> {
+        let unread_bytes = self.stdout.unread_bytes_max(printer.has_failed())?;
+        let read_bytes = printer.written_bytes().saturating_sub(unread_bytes);
         let count = self.checkpoints.partition_point(|(bytes, _)| *bytes <= read_bytes);
         let newest = self.checkpoints.drain(..count).next_back().map(|(_, cursor)| cursor);
         if let Some(cursor) = newest.filter(|cursor| self.saved() != Some(cursor)) {
@@ -68,19 +64,9 @@ impl CursorFile {
         Ok(())
     }
 
-    /// Whether stdout is a pipe that nobody can read any longer.
-    pub fn has_lost_consumer(&self) -> bool {
-        let stdout = io::stdout();
-        let mut polled = [PollFd::new(&stdout, PollFlags::empty())];
-        _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
-        self.stdout == FileType::Fifo && polled[0].revents().contains(PollFlags::ERR)
-    }
-
     fn write(&self, cursor: &Cursor) -> io::Result<()> {
-        if self.stdout == FileType::RegularFile {
-            // Otherwise a power cut could keep the cursor, and lose the records before it.
-            rustix::fs::fdatasync(io::stdout())?;
-        }
+        // Otherwise a power cut could keep the cursor, and lose the records before it.
+        self.stdout.sync()?;
         let mut draft = tempfile::NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;
         writeln!(draft, "{cursor}")?;
         draft.as_file().sync_data()?;

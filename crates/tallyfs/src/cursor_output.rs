@@ -27,13 +27,15 @@ pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: Curso
     let mut more = Ok(true);
     loop {
         // This is asked first, so that the last save counts all that the consumer read.
-        let has_lost_consumer = file.has_lost_consumer();
+        let has_lost_consumer = file.stdout.has_lost_consumer();
         let flushed = printer.flush();
-        file.save(printer.written_bytes())?;
+        file.save(&printer)?;
         flushed?;
         let should_print = matches!(more, Ok(true)) && stop.peek().is_none();
         if has_lost_consumer || !(should_print || file.has_unsaved_checkpoints()) {
-            return more.map(|has_more| has_more && stop.peek().is_some());
+            let was_interrupted = more? && stop.peek().is_some();
+            reader.check_nothing_skipped()?;
+            return Ok(was_interrupted);
         }
         if should_print {
             more = print_for_a_while(reader, &mut printer, &mut file).await;

@@ -3,6 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use clap::ArgMatches;
+use clap::parser::ValueSource;
 use protocol::{Fingerprint, Token};
 use rpc::Credentials;
 use tls::Certificate;
@@ -16,7 +18,7 @@ pub struct Login {
     /// For a secured cluster. Other users can see a command's arguments, so prefer the variable, or a file
     #[arg(long, global = true, env = "TALLYFS_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// A file that holds a token, for when none is given directly
+    /// A file that holds a token, for when none is given directly. As a flag, it overrides TALLYFS_TOKEN
     #[arg(long, global = true, env = "TALLYFS_TOKEN_FILE", hide_env_values = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// A node's key and certificate. Or an operator's, which other commands use when they have no token
@@ -28,9 +30,11 @@ pub struct Login {
 
 impl Login {
     /// Reads whatever was given, for a command that isn't a node.
-    pub fn load(&mut self) -> Result<()> {
+    pub fn load(&mut self, matches: impl Fn() -> ArgMatches) -> Result<()> {
         let of_token = |token: Token| Some((tls::for_token(&token), token.authority));
-        let token = self.token.as_ref().filter(|text| !text.is_empty());
+        let is_flag = |id| matches().value_source(id) == Some(ValueSource::CommandLine);
+        let is_overridden = || self.token_file.is_some() && is_flag("token_file") && !is_flag("token");
+        let token = self.token.as_ref().filter(|text| !text.is_empty() && !is_overridden());
         self.loaded = match (token, &self.token_file, &self.credentials) {
             (Some(text), ..) => {
                 of_token(text.parse::<Token>().map_err(|bad| Exit::Usage.because(bad.to_string()))?)

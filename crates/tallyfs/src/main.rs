@@ -21,11 +21,12 @@ mod records;
 mod secrets;
 mod signals;
 mod spare_memory;
+mod stdout;
 mod units;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use crate::commands::Command;
 use crate::output::say;
@@ -59,6 +60,9 @@ struct Global {
 
 fn main() -> ExitCode {
     abort_on_panic();
+    if let Some(code) = batch_input::run_as_feeder() {
+        return code;
+    }
     local::process::die_with_launcher();
     local::process::raise_file_limit();
     let arguments = Arguments::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
@@ -82,7 +86,7 @@ fn main() -> ExitCode {
 
 fn run(Arguments { command, mut global }: Arguments) -> anyhow::Result<()> {
     if command.logs_in() {
-        global.cluster.login.load()?;
+        global.cluster.login.load(|| Arguments::command().get_matches())?;
     }
     command.run(&global)
 }

@@ -27,7 +27,9 @@ pub(crate) use {say, show};
 pub struct Unwritable(pub io::Error);
 
 pub fn is_closed(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|Unwritable(cause)| cause.kind() == io::ErrorKind::BrokenPipe)
+    error.downcast_ref().is_some_and(|Unwritable(cause)| {
+        matches!(cause.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
+    })
 }
 
 pub fn line(text: &str) -> Result<()> {

@@ -5,8 +5,10 @@ use std::io::{self, BufWriter, Write};
 use anyhow::Result;
 use client::{Error, Reader, Record};
 use futures::FutureExt;
+use rustix::io::Errno;
 
 use crate::output::{Unwritable, say};
+use crate::stdout::Stdout;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -52,11 +54,13 @@ impl Format {
 /// Stdout without the standard library's line buffer, which would make the count run ahead of the kernel.
 struct CountingStdout {
     written_bytes: u64,
+    has_failed: bool,
 }
 
 impl Write for CountingStdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = rustix::io::write(io::stdout(), bytes)?;
+        let count = rustix::io::write(io::stdout(), bytes)
+            .inspect_err(|error| self.has_failed |= *error != Errno::INTR)?;
         self.written_bytes += count as u64;
         Ok(count)
     }
@@ -80,8 +84,23 @@ impl Printer {
     }
 
     pub fn with_buffer(bytes: usize, format: Format, kinds: bool) -> Self {
-        let stdout = CountingStdout { written_bytes: 0 };
+        let stdout = CountingStdout { written_bytes: 0, has_failed: false };
         Self { stdout: BufWriter::with_capacity(bytes, stdout), format, kinds, json_line: Vec::new() }
+    }
+
+    /// Prints until the reader ends, or the consumer leaves.
+    pub async fn print_all(&mut self, reader: &mut Reader) -> Result<()> {
+        let stdout = Stdout::new()?;
+        let printing = async {
+            while self.print_next(reader).await? {}
+            self.flush()?;
+            Ok(reader.check_nothing_skipped()?)
+        };
+        tokio::select! {
+            biased;
+            printed = printing => printed,
+            () = stdout.until_consumer_is_lost() => Ok(()),
+        }
     }
 
     /// Prints the reader's next record, or says that there is none. Nothing is held back while it waits.
@@ -121,6 +140,10 @@ impl Printer {
     /// How much the kernel has taken.
     pub fn written_bytes(&self) -> u64 {
         self.stdout.get_ref().written_bytes
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.stdout.get_ref().has_failed
     }
 
     pub fn print(&mut self, record: &Record) -> io::Result<()> {

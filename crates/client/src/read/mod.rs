@@ -114,6 +114,7 @@ pub struct Reader {
     last_committed: BTreeMap<Option<Version>, Offset>,
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Option<(Offset, Layout)>>>,
+    first_skipped: Option<Error>,
 }
 
 impl Reader {
@@ -138,6 +139,7 @@ impl Reader {
             },
             provisional_deliveries: cursor.provisional_deliveries,
             pruning: None,
+            first_skipped: None,
         };
         reader.prune_provisional_deliveries(Duration::ZERO);
         reader
@@ -161,9 +163,17 @@ impl Reader {
         }
         if let Err(error) = self.ready.peek() {
             self.skip_undecodable();
+            self.first_skipped.get_or_insert_with(|| error.clone());
             return Err(error);
         }
         self.ready.peek().map(Some)
+    }
+
+    /// Repeats the first [`Error::Undecodable`], unless the read [allows repeats](ReadOptions::allow_repeats). A caller that
+    /// goes on past such a pack asks this at its end, so that it neither hides other records nor succeeds without these.
+    #[doc(hidden)]
+    pub fn check_nothing_skipped(&mut self) -> Result<(), Error> {
+        self.first_skipped.take().filter(|_| !self.pipeline.allows_repeats()).map_or(Ok(()), Err)
     }
 
     /// Waits until some frame is ready to be unpacked. Returns false at the end.

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use protocol::Offset;
+use serde::{Deserialize, Serialize};
 
 /// Its ranges are in order and not empty, and no two touch.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OffsetSet(Vec<Range<Offset>>);
 
 impl From<Range<Offset>> for OffsetSet {

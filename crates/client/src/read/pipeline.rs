@@ -44,6 +44,8 @@ pub struct Query {
     pub may_skip_below: Offset,
     /// For a read of the last records: how many, the file's end when it was opened, and about where they start.
     pub last: Option<(u64, Position, Estimate)>,
+    /// Frames at any other offsets are left out. Its ranges start and end between frames.
+    pub within: Option<OffsetSet>,
 }
 
 impl Query {
@@ -55,6 +57,7 @@ impl Query {
             delivered_mode: ReadMode::Delivered,
             may_skip_below: Offset(0),
             last: None,
+            within: None,
         }
     }
 }
@@ -95,6 +98,10 @@ impl Pipeline {
         pipeline
     }
 
+    pub fn allows_repeats(&self) -> bool {
+        self.query.options.allow_repeats
+    }
+
     /// The oldest amendment that the reader has yet to deal with. Any batch comes from its range, behind the reader.
     pub fn pending(&self) -> Option<&Amendment> {
         let newest = self.query.as_of.as_ref().map_or(Version(u32::MAX), |cursor| cursor.amended);
@@ -105,7 +112,12 @@ impl Pipeline {
     pub async fn next(&mut self) -> Result<Step, Error> {
         if let Some(batch) = self.batches.next().await {
             return Ok(match (batch?, self.pending()) {
-                (Some(batch), _) => Step::Batch(batch),
+                (Some(mut batch), _) => {
+                    if let Some(offsets) = &self.query.within {
+                        batch.deliveries.retain(|it| offsets.contains(it.frame.offset));
+                    }
+                    Step::Batch(batch)
+                }
                 (None, None) => Step::End,
                 (None, Some(amendment)) => {
                     self.amended = amendment.version;

@@ -130,11 +130,16 @@ impl Client {
         to: Option<Stop>,
         target_bytes: u64,
     ) -> Result<Vec<Split>, Error> {
-        self.splits_of_numbered_read(path, &ReadOptions { from, to, ..ReadOptions::default() }, target_bytes)
-            .await
+        self.splits_of_numbered_read(
+            path,
+            &ReadOptions { from, to, number_order: true, ..ReadOptions::default() },
+            target_bytes,
+        )
+        .await
     }
 
-    /// Like [`splits_by_number`](Self::splits_by_number), for a read that may also pass trimmed numbers.
+    /// Like [`splits_by_number`](Self::splits_by_number), for a read that may also pass trimmed numbers. If the read itself
+    /// isn't by number, its splits have the same records as those of [`splits_between`](Self::splits_between), with their numbers.
     #[doc(hidden)]
     pub async fn splits_of_numbered_read(
         &self,
@@ -162,7 +167,13 @@ impl Client {
     ) -> Result<Vec<Split>, Error> {
         let split = |opened: Opened, path: String| async move {
             let source = self.source(opened.clone(), self.config().timeout);
-            let parts = source.numbered_parts(&path, options.clone(), target_bytes).await?;
+            let since = if let Start::Time(time) = options.from { Some(time) } else { None };
+            let until = if let Some(Stop::Time(time)) = options.to { Some(time) } else { None };
+            let within = match since.or(until) {
+                Some(_) if !options.is_numbered() => Some(source.offsets_between(since, until).await?),
+                _ => None,
+            };
+            let parts = source.numbered_parts(&path, options.clone(), within, target_bytes).await?;
             let bare = Splitter::new(opened, 0).bare_split(Range::default());
             Ok(parts
                 .into_iter()

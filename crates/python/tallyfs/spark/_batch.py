@@ -6,6 +6,8 @@ from typing import Any
 from pyspark.sql.datasource import DataSourceReader, InputPartition
 from pyspark.sql.types import StructType
 
+from .. import _numbers
+from .._times import window
 from ._columns import read_partition
 from ._options import Options
 
@@ -22,14 +24,13 @@ class BatchReader(DataSourceReader):
         self.fs = options.connect()
 
     def partitions(self) -> list[InputPartition]:
-        splits = self.fs.splits(
+        splits = self.fs._splits(
             self.options.path,
             self.options.split_bytes,
-            since=self.options.since,
-            until=self.options.until,
-            from_number=self.options.from_number,
-            to_number=self.options.to_number,
-            number_order="number" in self.schema.names,
+            _numbers(self.options.from_number, self.options.to_number),
+            window(self.options.since, self.options.until),
+            number_order=False,
+            with_numbers="number" in self.schema.names,
         )
         return [InputPartition(split) for split in splits]
 

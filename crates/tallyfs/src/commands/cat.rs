@@ -125,7 +125,6 @@ impl Cat {
             );
             return Ok(());
         }
-        while printer.print_next(&mut reader).await? {}
-        printer.flush()
+        printer.print_all(&mut reader).await
     }
 }

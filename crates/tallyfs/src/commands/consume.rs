@@ -16,8 +16,8 @@ use crate::{Global, signals};
 
 /// Give a file's records to a command in batches, from a place that the cluster keeps
 ///
-/// The command runs once for each batch, with the records on its stdin, and the batch is committed only if it exits with 0.
-/// Otherwise this stops, and the batch comes again. The batch's first number is in TALLYFS_FIRST_NUMBER.
+/// The command runs once for each batch, with the records on its stdin, and the batch is committed only if it reads them all
+/// and exits with 0. Otherwise this stops, and the batch comes again. The batch's first number is in TALLYFS_FIRST_NUMBER.
 #[derive(clap::Args)]
 pub struct Consume {
     /// The name under which the place is kept. A new one starts at the file's oldest record
@@ -36,7 +36,7 @@ pub struct Consume {
     /// How the command gets the records [default: lines]
     #[arg(long)]
     format: Option<Format>,
-    /// Go on past records that were trimmed or lost before this consumer got to them
+    /// Go on past records that were trimmed or lost before this consumer got to them, or that can't be decoded
     #[arg(long)]
     allow_gaps: bool,
     /// The command and its arguments
@@ -58,13 +58,15 @@ impl Consume {
         let client = global.cluster.connect().await?;
         let mut consumer = client.consumer(self.name.as_str(), self.path.as_str(), options).await?;
         let stop = signals::stop_requested()?.shared();
+        let mut first_skipped = None;
         loop {
             let batch = tokio::select! {
                 biased;
                 () = stop.clone() => break,
                 batch = consumer.next() => batch?,
             };
-            let Some(batch) = batch else { return Ok(()) };
+            let Some(batch) = batch else { return Ok(first_skipped.map_or(Ok(()), Err)?) };
+            first_skipped = first_skipped.or(batch.skipped.first().filter(|_| !self.allow_gaps).cloned());
             if let Err(error) = self.process(&batch, format, stop.clone()).await {
                 batch.release().await;
                 return Err(error);
@@ -82,7 +84,7 @@ impl Consume {
         }
         consumer.close().await;
         anyhow::ensure!(self.follow, "interrupted before the end; run it again to go on");
-        Ok(())
+        Ok(first_skipped.map_or(Ok(()), Err)?)
     }
 
     async fn process(&self, batch: &Batch, format: Format, stop: impl Future<Output = ()>) -> Result<()> {
@@ -101,7 +103,7 @@ impl Consume {
             );
         }
         let (program, first) = (self.command[0].display(), batch.numbers().start);
-        let input = BatchInput::new(&batch.records, format).context("can't hold the batch in memory")?;
+        let input = BatchInput::new(&batch.records, format).context("can't prepare the batch as input")?;
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).env("TALLYFS_FIRST_NUMBER", first.to_string()).stdin(input.stdin()?);
         let status = run_to_exit(command, stop).await.with_context(|| format!("can't run {program}"))?;
@@ -109,10 +111,8 @@ impl Consume {
         if !status.success() {
             bail!("{program} failed ({status}), {uncommitted}");
         }
-        if input.is_partly_read()? {
-            bail!(
-                "{program} read only part of its input, {uncommitted}; have it read every record, or use --batch 1"
-            );
+        if !input.was_read_whole()? {
+            bail!("{program} read only part of its input, or none, {uncommitted}; have it read to the end");
         }
         Ok(())
     }

@@ -131,7 +131,6 @@ impl Tail {
             return print_and_save(&mut reader, format, cursor_file).await.map(drop);
         }
         let mut printer = Printer::new(format, false);
-        while printer.print_next(&mut reader).await? {}
-        printer.flush()
+        printer.print_all(&mut reader).await
     }
 }

@@ -6,6 +6,7 @@ use protocol::messages::consumers::KnownTrim;
 use protocol::{Offset, RecordNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::read::offset_set::OffsetSet;
 use crate::read::source_file::SourceFile;
 use crate::{Error, ReadOptions, Start, Stop};
 
@@ -16,6 +17,9 @@ pub struct NumberedPart {
     known_trim: Option<KnownTrim>,
     /// The job delivers nothing below this offset.
     delivered_from: Offset,
+    /// Of those numbers, it has only the records at these offsets.
+    #[serde(default)]
+    within: Option<OffsetSet>,
 }
 
 impl SourceFile {
@@ -24,30 +28,47 @@ impl SourceFile {
         &self,
         path: &str,
         mut options: ReadOptions,
+        within: Option<OffsetSet>,
         target_bytes: u64,
     ) -> Result<Vec<(NumberedPart, u64)>, Error> {
         let start = self.resolve_numbers(path, &mut options).await?;
         let first = start.number.expect("the read is numbered");
-        let mut end = options.to_number();
+        let stop = options.to_number();
+        // On a wide file, records at those offsets may be numbered after the first that is beyond them.
+        let mut end = if within.is_some() { RecordNumber(u64::MAX) } else { stop };
         if end > self.file_numbers().await?.next {
             end = end.min(self.end_number().await?);
         }
         let record_bytes = self.average_record_bytes(path).await?;
         let (mut starts, mut next, mut delivered_from) = (vec![(first, 0)], first, Offset(u64::MAX));
+        let mut wanted_end = first;
         while next < end {
             let page = self.list_runs(next..end).await?;
             for run in page.runs.iter().filter(|run| run.first < end) {
+                let chunk = self.chunk_size.start_of(run.start.chunk);
+                if within.as_ref().is_some_and(|it| it.within(chunk..self.chunk_end(chunk)).is_empty()) {
+                    continue;
+                }
+                wanted_end = run.first + u64::from(run.count);
                 let bytes = (f64::from(run.count) * record_bytes).ceil() as u64;
                 match starts.last_mut() {
                     Some((_, total)) if *total == 0 || *total + bytes / 2 <= target_bytes => *total += bytes,
                     _ => starts.push((run.first, bytes)),
                 }
-                delivered_from = delivered_from.min(self.chunk_size.start_of(run.start.chunk));
+                delivered_from = delivered_from.min(chunk);
             }
             next = if page.until < page.numbers.next { page.until } else { end };
         }
+        if within.as_ref().is_some_and(|it| it.end() < Offset(u64::MAX)) {
+            end = end.min(wanted_end.max(stop));
+        }
         let ends = starts.iter().skip(1).map(|(start, _)| *start).chain([end]);
-        let part = |numbers| NumberedPart { numbers, known_trim: start.known_trim, delivered_from };
+        let part = |numbers| NumberedPart {
+            numbers,
+            known_trim: start.known_trim,
+            delivered_from,
+            within: within.clone(),
+        };
         Ok(starts
             .iter()
             .zip(ends)
@@ -78,6 +99,10 @@ impl SourceFile {
         let mut cursor = self.cursor_at_number(part.numbers.start);
         cursor.known_trim = part.known_trim;
         cursor.origin = Some(super::Origin::at(part.delivered_from));
-        crate::Reader::new(self, cursor, super::Query::new(options, None, None))
+        crate::Reader::new(
+            self,
+            cursor,
+            super::Query { within: part.within.clone(), ..super::Query::new(options, None, None) },
+        )
     }
 }
