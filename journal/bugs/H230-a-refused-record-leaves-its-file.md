@@ -8,10 +8,16 @@ The largest record rose from 256 KiB to 1 MiB. A test that sends 300,000 bytes t
 
 The command line and the gateway check a record against 1 MiB before they create its file. A cluster's own limit is a quarter of its chunk, and they learn the chunk size only by opening the file.
 
-## Why it is open
+An independent test of the clients found the same with any chunk size, for a record whose key or headers are refused.
 
-A token that may only append has no call that gives the chunk size without a file. The refusal for a missing file could carry it. The default chunks of 64 MiB aren't affected.
+## Fix
+
+From level 2, any token can ask for the chunk size. The command line and the gateway run all of an appender's checks before they make a file.
+
+## Cost
+
+Making a file takes one or two more requests. `append` still makes its file after a second without input, or if its first line is only left out.
 
 ## Test
 
-The case `large` of `test_an_append_whose_first_record_is_refused_leaves_no_file` in `testing/interop` is expected to fail.
+The tests named `leaves_no_file` in `testing/interop/test_false_successes.py`.

@@ -217,7 +217,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H150](H150-two-servers-with-one-address.md) | Fixed | Two servers with one address kept replacing each other |
 | [H190](H190-erasing-panicked-a-full-disk.md) | Fixed | Erasing a segment could panic the server of a full disk |
 | [H191](H191-a-moved-volume-taken-for-a-copy.md) | Fixed | A volume that moved with its address was taken for a copy |
-| [H230](H230-a-refused-record-leaves-its-file.md) | Open | With small chunks, a first record that is too large leaves an empty file |
+| [H230](H230-a-refused-record-leaves-its-file.md) | Fixed | With small chunks, a first record that is too large leaves an empty file |
 | [H270](H270-a-reader-inside-a-void.md) | Fixed | A reader that had stopped between two frames could never go on once one void replaced both |
 | [H231](H231-a-spinning-disk-taken-for-flash.md) | Fixed | A spinning disk can be taken for flash |
 | [H210](H210-a-copy-whose-reply-was-lost.md) | Fixed | A seal waited for a frame that an unlisted copy had |

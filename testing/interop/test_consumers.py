@@ -70,6 +70,9 @@ def test_a_batch_is_committed_only_if_its_command_reads_it_and_succeeds(cluster,
         (["awk", "NR == 3 { exit 1 }"], "exit status: 1"),
         (["sh", "-c", "kill -9 $$"], "signal: 9"),
         (["head", "-1"], "only part of its input"),
+        (["head", "-1", "/dev/stdin"], "only part of its input"),
+        ([sys.executable, "-c", "input()"], "only part of its input"),
+        (["sh", "-c", "a-misspelt-filter | sort"], "only part of its input"),
         (["/no/such/program"], "can't run"),
     ]:
         failed = consume(cluster, path, "--", *command)
@@ -78,6 +81,26 @@ def test_a_batch_is_committed_only_if_its_command_reads_it_and_succeeds(cluster,
     assert consume(cluster, path, "--", "false").returncode == 0
     assert consume(cluster, path, "--batch", "0", "--", "cat").returncode == 2
     assert "no such file" in consume(cluster, path + "x", "--", "cat").stderr
+
+
+def test_a_command_may_read_its_batch_in_any_order(cluster, path):
+    cluster.run("append", path, input=b"GET /a/page/of/the/site HTTP/1.1 200\n" * 500)
+    done = consume(cluster, path, "--", "tac")
+    assert (done.returncode, len(done.stdout.splitlines()), shown(cluster, path)["place"]) == (0, 500, 500)
+
+
+def test_a_command_gets_all_of_its_batch_though_consume_is_killed(cluster, path):
+    fill(cluster, path, 50_000)
+    assert consume(cluster, path, "--batch", "50000", "--", "sh", "-c", "kill -9 $PPID; wc -l").stdout == "50000\n"
+
+
+def test_the_lag_is_not_zero_just_after_an_append(cluster, path):
+    fill(cluster, path, 1)
+    for _ in range(5):
+        assert consume(cluster, path, "--", "cat").returncode == 0
+        assert shown(cluster, path)["lag_records"] == 0
+        fill(cluster, path, 100)
+        assert shown(cluster, path)["lag_records"] > 0
 
 
 def test_a_record_with_a_newline_needs_a_format(cluster, path):

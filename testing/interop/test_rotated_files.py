@@ -1,5 +1,6 @@
 """Jobs and streams go by a file's id. The streams here are driven as Spark drives them, one call at a time."""
 
+import multiprocessing
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -158,3 +159,66 @@ def test_a_stream_has_a_wide_file_numbered(cluster, fs, path):
     while batch(reader, None, reader.latestOffset({}, ReadAllAvailable())) != list(range(16)):
         assert time.monotonic() < before_a_lease_ends
         time.sleep(0.1)
+
+
+@pytest.mark.parametrize("moved", ["/in/logs/day/app", "/in/logs/day", "/in/logs", "/in"])
+def test_a_stream_has_files_that_came_and_went_between_two_triggers(cluster, fs, path, moved):
+    loaded = f"{path}/in/logs"
+    fill(fs, f"{loaded}/before", [0])
+    fs.mv(f"{loaded}/before", f"{path}/before")
+    first = plan(stream(cluster, loaded))
+    for number in [1, 2]:
+        fill(fs, f"{loaded}/day/app", [number])
+        fill(fs, f"{path}/in/beside", [9])
+        fs.mv(path + moved, f"{path}/archive.{number}")
+    fs.mkdir(loaded)
+    reader = stream(cluster, loaded)
+    second = plan(reader, first)
+    assert batch(stream(cluster, loaded), first, second) == [1, 2]
+    assert plan(reader, second) == second
+
+
+def test_a_directory_that_has_left_a_stream_counts_with_the_files_that_it_had_then(cluster, fs, path):
+    fs.mkdir(f"{path}/logs")
+    first = plan(stream(cluster, f"{path}/logs"))
+    fill(fs, f"{path}/logs/day/app", [1])
+    fill(fs, f"{path}/stranger", [9])
+    for old, new in [("logs/day", "day"), ("day/app", "app"), ("stranger", "day/app")]:
+        fs.mv(f"{path}/{old}", f"{path}/{new}")
+    reader = stream(cluster, f"{path}/logs")
+    assert batch(reader, first, plan(reader, first)) == [1]
+
+
+def test_a_stream_fails_if_the_cluster_doesnt_know_the_moves_since_its_checkpoint(cluster, fs, path):
+    fill(fs, f"{path}/app", [0])
+    lost = plan(stream(cluster, path)) | {"next move": 10**9}
+    with pytest.raises(tallyfs.NotFound, match="allow_gaps"):
+        plan(stream(cluster, path), lost)
+    mended = plan(stream(cluster, path, allow_gaps="true"), lost)
+    assert plan(stream(cluster, path), mended) == mended
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_forked_appender_follows_its_file(fs, path):
+    with fs.appender(path) as out:
+        fs.mv(path, f"{path}.old")
+        fill(fs, path, [])
+        child = multiprocessing.get_context("fork").Process(target=lambda: out.append("x", key="1").result())
+        child.start()
+        child.join()
+    assert (child.exitcode, keys(fs, [f"{path}.old"]), keys(fs, [path])) == (0, [1], [])
+
+
+@pytest.mark.parametrize("moved", ["/orders/current", "/orders"])
+def test_a_numbered_batchs_retry_follows_its_file(cluster, fs, path, moved):
+    def post(name, sequence):
+        label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": sequence}
+        reply = cluster.gateway.post(f"{path}{name}?key={sequence}", (b"x" * 200_000 + b"\n") * 8, headers=label)
+        return reply.json["offsets"], reply.headers["Tallyfs-Repeat"]
+
+    offsets, _ = post("/orders/current", "0")
+    fs.mv(path + moved, f"{path}/old")
+    assert post("/orders/current", "0") == (offsets, "true")
+    assert post("/orders/current", "1")[1] is post("/copy", "0")[1] is None
+    stored = [keys(fs, fs.splits(path + name)) for name in ["/old", "/orders", "/copy"]]
+    assert stored == [[0] * 8, [1] * 8, [0] * 8]

@@ -7,6 +7,7 @@ import urllib.request
 import pytest
 import tallyfs
 from harness import BINARY, eventually
+from operating import happens_within
 
 
 def test_a_directory_shows_its_size_and_takes_no_more_than_its_quota(doomed):
@@ -53,3 +54,19 @@ def test_a_directory_shows_its_size_and_takes_no_more_than_its_quota(doomed):
     doomed.run("quota", "/team", "--bytes", "10%")
     eventually("the capacity is known", lambda: ask("quota", "/team")[0]["quota_bytes"])
     assert ask("quota", "/team", "--bytes", "none")[0]["quota_bytes"] is None
+
+
+def test_a_new_quota_stops_a_quiet_file_that_has_a_lease(cluster, path):
+    fs = tallyfs.connect(cluster.addrs)
+    cluster.run("append", f"{path}/log", input=b"x" * 100_000)
+    eventually("it is counted", lambda: fs.stat(f"{path}/log").records)
+    cluster.run("quota", path, "--bytes", "10kB")
+    assert happens_within(20, lambda: fs.stat(f"{path}/log").width == 0), "the lease was left to lapse"
+    assert cluster.gateway.post(f"{path}/log", b"x").status == 503
+
+
+def test_python_gives_a_directorys_totals(cluster, path):
+    fs = tallyfs.connect(cluster.addrs)
+    cluster.run("append", f"{path}/logs/web", input=b"line\n" * 1000)
+    eventually("they are counted", lambda: fs.stat(f"{path}/logs/web").records == 1000)
+    assert [(it.records, it.size) for it in [fs.stat(path), *fs.ls(path)]] == [(1000, 4000)] * 2

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use imbl::{OrdMap, OrdSet};
-use protocol::level::{Added, Since};
+use protocol::level::{Added, Feature, Since};
 use protocol::messages::amendments::{AmendmentKind, RetriedBatch};
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
-use protocol::{FileId, Fingerprint, LogIndex, Offset, Refusal, WriterId};
+use protocol::{Access, FileId, Fingerprint, LogIndex, Offset, Refusal, Rights, WriterId};
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
@@ -32,6 +32,7 @@ pub(super) struct Batch {
     placement: Option<Placement>,
     /// The writer that it has been sent under since a seal cut it off.
     substitute: Since<1, Option<WriterId>>,
+    alias: Since<2, Option<Fingerprint>>,
 }
 
 fn substitute_for(first: FirstRecord) -> WriterId {
@@ -66,6 +67,7 @@ pub(super) struct Batches {
     /// By the entry that claimed each, and so oldest first.
     pub by_claim: OrdMap<LogIndex, Batch>,
     by_id: OrdMap<(Owner, BatchId), LogIndex>,
+    by_alias: OrdSet<(Owner, Fingerprint, LogIndex)>,
     by_last_offset: OrdSet<(FileId, Offset, LogIndex)>,
 }
 
@@ -79,6 +81,7 @@ impl Batches {
 
     fn insert(&mut self, index: LogIndex, batch: Batch) {
         self.by_id.insert((batch.owner, batch.id), index);
+        self.by_alias.extend(batch.alias.map(|alias| (batch.owner, alias, index)));
         self.by_last_offset.extend(batch.last_offsets().map(|offset| (batch.id.file, offset, index)));
         self.by_claim.insert(index, batch);
     }
@@ -86,6 +89,9 @@ impl Batches {
     fn remove(&mut self, index: LogIndex) -> Option<Batch> {
         let batch = self.by_claim.remove(&index)?;
         self.by_id.remove(&(batch.owner, batch.id));
+        if let Some(alias) = *batch.alias {
+            self.by_alias.remove(&(batch.owner, alias, index));
+        }
         for offset in batch.last_offsets() {
             self.by_last_offset.remove(&(batch.id.file, offset, index));
         }
@@ -185,8 +191,27 @@ impl Catalog {
         claim
     }
 
+    /// Sends a retry after its file, if that has been renamed and the caller may still append to it.
+    fn redirection(&self, alias: Fingerprint, file_at_path: FileId) -> Option<Claim> {
+        let claims = self
+            .batches
+            .by_alias
+            .range((self.caller, alias, LogIndex(0))..=(self.caller, alias, LogIndex(u64::MAX)));
+        let may_append = |file| {
+            self.caller.is_none_or(|token| {
+                self.authorise_id(token, Access::File(Rights::APPEND, file), self.now()).is_ok()
+            })
+        };
+        let (file, lost_through) = claims
+            .map(|(.., index)| &self.batches.by_claim[index])
+            .filter(|batch| self.uptime() < batch.expiry && may_append(batch.id.file))
+            .find_map(|batch| Some((batch.id.file, self.live_file(batch.id.file).ok()?.lost_through)))?;
+        (file != file_at_path).then_some(Claim::Elsewhere { added: Added, file, lost_through })
+    }
+
     pub(super) fn claim_batch(&mut self, request: ClaimBatch) -> Result<Claim, Refusal> {
-        let ClaimBatch { batch: id, bucket, proposed, producer } = request;
+        let ClaimBatch { batch: id, bucket, proposed, producer, alias } = request;
+        let alias = alias.filter(|_| self.has(Feature::BatchAliases));
         let (owner, now) = (self.caller, self.uptime());
         let file = self.live_file(id.file)?;
         let loss_count = file.loss_count;
@@ -194,6 +219,9 @@ impl Catalog {
         let lowest = self.lease_of_bucket(id.file, bucket).map_or(file.next, |grant| grant.lease.unrecorded);
         if let Some(stored) = self.stored_batch(owner, id, now)? {
             return Ok(stored);
+        }
+        if let Some(redirection) = alias.and_then(|alias| self.redirection(alias, id.file)) {
+            return Ok(redirection);
         }
         let mut cut = None;
         if let Some((index, _)) = self.batches.find(owner, id) {
@@ -230,6 +258,7 @@ impl Catalog {
             is_shared: false,
             placement: None,
             substitute: Since(None),
+            alias: alias.into(),
         };
         let claim = batch.order_to_send();
         self.note_numbered_batch(id.file);

@@ -14,6 +14,7 @@ mod clones;
 mod command;
 mod consumers;
 pub mod denials;
+mod departures;
 mod disk_seals;
 mod epochs;
 mod failover_stats;
@@ -138,6 +139,7 @@ pub struct Catalog {
     answers: request_dedup::Answers,
     batches: batches::Batches,
     consumers: consumers::Consumers,
+    moves: departures::Moves,
     producers: producers::Producers,
     kafka_offsets: kafka_offsets::KafkaOffsets,
     kafka_writers: kafka_writers::KafkaWriters,

@@ -111,6 +111,7 @@ macro_rules! single_number_keys {
 }
 
 single_number_keys!(FileId, LogIndex, TokenId, protocol::messages::producers::ProducerEpoch);
+single_number_keys!(crate::departures::MoveNumber);
 
 impl PartKey for LeaseId {
     fn to_numbers(&self) -> (u64, u64) {

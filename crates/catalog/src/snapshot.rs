@@ -31,6 +31,7 @@ pub const DOWN_SINCE: u8 = 18;
 pub const CONCURRENT_LEASE: u8 = 19;
 pub const WIDTH_RULE: u8 = 20;
 pub const REVISION: u8 = 21;
+pub const MOVE: u8 = 27;
 pub const PRODUCER: u8 = 29;
 pub const BATCH: u8 = 30;
 pub const STAMP: u8 = 40;
@@ -96,6 +97,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.retentions), &mut parts);
         Table::save(catalog.of(|it| &it.width_rules), &mut parts);
         Table::save(catalog.of(|it| &it.revisions), &mut parts);
+        Table::save(catalog.of(|it| &it.moves), &mut parts);
         Table::save(catalog.of(|it| &it.producers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_offsets), &mut parts);
@@ -153,6 +155,7 @@ impl Catalog {
             RETENTION => self.retentions.restore(id, bytes)?,
             WIDTH_RULE => self.width_rules.restore(id, bytes)?,
             REVISION => self.revisions.restore(id, bytes)?,
+            MOVE => self.moves.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
             KAFKA_FILE | KAFKA_WRITER | UNFOLDED_CHUNK => self.kafka_writers.restore(id, bytes)?,
             OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR => self.kafka_offsets.restore(id, bytes)?,

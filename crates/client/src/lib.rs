@@ -98,7 +98,7 @@ mod width;
 pub use append::{Ack, AppendOptions, Appender, Receipt};
 // For the gateway and the Python package.
 #[doc(hidden)]
-pub use append::{NumberedOutcome, PinnedLease, PinnedWriter, Reservation};
+pub use append::{BatchName, NumberedOutcome, PinnedLease, PinnedWriter, RecordLimits, Reservation};
 pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, header};
 use client::{AppendOptions, Appender, Bucket, Client, Error};
 use parking_lot::Mutex;
 use protocol::messages::namespace::Opened;
-use protocol::{Addr, FilePath, Fingerprint, Token, TokenId};
+use protocol::{Addr, Fingerprint, Token, TokenId};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -127,30 +127,24 @@ impl Sessions {
     pub async fn appender(
         &self,
         Session { client, owner, .. }: &Session,
-        path: &FilePath,
-        create: bool,
+        opened: &Opened,
         bucket: Bucket,
         compression: client::Compression,
-    ) -> Result<(Arc<Appender>, Opened), Error> {
+    ) -> Result<Arc<Appender>, Error> {
         // One that has closed, because a record failed or the file was removed for a while, is replaced.
         let is_open = |appender: &Arc<Appender>| !appender.is_closed();
         let index = bucket.index();
-        let opened = client.open(path.as_str(), create).await?;
         let kept = self.writers.lock().entry(*owner, opened.file, runtime::now()).appenders[index].clone();
         if let Some(appender) = kept.filter(is_open) {
-            return Ok((appender, opened));
+            return Ok(appender);
         }
-        let options = AppendOptions { create, bucket: Some(bucket), compression, ..AppendOptions::default() };
-        let new = Arc::new(client.appender_with(path.as_str(), options).await?);
-        let file = new.file();
-        if file != opened.file {
-            return Err(Error::Unavailable("another file has just taken the name".to_owned()));
-        }
+        let options = AppendOptions { bucket: Some(bucket), compression, ..AppendOptions::default() };
+        let new = Arc::new(client.appender_of(opened.clone(), options).await?);
         let mut writers = self.writers.lock();
-        let slot = &mut writers.entry(*owner, file, runtime::now()).appenders[index];
+        let slot = &mut writers.entry(*owner, opened.file, runtime::now()).appenders[index];
         // Another request may have filled the slot meanwhile.
         let appender = slot.take().filter(is_open).unwrap_or(new);
-        Ok((slot.insert(appender).clone(), opened))
+        Ok(slot.insert(appender).clone())
     }
 }
 

@@ -152,6 +152,18 @@ pub enum Feature {
     #[error("remembering who committed a batch")]
     KnownCommitters,
 
+    /// A numbered batch's retry follows its file through a rename (S23).
+    #[error("retries across a rename")]
+    BatchAliases,
+
+    /// The catalog remembers what has lately been moved out of each directory.
+    #[error("finding files that have left a directory")]
+    Departures,
+
+    /// A client can learn the largest record before it has a file.
+    #[error("asking for the chunk size")]
+    ChunkSizeRequests,
+
     /// A directory that `undelete` makes again has the rules that it was removed with.
     #[error("bringing back directories' rules")]
     UndeletedRules,
@@ -203,6 +215,9 @@ impl Feature {
             | Self::HeldTrims => Level(1),
             Self::OwnedConsumers
             | Self::KnownCommitters
+            | Self::BatchAliases
+            | Self::Departures
+            | Self::ChunkSizeRequests
             | Self::UndeletedRules
             | Self::LogMounts
             | Self::TakenBackPieces

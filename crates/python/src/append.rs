@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::Poll;
 
-use client::{AppendError, AppendOptions, Bytes, Error, FileId, Offset, Reservation};
+use client::{AppendError, AppendOptions, Bytes, Error, Offset, Opened, Reservation};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyTimeoutError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMapping, PyMemoryView, PyString};
@@ -23,7 +23,7 @@ use crate::writer::{Outcome, OwnedRecord, Writer};
 pub struct Appender {
     session: Py<Session>,
     path: String,
-    file: FileId,
+    file: Opened,
     options: AppendOptions,
     /// It outlives `close`, so that every later flush gives the true outcome.
     writer: Mutex<ProcessLocal<Arc<Writer>>>,
@@ -39,7 +39,7 @@ impl Appender {
     ) -> PyResult<Self> {
         let writer =
             session.get().run(py, async |client| client.appender_with(&path, options.clone()).await)?;
-        let file = writer.file();
+        let file = writer.opened().clone();
         let writer = start_writer(py, &path, writer)?;
         let writer = Mutex::new(ProcessLocal::new(writer.runtime, writer));
         let options = AppendOptions { create: false, ..options };
@@ -81,13 +81,12 @@ impl Appender {
             if let Some(existing) = self.existing() {
                 return Ok(existing);
             }
-            let (path, options) = (&self.path, self.options.clone());
-            let fresh =
-                self.session.get().run(py, async |client| client.appender_with(path, options).await)?;
-            if fresh.file() != self.file {
-                return Err(raise(Error::Removed));
-            }
-            let fresh = start_writer(py, path, fresh)?;
+            let options = self.options.clone();
+            let fresh = self
+                .session
+                .get()
+                .run(py, async |client| client.appender_of(self.file.clone(), options).await)?;
+            let fresh = start_writer(py, &self.path, fresh)?;
             // Another thread may have got there first.
             let mut writer = lock(&self.writer);
             match writer.get() {

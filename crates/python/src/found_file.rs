@@ -35,6 +35,23 @@ pub fn find_moved_file(py: Python<'_>, session: &Session, path: String, id: u64)
     })
 }
 
+/// The cluster, the first move that it remembers, its next move, and each departure's move and file.
+type DepartureFields = (String, u64, u64, Vec<(u64, u64)>);
+
+#[pyfunction]
+pub fn list_departures(
+    py: Python<'_>,
+    session: &Session,
+    path: &str,
+    first_move: Option<u64>,
+) -> PyResult<Option<DepartureFields>> {
+    let listed = session.run(py, async |client| client.list_departures(path, first_move).await)?;
+    Ok(listed.map(|it| {
+        let departures = it.departures.iter().map(|it| (it.move_number, it.file.0)).collect();
+        (it.cluster.to_string(), it.remembered.start, it.remembered.end, departures)
+    }))
+}
+
 /// The file's first number, the number below which it is trimmed, and the next that the catalog will give.
 #[pyfunction]
 pub fn followed_numbers(py: Python<'_>, session: &Session, file: &str) -> PyResult<(u64, u64, u64)> {

@@ -30,7 +30,8 @@ mod _native {
     use crate::exit::{flush_all, skip_flush_at_exit};
     #[pymodule_export]
     use crate::found_file::{
-        end_number, find_files, find_moved_file, followed_numbers, number_at_time, numbered_splits,
+        end_number, find_files, find_moved_file, followed_numbers, list_departures, number_at_time,
+        numbered_splits,
     };
     #[pymodule_export]
     use crate::read::{Reader, Record};
@@ -40,6 +41,7 @@ mod _native {
     #[pymodule_init]
     fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
         crate::process::track_process_id()?;
+        runtime::guard_look_ups_against_forks();
         crate::exit::register(module.py())?;
         let stop_streams = wrap_pyfunction!(crate::scan::stop_streams, module)?;
         module.py().import("atexit")?.call_method1("register", (stop_streams,)).map(drop)

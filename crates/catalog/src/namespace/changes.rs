@@ -90,6 +90,7 @@ impl Catalog {
             Some(old) => self.check_unmoved(to, old, seen).and_then(|()| self.move_to_trash(old, to))?,
         }
         self.revise_name_of(moving);
+        self.remember_move(moving, from, directory);
         self.move_node(moving, NodeLocation::In { directory, name: name.into() });
         Ok(())
     }

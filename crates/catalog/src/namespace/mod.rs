@@ -80,6 +80,10 @@ impl Index<FileId> for Namespace {
 }
 
 impl Namespace {
+    pub fn newest_node(&self) -> FileId {
+        self.nodes.get_max().map_or(ROOT, |(id, _)| *id)
+    }
+
     pub fn get(&self, id: FileId) -> Option<&Node> {
         self.nodes.get(&id).map(Arc::as_ref)
     }

@@ -13,6 +13,7 @@ mod file_sender;
 mod flood;
 mod framing;
 mod lease_sender;
+mod limits;
 mod numbered;
 mod offers;
 mod packer;
@@ -44,7 +45,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub use self::acks::Ack;
 use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
-pub use self::numbered::NumberedOutcome;
+pub use self::limits::RecordLimits;
+pub use self::numbered::{BatchName, NumberedOutcome};
 use self::packer::{Admitted, Packer};
 pub use self::pinned::{PinnedLease, PinnedWriter};
 pub(crate) use self::primary_check::PrimaryCheck;
@@ -113,6 +115,7 @@ impl Default for AppendOptions {
 /// Records that are outstanding when it is dropped are still sent, but call [`flush`](Self::flush) before the program
 /// exits.
 pub struct Appender {
+    opened: Opened,
     sender: Arc<FileSender>,
     packer: Arc<Packer>,
     /// The writer id that the primary stores. Under a token, it is derived from the packer's and the token.
@@ -136,7 +139,12 @@ impl Client {
         if options.linger.is_some_and(|linger| linger > LINGER_MAX) {
             return Err(Error::Invalid("a linger can be at most an hour".to_owned()));
         }
-        let opened = self.open_for_appending(path, &options).await?;
+        self.appender_of(self.open_for_appending(path, &options).await?, options).await
+    }
+
+    /// The same for a file that has been looked up.
+    #[doc(hidden)]
+    pub async fn appender_of(&self, opened: Opened, options: AppendOptions) -> Result<Appender, Error> {
         let writer = WriterId(runtime::random());
         let preparing =
             self.prepare(Purpose::Query, Access::File(Rights::APPEND, opened.file), self.config().timeout);
@@ -147,7 +155,14 @@ impl Client {
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let sender = FileSender::get(self, &opened, options.bucket);
         let packer = Arc::new(Packer::new(sender.clone(), writer, room_bytes, &options));
-        Ok(Appender { sender, packer, writer: stored_writer, room_bytes, known_numbers: Default::default() })
+        Ok(Appender {
+            opened,
+            sender,
+            packer,
+            writer: stored_writer,
+            room_bytes,
+            known_numbers: Default::default(),
+        })
     }
 
     /// Coordinators that restart without one of their members elect no leader for longer than a call's timeout, and a
@@ -317,6 +332,12 @@ impl Appender {
     /// The id of the file that it appends to, which a rename doesn't change.
     pub fn file(&self) -> FileId {
         self.sender.file
+    }
+
+    /// The file as it was when this appender was opened.
+    #[doc(hidden)]
+    pub fn opened(&self) -> &Opened {
+        &self.opened
     }
 
     /// The cluster's chunk size.

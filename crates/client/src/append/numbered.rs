@@ -25,7 +25,7 @@ use super::acks::{self, FrameOutcome};
 use super::framing::{Frame, Framing};
 use super::writer::{self, Deadlines};
 use super::{Appender, check_record};
-use crate::{AppendError, Client, Error};
+use crate::{AppendError, Client, Error, Opened};
 
 /// Every sender of a part must make the same packs, so this is no setting.
 const PACK_BYTES: usize = 256 << 10;
@@ -54,6 +54,17 @@ pub struct NumberedOutcome {
     pub record_bytes_max: usize,
     /// All of the batch was known to be stored, so nothing was sent.
     pub is_repeat: bool,
+    /// Nothing was sent, since the batch's alias shows it to be a retry that belongs in this other file.
+    pub belongs_in: Option<Opened>,
+}
+
+/// What tells a batch from every other.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchName {
+    /// A hash of the records and of their label.
+    pub digest: Fingerprint,
+    /// A hash of those and of the path that it was sent to.
+    pub alias: Option<Fingerprint>,
 }
 
 /// What the coordinators say of one part.
@@ -132,7 +143,15 @@ impl Appender {
         records: &[Bytes],
         deadline: Instant,
     ) -> Result<NumberedOutcome, Error> {
-        self.append_numbered_like(NewRecord::default(), producer, epoch, digest, records, deadline).await
+        self.append_numbered_like(
+            NewRecord::default(),
+            producer,
+            epoch,
+            BatchName { digest, alias: None },
+            records,
+            deadline,
+        )
+        .await
     }
 
     /// The same, where every record gets the key and headers of `like`. The digest must cover those too.
@@ -142,7 +161,7 @@ impl Appender {
         like: NewRecord<'_>,
         producer: &[u8],
         epoch: Option<ProducerEpoch>,
-        mut digest: Fingerprint,
+        BatchName { mut digest, mut alias }: BatchName,
         records: &[Bytes],
         deadline: Instant,
     ) -> Result<NumberedOutcome, Error> {
@@ -153,7 +172,10 @@ impl Appender {
             .try_for_each(|value| check_record(&NewRecord { value, ..like }, self.chunk_size(), level))?;
         let name = Fingerprint::of(producer);
         if let Some(epoch) = epoch {
-            digest = Fingerprint::of_parts([digest.as_bytes(), &epoch.0.to_le_bytes()[..]]);
+            let with_epoch =
+                |hash: Fingerprint| Fingerprint::of_parts([hash.as_bytes(), &epoch.0.to_le_bytes()[..]]);
+            alias = alias.map(with_epoch);
+            digest = with_epoch(digest);
         }
         // Only the first part shows the epoch, so that a batch that has begun can be finished.
         let mut producer = epoch.map(|epoch| (name, epoch));
@@ -163,13 +185,19 @@ impl Appender {
             offsets: Vec::with_capacity(records.len()),
             record_bytes_max,
             is_repeat: !records.is_empty(),
+            belongs_in: None,
         };
         let should_pack = self.should_pack(records);
         let mut records = Cow::from(records);
         while outcome.offsets.len() < records.len() {
-            let claimed = self
-                .claim(BatchId { file: self.file(), digest }, producer.take(), should_pack, deadline)
-                .await?;
+            let batch = BatchId { file: self.file(), digest };
+            let claimed = match self
+                .claim(batch, alias.take(), producer.take(), should_pack, deadline)
+                .await?
+            {
+                Ok(claimed) => claimed,
+                Err(other_file) => return Ok(NumberedOutcome { belongs_in: Some(other_file), ..outcome }),
+            };
             let first = claimed.first;
             if outcome.offsets.is_empty() && !*first.is_packed {
                 outcome.record_bytes_max = self.chunk_size().max_record_bytes_at(Level::OLDEST);
@@ -196,18 +224,20 @@ impl Appender {
                 || records.iter().any(|record| record.len() > unpacked_bytes_max))
     }
 
+    /// Gives the claim, or else the other file that the batch belongs in.
     async fn claim(
         &self,
         batch: BatchId,
+        alias: Option<Fingerprint>,
         producer: Option<(Fingerprint, ProducerEpoch)>,
         should_pack: bool,
         deadline: Instant,
-    ) -> Result<Claimed, Error> {
+    ) -> Result<Result<Claimed, Opened>, Error> {
         let client = &self.sender.client;
         let bucket = self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order");
         // From here on another process may send under this writer, so it is used again only on the coordinators' word.
         let proposed = self.sender.numbering.take_writer(should_pack);
-        let request = ClaimBatch { batch, bucket, proposed, producer: producer.into() };
+        let request = ClaimBatch { batch, bucket, proposed, producer: producer.into(), alias: alias.into() };
         let claim = runtime::timeout_at(deadline, client.call(&request)).await;
         let late =
             || Error::Unavailable("the coordinators didn't give the batch a writer in time".to_owned());
@@ -217,8 +247,11 @@ impl Appender {
             }
             Claim::Stored { first, placement } => (first, PartState::Stored(placement)),
             Claim::BadEpoch(_, bad) => return Err(Error::BadEpoch(bad)),
+            Claim::Elsewhere { file, lost_through, .. } => {
+                return Ok(Err(Opened { file, lost_through, ..self.opened.clone() }));
+            }
         };
-        Ok(Claimed { batch, proposed, first, state })
+        Ok(Ok(Claimed { batch, proposed, first, state }))
     }
 
     /// Gives the offset of each record.

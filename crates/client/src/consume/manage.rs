@@ -2,7 +2,7 @@
 
 use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
-    ChangeConsumer, ConsumerChange, ConsumerInfo, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
+    ChangeConsumer, ConsumerChange, ConsumerName, ConsumerState, GetConsumer,
 };
 use protocol::{FilePath, Nonce, RecordNumber};
 
@@ -98,29 +98,6 @@ impl NamedConsumer {
 }
 
 impl Client {
-    /// Lists the consumers of the file at `path`, or of all the files beneath it, in order of path and name.
-    pub async fn list_consumers(&self, path: &str) -> Result<Vec<ConsumerInfo>, Error> {
-        let mut request = ListConsumers { added: Added, path: path.parse()?, name: None, from: None };
-        let mut consumers = Vec::new();
-        loop {
-            let page = self.call(&request).await?;
-            consumers.extend(page.consumers);
-            request.from = page.next;
-            if request.from.is_none() {
-                consumers.sort_by(|a, b| (&a.path, &a.name).cmp(&(&b.path, &b.name)));
-                return Ok(consumers);
-            }
-        }
-    }
-
-    /// Describes one consumer, or fails with [`Error::NoConsumer`].
-    pub async fn consumer_info(&self, name: &str, path: &str) -> Result<ConsumerInfo, Error> {
-        let NamedConsumer { name, path, .. } = NamedConsumer::new(self, name, path).await?;
-        let request =
-            ListConsumers { added: Added, path: path.clone(), name: Some(name.clone()), from: None };
-        self.call(&request).await?.consumers.pop().ok_or(Error::NoConsumer { name: name.to_string(), path })
-    }
-
     /// Moves a consumer to the file's beginning or end, to a number or to a time, and returns its new place. Whoever has it open
     /// can commit nothing more. With `create`, a consumer that doesn't exist is made first.
     pub async fn seek_consumer(

@@ -6,6 +6,7 @@
 mod batch;
 mod claim;
 mod filling;
+mod lag;
 mod manage;
 mod rest;
 

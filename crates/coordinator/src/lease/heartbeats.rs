@@ -163,7 +163,7 @@ impl LeaseManager {
         }
     }
 
-    fn hand_over_all(&mut self, leases: BTreeSet<LeaseId>, cause: HandOverCause, cx: Context) {
+    pub(super) fn hand_over_all(&mut self, leases: BTreeSet<LeaseId>, cause: HandOverCause, cx: Context) {
         for lease in leases {
             if cx.catalog.lease(lease).is_some_and(|grant| grant.stage == Stage::Active) {
                 self.record_cause(lease, cause);

@@ -3,6 +3,7 @@
 //! An event costs a few lookups, and a walk of one file's leases at most, however many leases the cluster has.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use protocol::{Chunk, FileId, LeaseId, Version};
@@ -39,6 +40,8 @@ pub struct LeaseManager {
     pub(super) progress: ProgressQueue,
     pub(super) sent: SentAssignments,
     sweep_at: Instant,
+    /// The lease at which the next look at quotas begins, unless that is the first.
+    quota_sweep_from: Option<LeaseId>,
     pub(super) actions: VecDeque<Action>,
 }
 
@@ -66,6 +69,7 @@ impl LeaseManager {
             progress: ProgressQueue::default(),
             sent: SentAssignments::default(),
             sweep_at: cx.now + cx.servers.tick_interval(),
+            quota_sweep_from: None,
             actions: VecDeque::new(),
         };
         for grant in cx.catalog.leases() {
@@ -267,5 +271,18 @@ impl LeaseManager {
             self.sealed.remove(&lease);
         }
         self.sweep_widths(cx);
+        self.sweep_quotas(cx);
+    }
+
+    /// A quiet lease reports no progress, but a new quota, a move or another file's appends can put its file over a quota.
+    fn sweep_quotas(&mut self, cx: Context) {
+        const LEASES_PER_SWEEP: usize = 1024;
+        let from = self.quota_sweep_from.map_or(Bound::Unbounded, Bound::Included);
+        let mut unswept = self.leases.range((from, Bound::Unbounded)).map(|(lease, _)| *lease);
+        let swept =
+            unswept.by_ref().take(LEASES_PER_SWEEP).filter(|lease| cx.catalog.lease(*lease).is_some());
+        let over_quota = swept.filter(|lease| cx.catalog.check_byte_quotas(lease.file).is_err()).collect();
+        self.quota_sweep_from = unswept.next();
+        self.hand_over_all(over_quota, HandOverCause::OverQuota, cx);
     }
 }

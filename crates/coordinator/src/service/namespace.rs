@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{
-    Creation, Entry, FilesPage, List, ListFiles, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat,
+    Creation, DeparturePage, Entry, FilesPage, GetChunkSize, List, ListDepartures, ListFiles, MakeDirectory,
+    Open, Opened, Page, Remove, Rename, Stat,
 };
-use protocol::{FileId, FilePath, Refusal, TokenId};
+use protocol::{ChunkSize, FileId, FilePath, Refusal, TokenId};
 
 use super::changes::nonce_reused;
 use super::{Leader, alarms};
@@ -85,6 +86,15 @@ impl Leader {
             }
         }
         Ok(page)
+    }
+
+    pub async fn list_departures(self: Arc<Self>, list: ListDepartures) -> Result<DeparturePage, Refusal> {
+        let cluster = self.cluster();
+        self.query(move |catalog| catalog.list_departures(cluster, &list)).await?
+    }
+
+    pub async fn get_chunk_size(self: Arc<Self>, _: GetChunkSize) -> Result<ChunkSize, Refusal> {
+        Ok(self.read(Catalog::chunk_size))
     }
 
     pub async fn make_directory(

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::producers::{BadEpoch, ProducerEpoch};
 use super::width::Bucket;
-use crate::level::{Added, Since};
-use crate::{FileId, Fingerprint, Offset, Rights, Sequence, WriterId};
+use crate::level::{Added, Hint, Since};
+use crate::{FileId, Fingerprint, Offset, Rights, Sequence, Version, WriterId};
 
 requests! {
     221: ClaimBatch => Claim, |it| File(Rights::APPEND, it.batch.file), repeatable "a copy has the same first record, and changes nothing", cancellable true;
@@ -43,6 +43,8 @@ pub struct ClaimBatch {
     pub proposed: FirstRecord,
     /// The hash of its producer's name, and the epoch that must be that producer's newest if the batch is new.
     pub producer: Since<1, Option<(Fingerprint, ProducerEpoch)>>,
+    /// A hash of the batch and of the path that it was sent to, which is the same whichever file has that path.
+    pub alias: Hint<2, Option<Fingerprint>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +60,8 @@ pub enum Claim {
     Stored { first: FirstRecord, placement: Placement },
     /// It is new, and mustn't be sent.
     BadEpoch(Added<1>, BadEpoch),
+    /// It was first sent to this file, which has left the path, and must be sent there again.
+    Elsewhere { added: Added<2>, file: FileId, lost_through: Version },
 }
 
 /// The offsets of a batch's first and last frames in each chunk. One request's frames have no others between them.

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::level::Since;
+use crate::level::{Added, Since};
 use crate::{
     Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version,
 };
@@ -18,7 +18,12 @@ requests! {
     104: Rename => (), |it| Move(&it.from, &it.to), once nonce;
     105: Remove => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
     106: ListFiles => FilesPage, |it| Path(Rights::READ, &it.path), reads super::PATHS_BYTES;
+    160: GetChunkSize => ChunkSize, |_| Somewhere(Rights::ANY), reads 0;
+    161: ListDepartures => DeparturePage, |it| Path(Rights::READ, &it.path), reads super::PAGE_BYTES;
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetChunkSize(pub Added<2>);
 
 /// Finds a file's id, which is all that appenders and readers use from then on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +156,31 @@ pub struct FilesPage {
     pub chunk_size: ChunkSize,
     /// For each of these files whose seal has lost records that a disk has come back with, one such chunk and its server.
     pub short_seals: BTreeMap<FileId, (ChunkIndex, Addr)>,
+}
+
+/// The files that moves have taken out of a directory, a page at a time. The cluster numbers its moves from 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListDepartures {
+    pub added: Added<2>,
+    pub path: FilePath,
+    /// With `None`, it lists nothing.
+    pub from: Option<Departure>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Departure {
+    pub move_number: u64,
+    pub file: FileId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeparturePage {
+    pub cluster: ClusterId,
+    pub departures: Vec<Departure>,
+    /// Where to ask from next, unless this is the last page.
+    pub next: Option<Departure>,
+    /// The moves that are still remembered. The next one will have the number at its end.
+    pub remembered: std::ops::Range<u64>,
 }
 
 /// Makes a directory and those above it. It is no error if it is already there.

@@ -135,7 +135,7 @@ proptest! {
         let bytes = runs.concat();
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
-            namespace: Open Stat List ListFiles MakeDirectory Rename Remove;
+            namespace: Open Stat List ListFiles GetChunkSize ListDepartures MakeDirectory Rename Remove;
             amendments: ListAmendments;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch;

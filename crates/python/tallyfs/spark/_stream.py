@@ -21,6 +21,8 @@ from ._options import Options
 
 _T = TypeVar("_T")
 _FILES_AT_ONCE = 32
+# A quiet stream makes an empty batch after this many of the cluster's moves, long before the cluster forgets them.
+_UNSAVED_MOVES_MAX = 1000
 
 
 class _File:
@@ -54,6 +56,14 @@ class _Numbers:
     """It lags the file's appends by a heartbeat."""
 
 
+@dataclass(frozen=True)
+class _Departures:
+    cluster: str
+    next_move: int
+    moves: dict[str, int]
+    """The first move that took each file out of the directory, by the file's id."""
+
+
 class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def __init__(self, options: Options, schema: StructType) -> None:
         options.refuse("a stream", "until", "to_number", "snapshot")
@@ -63,11 +73,13 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         self.schema = schema
         self.fs = options.connect()
         self.final_ends: Places | None = None
+        self.final_move: int | None = None
         self.gone: set[str] = set()
         """The files that can't be followed any more, and aren't asked about unless they return to the path."""
 
     def initialOffset(self) -> Json:
-        files = self._files(Offset())
+        departures = self._departures(Offset())
+        files = self._at_path(Offset())
         places: Places = {}
         if (number := self.options.from_number) is not None:
             if self.fs.stat(self.options.path).is_directory:
@@ -75,10 +87,14 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             places = {file.id: number for file in files}
         elif (since := self.options.since) is not None:
             places = _for_each_left(files, lambda file: file.number_at(since))
+        if departures:
+            return Offset(departures.cluster, places, next_move=departures.next_move).to_json()
         return Offset(files[0].cluster if files else None, places).to_json()
 
     def prepareForTriggerAvailableNow(self) -> None:
-        self.final_ends = _for_each_left(self._files(Offset()), _File.end)
+        self.final_ends = _for_each_left(self._at_path(Offset()), _File.end)
+        if departures := self._departures(Offset()):
+            self.final_move = departures.next_move
 
     def getDefaultReadLimit(self) -> ReadLimit:
         return ReadAllAvailable() if self.options.batch_bytes is None else ReadMaxBytes(self.options.batch_bytes)
@@ -86,7 +102,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def latestOffset(self, start: Json, limit: ReadLimit) -> Json:
         """A file that has been removed keeps its place, so that it isn't read again if it is undeleted."""
         before = Offset.parse(start)
-        files = self._files(before)
+        files, after = self._files(before)
         numbers = _for_each_left(files, _File.numbers)
         files = [file for file in files if file.id in numbers]
         ends = _for_each_left(files, lambda file: self._end(file, numbers[file.id], before.places.get(file.id)))
@@ -94,9 +110,11 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         places = before.places | {id: it.first for id, it in new.items()}
         stops = {id: end for id, end in ends.items() if end is not None and end > places[id]}
         if not stops and not new:
-            return start
+            if before.next_move is None or after.next_move is None:
+                return start if after.next_move is None else after.to_json()
+            return start if 0 <= after.next_move - before.next_move < _UNSAVED_MOVES_MAX else after.to_json()
         known_trims = {id: it.trimmed_below for id, it in new.items() if it.trimmed_below > it.first}
-        batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims)
+        batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims, after.next_move)
         if isinstance(limit, ReadMaxBytes):
             smallest = _for_each([file for file in files if file.id in stops], lambda file: self._splits(file, batch, 1))
             stops |= _ends_within(smallest, limit.max_bytes)
@@ -125,17 +143,39 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
         return read_partition(self.fs, partition, self.schema, self.options.allow_repeats)
 
-    def _files(self, offset: Offset) -> list[_File]:
-        """The files at the path, and those that the stream found there earlier and that have been moved away."""
+    def _files(self, offset: Offset) -> tuple[list[_File], Offset]:
+        """The files that are at the path or have been there, and the offset that follows if none has anything new."""
         found = self._at_path(offset)
-        moved = self._moved(offset, offset.places.keys() - {file.id for file in found})
+        known, after = set(offset.places), offset
+        if departures := self._departures(offset):
+            next_move = departures.next_move
+            if self.final_move is not None:
+                next_move = min(next_move, max(self.final_move, offset.next_move or 0))
+            known |= {id for id, move in departures.moves.items() if move < next_move}
+            after = Offset(departures.cluster, offset.places, next_move=next_move)
+        moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
         is_replaced = moved and len(found) == 1 and found[0].id not in offset.places
         if is_replaced and not self.options.allow_gaps and not self.fs.stat(self.options.path).is_directory:
             raise NotFound(
                 f"{self.options.path} has been rotated, and other files may have had that path since the stream last looked; "
                 "load its directory with the same checkpoint, or set the option allow_gaps to go on without any such files"
             )
-        return found + moved
+        if self.final_ends is not None:
+            self.final_ends |= _for_each_left([file for file in moved if file.id not in self.final_ends], _File.end)
+        return found + moved, after
+
+    def _departures(self, offset: Offset) -> _Departures | None:
+        listed = _native.list_departures(self.fs._session, self.options.path, offset.next_move)
+        if listed is None:
+            return None
+        cluster, first_move, next_move, departures = listed
+        _check_cluster(offset, cluster)
+        if offset.next_move is not None and not first_move <= offset.next_move <= next_move and not self.options.allow_gaps:
+            raise NotFound(
+                f"the cluster no longer knows which files have left {self.options.path} since this stream last looked; "
+                "set the option allow_gaps to go on without any that it never saw"
+            )
+        return _Departures(cluster, next_move, {str(id): move for move, id in reversed(departures)})
 
     def _at_path(self, offset: Offset) -> list[_File]:
         files = [self._file(offset, fields) for fields in _native.find_files(self.fs._session, self.options.path)]
@@ -162,11 +202,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
 
     def _file(self, offset: Offset, fields: tuple[str, str, int, str]) -> _File:
         file = _File(self.fs._session, fields)
-        if offset.cluster not in (None, file.cluster):
-            raise Invalid(
-                f"the checkpoint is for cluster {offset.cluster}, but this is cluster {file.cluster}; "
-                "check the coordinators' address, or start with a new checkpoint"
-            )
+        _check_cluster(offset, file.cluster)
         return file
 
     def _end(self, file: _File, numbers: _Numbers, place: int | None) -> int | None:
@@ -193,6 +229,14 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
                 )
             bounds |= {"from_number": start, "skip_trimmed_below": trimmed_below}
         return file.splits(bounds, target_bytes)
+
+
+def _check_cluster(offset: Offset, cluster: str) -> None:
+    if offset.cluster not in (None, cluster):
+        raise Invalid(
+            f"the checkpoint is for cluster {offset.cluster}, but this is cluster {cluster}; "
+            "check the coordinators' address, or start with a new checkpoint"
+        )
 
 
 def _for_each_left(files: list[_File], ask: Callable[[_File], _T]) -> dict[str, _T]:

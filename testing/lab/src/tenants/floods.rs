@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use protocol::frame::Header;
-use protocol::level::Level;
+use protocol::level::{Added, Level};
 use protocol::messages::amendments::ListAmendments;
 use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
 use protocol::messages::changes::{GetRevision, Once};
@@ -28,7 +28,10 @@ use protocol::messages::layout::{
     Locate, TailViaLeader, Watch,
 };
 use protocol::messages::members::{FindLeader, GetMembers};
-use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
+use protocol::messages::namespace::{
+    Creation, Departure, GetChunkSize, List, ListDepartures, ListFiles, MakeDirectory, Open, Remove, Rename,
+    Stat,
+};
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns,
 };
@@ -90,6 +93,11 @@ pub fn all() -> Result<Vec<Flood>> {
         ListFiles => {
             let node = it.call(Stat { path: path(FULL_PAGE) }).await?.id;
             it.call(ListFiles { path: path(FULL_PAGE), node, from: FileId(0) }).await
+        };
+        GetChunkSize => it.call(GetChunkSize(Added)).await;
+        ListDepartures => {
+            let from = Some(Departure { move_number: 0, file: FileId(0) });
+            it.call(ListDepartures { added: Added, path: path(FULL_PAGE), from }).await
         };
         Open => create(it).await;
         MakeDirectory "same" => {
@@ -337,6 +345,7 @@ fn path(text: &str) -> FilePath {
 fn new_claim(it: &Sender) -> ClaimBatch {
     let number: u64 = runtime::random();
     ClaimBatch {
+        alias: None.into(),
         batch: BatchId { file: data_file(it), digest: protocol::Fingerprint::of(&number.to_le_bytes()) },
         bucket: client::Bucket::of(b"key"),
         proposed: FirstRecord {

@@ -281,8 +281,13 @@ fn a_replica_that_is_given_up_on_is_kept_whole_and_its_readable_frames_still_cou
         let first =
             |writer| FirstRecord { writer: WriterId(writer), sequence: Sequence(0), is_packed: false.into() };
         let is_stored = async |writer| {
-            let claim =
-                ClaimBatch { batch, bucket: Bucket::of(b""), proposed: first(writer), producer: None.into() };
+            let claim = ClaimBatch {
+                alias: None.into(),
+                batch,
+                bucket: Bucket::of(b""),
+                proposed: first(writer),
+                producer: None.into(),
+            };
             matches!(client.call(&claim).await.unwrap(), Claim::Stored { .. })
         };
         let finish = |writer| FinishBatch { batch, first: first(writer), placement: Some(Vec::new()) };

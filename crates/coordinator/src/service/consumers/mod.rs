@@ -2,6 +2,7 @@
 
 mod claim_deadlines;
 mod lag;
+mod reached;
 mod steps;
 
 use std::sync::Arc;
@@ -9,8 +10,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::level::Feature;
 use protocol::messages::consumers::{
-    CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerState, GetConsumer,
-    METADATA_BYTES_MAX, RenewClaim, Superseded,
+    CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerChange, ConsumerState,
+    GetConsumer, METADATA_BYTES_MAX, RenewClaim, Superseded,
 };
 use protocol::{Principal, Refusal, TokenId};
 use runtime::Instant;
@@ -56,6 +57,11 @@ impl Leader {
     ) -> Result<Option<ConsumerState>, Refusal> {
         self.read(|catalog| catalog.require(Feature::Consumers))?;
         request.name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if let ConsumerChange::Seek(Some(place)) | ConsumerChange::OpenForGroup { place: Some(place), .. } =
+            request.change
+        {
+            self.check_reached(request.file, place).await?;
+        }
         match self.propose(Command::ChangeConsumer(request).by(token)).await? {
             Answer::Consumer(_, state) => Ok(state),
             _ => Err(nonce_reused()),
@@ -80,6 +86,8 @@ impl Leader {
             // The worker may have stopped waiting, and the range would then be stuck until its claim lapsed. So it asks again.
             Some(Prospect::Range) if at_first.is_none() => Claimed::Nothing,
             Some(Prospect::Range) => {
+                let end = self.read(|catalog| catalog.claimable_below(&request));
+                self.check_reached(request.consumer.file, end).await?;
                 let numbers = self.propose_step(ConsumerStep::Claim(request, None), caller).await?;
                 numbers.map_or(Claimed::Nothing, Claimed::Range)
             }
@@ -123,6 +131,9 @@ impl Leader {
             return Err(Refusal::Invalid(format!(
                 "a commit's metadata is at most {METADATA_BYTES_MAX} bytes"
             )));
+        }
+        if request.claim.is_none() {
+            self.check_reached(request.consumer.file, request.numbers.end).await?;
         }
         let pool = request.claim.map(|_| request.consumer);
         self.propose_step(ConsumerStep::Commit(request), caller).await?;

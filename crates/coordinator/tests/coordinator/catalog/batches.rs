@@ -43,6 +43,7 @@ impl Attempts {
 
     fn claim(&mut self, writer: u64) -> Claim {
         let request = ClaimBatch {
+            alias: None.into(),
             batch: self.batch(),
             bucket: Bucket::of(b""),
             proposed: first(writer),
@@ -166,6 +167,7 @@ fn a_batch_is_still_stored_though_a_seal_lacks_a_later_one() {
     let batch = BatchId { digest: Fingerprint::of(b"later"), ..it.batch() };
     let claim = |writer| {
         Command::ClaimBatch(ClaimBatch {
+            alias: None.into(),
             batch,
             bucket: Bucket::of(b""),
             proposed: first(writer),

@@ -132,8 +132,14 @@ fn the_window_covers_the_retries_of_numbered_batches() {
             is_packed: false.into(),
         };
         let bucket = Bucket::all().next().unwrap();
-        log.apply(Command::ClaimBatch(ClaimBatch { batch, bucket, proposed, producer: Default::default() }))
-            .unwrap();
+        log.apply(Command::ClaimBatch(ClaimBatch {
+            alias: None.into(),
+            batch,
+            bucket,
+            proposed,
+            producer: Default::default(),
+        }))
+        .unwrap();
     };
     assert_eq!(window_minutes(120, claim), 22);
 }

@@ -5,13 +5,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use client::{Ack, AppendError, AppendOptions, Appender, Bucket, Compression, Error, NewRecord};
+use client::{
+    Ack, AppendError, AppendOptions, Appender, Bucket, Compression, Error, NewRecord, RecordLimits,
+};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use protocol::FilePath;
 use protocol::level::{Feature, not_finalized};
 use tokio::sync::{Notify, mpsc};
 
-use self::input::{Item, read_stdin};
+use self::input::{Attributes, Item, read_stdin};
 use crate::Global;
 use crate::output::{self, Unwritable, say};
 use crate::records::Format;
@@ -78,12 +80,12 @@ impl Append {
                 AppendOptions { create, bucket, linger, compression, ..global.cluster.append_options() },
             )
         };
+        let key = self.key.as_deref().map(str::as_bytes);
         let appender = match open(false).await {
             Err(Error::NotFound(_)) if !self.no_create => {
-                let starts_badly = |items: &Vec<Item>| matches!(items[0], Item::Bad(_));
-                let refused = runtime::timeout(CREATION_DELAY, records.as_mut().next_if(starts_badly)).await;
-                if let Some(Item::Bad(refusal)) = refused.into_iter().flatten().flatten().next() {
-                    return Err(refusal.context("stopped at record 0, counting from 0"));
+                if let Ok(Some(items)) = runtime::timeout(CREATION_DELAY, records.as_mut().peek_mut()).await {
+                    check_first_record(items, format, key, client.record_limits().await?)
+                        .context("stopped at record 0, counting from 0")?;
                 }
                 open(true).await?
             }
@@ -93,7 +95,6 @@ impl Append {
         let mut skipped = Skipped::default();
         let failed = Notify::new();
         let feeding = async {
-            let key = self.key.as_deref().map(str::as_bytes);
             let mut feeder = Feeder {
                 appender: &appender,
                 format,
@@ -127,6 +128,33 @@ impl Append {
         );
         Ok(())
     }
+}
+
+/// Fails if the first record would stop the command.
+fn check_first_record(
+    items: &mut [Item],
+    format: Format,
+    key: Option<&[u8]>,
+    limits: RecordLimits,
+) -> Result<()> {
+    match items.iter_mut().find(|item| !matches!(item, Item::Blank)) {
+        Some(Item::Bad(refusal)) => Err(std::mem::replace(refusal, anyhow!("it has been reported"))),
+        Some(Item::Record(value, attributes))
+            if format != Format::Lines || value.len() <= limits.bytes_max() =>
+        {
+            Ok(limits.check(new_record(value, attributes.as_deref(), key))?)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn new_record<'a>(
+    value: &'a [u8],
+    attributes: Option<&'a Attributes>,
+    usual_key: Option<&'a [u8]>,
+) -> NewRecord<'a> {
+    let key = attributes.and_then(|it| it.key.as_deref()).or(usual_key);
+    NewRecord { key, headers: attributes.map_or(&[], |it| &it.headers), value }
 }
 
 /// Where the name can't be read, all runs still agree on the empty one.
@@ -198,9 +226,8 @@ impl Feeder<'_> {
                 say!("tallyfs: line {} is too long for a record, and is left out", self.position);
             }
             Item::Record(value, attributes) => {
-                let key = attributes.as_ref().and_then(|it| it.key.as_deref()).or(self.key);
-                let headers = attributes.as_ref().map_or(&[][..], |it| &it.headers);
-                let ack = self.appender.append_record(NewRecord { key, headers, value: &value }).await?;
+                let ack =
+                    self.appender.append_record(new_record(&value, attributes.as_deref(), self.key)).await?;
                 self.add_run(Run { index, records: 1, ack }).await;
             }
         }

@@ -27,6 +27,7 @@ const OTHER: &str = "/a/f";
 enum Needs {
     Nothing,
     AnyRightOnTarget,
+    AnyRightSomewhere,
     ReadTarget,
     AppendTarget,
     AppendSomewhere,
@@ -47,7 +48,8 @@ fn needs(method: u16) -> Needs {
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
-        240 | 310 => Needs::ReadTarget,
+        160 => Needs::AnyRightSomewhere,
+        161 | 240 | 310 => Needs::ReadTarget,
         230..=233 | 236..=238 | 715 => Needs::ReadTarget,
         234 | 235 => Needs::AdminTarget,
         239 => Needs::AppendTarget,
@@ -181,7 +183,12 @@ impl Sweep<'_> {
             Some(Authorization::Token(_)) => !is_for_chunkservers,
             None => true,
         };
-        let is_allowed = needs == Needs::Nothing || is_taken_here && self.principal.may.contains(&needs);
+        let may = |needs| self.principal.may.contains(&needs);
+        let has_right = match needs {
+            Needs::AnyRightSomewhere => may(Needs::ReadSomewhere) || may(Needs::AppendSomewhere),
+            needs => may(needs),
+        };
+        let is_allowed = needs == Needs::Nothing || is_taken_here && has_right;
         // Members answer these themselves, so there is nothing to relay.
         let has_relay = !is_for_chunkservers
             && !matches!(R::METHOD, 790 | 791 | 794 | 795 | 800..=803 | 806 | 808 | 809 | 900..);

@@ -1,5 +1,7 @@
 //! `POST /v1/files/PATH`.
 
+mod numbered;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,11 +13,11 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use client::{Ack, Appender, Error, NewRecord, NumberedOutcome, Offset};
-use protocol::frame::MAX_RECORD_BYTES;
+use client::{Ack, Appender, Error, NewRecord, Offset, Opened};
 use protocol::{FilePath, Fingerprint};
 use serde::{Deserialize, Serialize};
 
+use self::numbered::NumberedBatch;
 use crate::Shared;
 use crate::batch::{self, Batch, Framing};
 use crate::failure::Failure;
@@ -121,20 +123,15 @@ pub async fn handle<D: Into<Destination>>(
     let attributes = Attributes::of(&options)?;
     let mut batch = receive(&shared, &session, &headers, framing, body, deadline).await?;
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
-    // This is before the file is made, so that a refusal leaves no empty file. Only tiny chunks make the limit lower.
-    check_sizes(&batch.records, MAX_RECORD_BYTES, options.oversized)?;
     let bucket = shipper::bucket(label.as_ref(), connection.peer);
-    let opening = shared.sessions.appender(
-        &session,
-        &path,
-        options.create.unwrap_or(true),
-        bucket,
-        shared.config.compression,
-    );
-    let (appender, opened) = deadline.run("asking the coordinators for the file", opening).await?;
+    let writers = Writers { shared: shared.clone(), session, bucket };
+    let opening = async {
+        let opened = open(&writers.session, &path, &options, &attributes, &batch.records).await?;
+        Ok::<_, Failure>((writers.of(&opened).await?, opened.lost_through))
+    };
+    let (appender, lost_through) = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
-    check_sizes(&batch.records, limit, options.oversized)?;
-    if let Some(longest) = batch.records.iter().filter(|it| it.len() <= limit).max_by_key(|it| it.len()) {
+    if let Some(longest) = check_sizes(&batch.records, limit, options.oversized)? {
         appender.check(attributes.on(longest)).await?;
     }
 
@@ -143,10 +140,11 @@ pub async fn handle<D: Into<Destination>>(
     let stalled = appender.clone();
     let work = tokio::spawn(async move {
         let Batch { records, blank_lines, undecodable, claim } = batch;
-        let digest = label.as_ref().and_then(|label| label.digest(opened.lost_through, &records));
-        let appended = match label.as_ref().zip(digest) {
-            Some((label, digest)) => {
-                append_numbered(&appender, label, digest, records, &attributes, deadline).await
+        let appended = match label.as_ref().filter(|label| label.sequence.is_some()) {
+            Some(label) => {
+                let batch =
+                    NumberedBatch { path: &path, lost_through, label, attributes: &attributes, deadline };
+                batch.append(&appender, &writers, records).await
             }
             None => append_all(&appender, records, &attributes, deadline)
                 .await
@@ -177,6 +175,38 @@ pub async fn handle<D: Into<Destination>>(
     }
 }
 
+/// The appenders that a request's shipper uses.
+struct Writers {
+    shared: Arc<Shared>,
+    session: Arc<Session>,
+    bucket: client::Bucket,
+}
+
+impl Writers {
+    async fn of(&self, file: &Opened) -> Result<Arc<Appender>, Error> {
+        self.shared.sessions.appender(&self.session, file, self.bucket, self.shared.config.compression).await
+    }
+}
+
+/// A missing file is made only for a batch that it will take, so that a refusal leaves no empty file.
+async fn open(
+    session: &Session,
+    path: &FilePath,
+    options: &Options,
+    attributes: &Attributes,
+    records: &[Bytes],
+) -> Result<Opened, Failure> {
+    match session.client.open(path.as_str(), false).await {
+        Err(Error::NotFound(_)) if options.create.unwrap_or(true) => {}
+        found => return Ok(found?),
+    }
+    let limits = session.client.record_limits().await?;
+    if let Some(longest) = check_sizes(records, limits.bytes_max(), options.oversized)? {
+        limits.check(attributes.on(longest))?;
+    }
+    Ok(session.client.open(path.as_str(), true).await?)
+}
+
 async fn receive(
     shared: &Shared,
     session: &Session,
@@ -193,46 +223,16 @@ async fn receive(
     deadline.run("receiving the body", Batch::receive(shared, session, headers, framing, &mut body)).await
 }
 
-fn check_sizes(records: &[Bytes], limit: usize, policy: Oversized) -> Result<(), Failure> {
+/// Gives the longest record that will be appended.
+fn check_sizes(records: &[Bytes], limit: usize, policy: Oversized) -> Result<Option<&Bytes>, Failure> {
     let is_oversized = |record: &Bytes| record.len() > limit;
     match records.iter().position(is_oversized) {
         Some(index) if policy == Oversized::Refuse || records.iter().all(is_oversized) => {
             let reason = format!("record {index}, counting from 0, is over the limit of {limit} bytes");
             Err(Failure::too_large(format!("nothing was appended: {reason}")))
         }
-        _ => Ok(()),
+        _ => Ok(records.iter().filter(|it| !is_oversized(it)).max_by_key(|it| it.len())),
     }
-}
-
-/// Gives the offsets, and whether the batch is a repeat.
-async fn append_numbered(
-    appender: &Appender,
-    label: &Label,
-    digest: Fingerprint,
-    mut records: Vec<Bytes>,
-    attributes: &Attributes,
-    deadline: Deadline,
-) -> Result<(Offsets, bool), Failure> {
-    let lengths: Vec<usize> = records.iter().map(Bytes::len).collect();
-    records.retain(|record| record.len() <= appender.chunk_size().max_record_bytes());
-    let (like, digest) = (attributes.on(&[]), attributes.add_to(digest));
-    let outcome = appender
-        .append_numbered_like(like, &label.producer, label.epoch, digest, &records, deadline.at)
-        .await;
-    let NumberedOutcome { offsets, record_bytes_max, is_repeat } = outcome.map_err(|cause| match cause {
-        Error::BadEpoch(_) => cause.into(),
-        _ if runtime::now() < deadline.at => partly_appended(cause.into()),
-        _ => partly_appended(deadline.missed(format_args!("appending: {cause}"))),
-    })?;
-    drop(records);
-    let mut offsets = offsets.into_iter();
-    Ok((
-        lengths
-            .into_iter()
-            .map(|bytes| if bytes <= record_bytes_max { offsets.next() } else { None })
-            .collect(),
-        is_repeat,
-    ))
 }
 
 /// It queues no more after a failure or the deadline, and returns once every record that it did queue has its outcome.

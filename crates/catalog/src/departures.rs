@@ -1,0 +1,193 @@
+//! The latest moves, so that whoever polls a directory can find a file that came and went between two of its listings.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use consensus::{BadPart, PartId};
+use imbl::OrdMap;
+use protocol::level::Feature;
+use protocol::messages::namespace::{Departure, DeparturePage, ListDepartures};
+use protocol::{ClusterId, FileId, FilePath, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
+use super::snapshot::MOVE;
+
+/// With paths of 100 bytes, this is about 100,000 moves.
+const MOVES_BYTES_MAX: usize = 16 << 20;
+const MOVE_OVERHEAD_BYTES: usize = 64;
+const DEPARTURES_PER_PAGE: usize = 1000;
+const VISITS_PER_PAGE: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct MoveNumber(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct PastMove {
+    node: FileId,
+    from: FilePath,
+    /// The directory that it left.
+    directory: FileId,
+    /// No node with a higher id existed yet, so none of those left with it.
+    newest_node: FileId,
+}
+
+impl PastMove {
+    fn bytes(&self) -> usize {
+        MOVE_OVERHEAD_BYTES + self.from.as_str().len()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Moves {
+    by_number: OrdMap<MoveNumber, PastMove>,
+    bytes: usize,
+}
+
+impl Moves {
+    fn remembered(&self) -> std::ops::Range<u64> {
+        let ends = self.by_number.get_min().zip(self.by_number.get_max());
+        ends.map_or(0..0, |((first, _), (last, _))| first.0..last.0.saturating_add(1))
+    }
+
+    fn insert(&mut self, number: MoveNumber, past: PastMove) {
+        self.bytes += past.bytes();
+        self.bytes -= self.by_number.insert(number, past).map_or(0, |old| old.bytes());
+    }
+
+    fn push(&mut self, past: PastMove) {
+        self.insert(MoveNumber(self.remembered().end), past);
+        while self.bytes > MOVES_BYTES_MAX {
+            let oldest = self.by_number.remove(&MoveNumber(self.remembered().start));
+            self.bytes -= oldest.expect("those bytes are of some move").bytes();
+        }
+    }
+}
+
+impl Table for Moves {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(MOVE, table.of(|it| &it.by_number));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        self.insert(PartKey::of_part(id)?, bytes.decode()?);
+        Ok(())
+    }
+}
+
+impl Catalog {
+    /// To be called just before `node` goes to `new_directory`.
+    pub(super) fn remember_move(&mut self, node: FileId, from: &FilePath, new_directory: FileId) {
+        let directory = self.ancestors(node).nth(1).expect("the root is never moved");
+        if self.has(Feature::Departures) && (self.file(node).is_none() || directory != new_directory) {
+            self.moves.push(PastMove {
+                node,
+                from: from.clone(),
+                directory,
+                newest_node: self.namespace.newest_node(),
+            });
+        }
+    }
+
+    /// It may pass over many nodes, so it belongs on a clone. A file that has come back since is listed too.
+    pub fn list_departures(
+        &self,
+        cluster: ClusterId,
+        list: &ListDepartures,
+    ) -> Result<DeparturePage, Refusal> {
+        self.require(Feature::Departures)?;
+        let mut page = DeparturePage {
+            cluster,
+            departures: Vec::new(),
+            next: None,
+            remembered: self.moves.remembered(),
+        };
+        let Some(from) = list.from else { return Ok(page) };
+        let mut visits = 0;
+        for (&MoveNumber(move_number), past) in self.moves.by_number.range(MoveNumber(from.move_number)..) {
+            if visits >= VISITS_PER_PAGE {
+                return Ok(DeparturePage { next: Some(Departure { move_number, file: FileId(0) }), ..page });
+            }
+            if !past.from.is_within(&list.path) && !list.path.is_within(&past.from) {
+                continue;
+            }
+            let later_moves = self.moves.by_number.range(MoveNumber(move_number)..).skip(1);
+            let is_directory = self.file(past.node).is_none();
+            let later_moves = later_moves.take_while(|_| is_directory).inspect(|_| visits += 1);
+            let nodes =
+                EarlierTree::new(self, later_moves.map(|(_, later)| later)).taken_from(&list.path, past);
+            visits += nodes.len();
+            let files = nodes.into_iter().filter(|id| *id <= past.newest_node && self.live_file(*id).is_ok());
+            page.departures
+                .extend(files.map(|file| Departure { move_number, file }).filter(|it| from <= *it));
+            page.next = page.departures.get(DEPARTURES_PER_PAGE).copied();
+            if page.next.is_some() {
+                page.departures.truncate(DEPARTURES_PER_PAGE);
+                break;
+            }
+        }
+        Ok(page)
+    }
+}
+
+/// The namespace with its latest moves undone.
+struct EarlierTree<'a> {
+    catalog: &'a Catalog,
+    first_moves: BTreeMap<FileId, &'a PastMove>,
+    by_directory: BTreeMap<FileId, Vec<&'a PastMove>>,
+}
+
+impl<'a> EarlierTree<'a> {
+    fn new(catalog: &'a Catalog, undone: impl Iterator<Item = &'a PastMove>) -> Self {
+        let mut tree = Self { catalog, first_moves: BTreeMap::new(), by_directory: BTreeMap::new() };
+        for past in undone {
+            tree.first_moves.entry(past.node).or_insert(past);
+        }
+        for past in tree.first_moves.values() {
+            tree.by_directory.entry(past.directory).or_default().push(past);
+        }
+        tree
+    }
+
+    fn moves_from(&self, directory: FileId) -> impl Iterator<Item = &PastMove> {
+        self.by_directory.get(&directory).into_iter().flatten().copied()
+    }
+
+    fn has_stayed(&self, node: &FileId) -> bool {
+        !self.first_moves.contains_key(node)
+    }
+
+    /// The part of a moved tree that was within `path`.
+    fn taken_from(&self, path: &FilePath, past: &PastMove) -> BTreeSet<FileId> {
+        let child = |directory, name| {
+            let gone = self.moves_from(directory).find(|it| it.from.names().next_back() == Some(name));
+            gone.map(|it| it.node)
+                .or_else(|| self.catalog.child(directory, name).filter(|it| self.has_stayed(it)))
+        };
+        let mut unvisited =
+            Vec::from_iter(path.names().skip(past.from.names().count()).try_fold(past.node, child));
+        let mut nodes = BTreeSet::new();
+        while let Some(node) = unvisited.pop() {
+            if nodes.insert(node) {
+                unvisited.extend(self.catalog.children(node, None).filter(|it| self.has_stayed(it)));
+                unvisited.extend(self.moves_from(node).map(|it| it.node));
+            }
+        }
+        nodes
+    }
+}
+
+#[test]
+fn the_oldest_moves_are_forgotten_and_their_numbers_are_not_used_again() {
+    let mut moves = Moves::default();
+    let from: FilePath = format!("/{}", "x".repeat(191)).parse().unwrap();
+    for _ in 0..70_000 {
+        moves.push(PastMove {
+            node: FileId(1),
+            from: from.clone(),
+            directory: FileId(0),
+            newest_node: FileId(1),
+        });
+    }
+    assert_eq!(moves.remembered(), 70_000 - 65_536..70_000);
+}

@@ -1,0 +1,71 @@
+"""A consumer belongs to one token, on a secured cluster of real processes."""
+
+import pytest
+import tallyfs
+import wire
+
+GET_CONSUMER, COMMIT_RANGE = 250, 254
+
+
+@pytest.fixture(scope="module")
+def secured():
+    with wire.Secured.start(servers=3) as cluster:
+        yield cluster
+
+
+class Reader:
+    def __init__(self, cluster):
+        self.cluster, self.token = cluster, cluster.token("read")
+        self.fs = tallyfs.connect(cluster.addrs, token=self.token["token"])
+
+    def take_one(self, path, shared=False):
+        batch = next(self.fs.consumer("job", path, shared=shared, batch=1))
+        batch.commit()
+        return [record.data for record in batch]
+
+    def commit_by_hand(self, path, end):
+        leader = wire.Tenant(self.cluster, self.token["token"]).leader
+        opened = leader.call(wire.OPEN, wire.text(path) + wire.numbers(0))
+        _cluster, file = opened.number(), opened.number()
+        state = leader.call(GET_CONSUMER, wire.numbers(file) + wire.text("job"))
+        _exists, *handle = (state.number() for _ in range(4))
+        leader.call(COMMIT_RANGE, wire.numbers(*handle, 0, end, 0) + wire.text(""))
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_only_its_own_token_runs_a_consumer_until_that_is_revoked(secured, path, shared):
+    secured.run("append", path, input=b"a\nb\nc\n")
+    owner, other = Reader(secured), Reader(secured)
+    assert owner.take_one(path, shared) == [b"a"]
+    for as_pool in [False, True]:
+        with pytest.raises(tallyfs.Denied, match="another token"):
+            other.take_one(path, as_pool)
+    with pytest.raises(wire.Refused, match="another token"):
+        other.commit_by_hand(path, 3)
+    with secured.another_gateway() as gateway:
+        bearer = {"Authorization": f"Bearer {other.token['token']}"}
+        assert gateway.request("POST", f"/v1/consumers{path}?name=job", headers=bearer).status == 403
+    assert owner.take_one(path, shared) == [b"b"]
+    secured.run("token", "revoke", owner.token["id"])
+    assert Reader(secured).take_one(path, shared) == [b"c"]
+
+
+def test_no_commit_passes_records_that_have_yet_to_be_appended(secured, path):
+    secured.run("append", path, input=b"a\nb\n")
+    owner = Reader(secured)
+    owner.take_one(path)
+    with pytest.raises(wire.Refused, match="beyond the end"):
+        owner.commit_by_hand(path, 3)
+    owner.commit_by_hand(path, 2)
+    secured.run("append", path, input=b"c\n")
+    assert owner.take_one(path) == [b"c"]
+
+
+@pytest.mark.known_bug("X40", "DID NOT RAISE")
+def test_a_stranger_cant_take_a_consumer_whose_token_has_ended(secured, path):
+    secured.run("append", path, input=b"a\nb\n")
+    stranger, owner = Reader(secured), Reader(secured)
+    owner.take_one(path)
+    secured.run("token", "revoke", owner.token["id"])
+    with pytest.raises(tallyfs.Denied):
+        stranger.take_one(path)
