@@ -4,7 +4,7 @@ from typing import Any, Literal, TypeAlias, final
 
 __all__ = ["Ack", "Appender", "Reader", "Record", "Session", "dev_cluster", "flush_all", "skip_flush_at_exit"]
 __all__ += ["Batch", "Consumer", "list_consumers", "open_consumer", "remove_consumer", "seek_consumer"]
-__all__ += ["end_number", "find_files", "find_moved_file", "followed_numbers", "number_at_time", "numbered_splits"]
+__all__ += ["end_number", "find_files", "find_moved_file", "followed_numbers", "list_departures", "number_at_time", "numbered_splits"]
 
 _Data: TypeAlias = bytes | bytearray | memoryview | str
 
