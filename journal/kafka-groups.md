@@ -18,6 +18,7 @@ both believe that they have a group: briefly when one is added, and for any leng
 | **In one gateway's memory** | When that gateway goes, its groups' members are told that they are unknown, and read again from their last commits. Kafka would keep their assignments |
 
 Delivery is at least once in all three, so we took the one that costs the coordinators nothing.
+That was wrong for a member that has committed nothing, so a stable group is now [copied to the catalog](bugs/W307-group-skips-when-its-gateway-changes.md) too.
 
 ## Fencing a rival gateway
 

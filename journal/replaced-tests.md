@@ -2005,3 +2005,19 @@ The first still demands the exact second, counted from the seal. The second stil
 
 The two marked tests in `separate_log` stood in for an unmounted device by wiping it and putting its image back. An empty device in the old one's place is how a dead SSD is replaced, which another test demands.
 They now unmount the device, as the finds did. Their demand is the same, and both fail without the fix.
+## `a_batch_for_a_removed_file_is_refused`
+
+With the fix of L214, it expects `REQUEST_TIMED_OUT` at the first try, and the refusal at the second.
+
+**An independent check** read the change and ran it. The old demand was wrong, since the first try reaches a primary, and a final error for a batch in doubt is what lost a record. The new test is **as strict**: it has the same fault, demands exact errors, and allows no acknowledgement.
+It allows one more try. Neither version checked that the refused batch isn't stored, so the check added an `undelete` and that demand.
+
+## Kafka's stories, once groups and producers outlive more
+
+These await an independent check.
+
+- The marked `a_groups_place_after_older_records_outlives_its_gateway` demanded that a *new* member get the end as its offset, which would make an `earliest` group skip. `a_member_that_has_committed_nothing_outlives_its_gateway` demands what Kafka gives: the member isn't made to begin again.
+- `Member::join` demanded generation 1, and generations now go on across gateways. It demands that the member be the only one, and gives a rebalance timeout so that an inherited member is dropped.
+- `every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic` demanded the `UNKNOWN_PRODUCER_ID` that was H302. It demands `REQUEST_TIMED_OUT`, and still that the batch isn't stored.
+- `a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end` first kills the other gateway, since the one that is cut off would otherwise send its clients there (H350). Its demand is the same.
+- The test of a decompression bomb expects the new `BadPack::TooLarge`.

@@ -6,8 +6,14 @@
 
 **Cause.** Membership ends with the gateway. Clients commit nothing for a partition that gave them no record, so they reset to its end.
 
-**Fix.** Only in part. When a member is told that it has no offset in an empty partition, the gateway stores that partition's start, where every reset policy begins. If the partition has older records, the gateway doesn't know the policy: storing the end would make an `earliest` group skip them, and storing the start would give a `latest` group all of them. That case is open, and needs the membership to be kept in the catalog.
+**Fix.** A stable group's members and assignments are stored in the catalog, and its next gateway reads them (K6). So the members keep their partitions and positions, as they do when a Kafka broker restarts.
+Storing a place instead can't work, since the gateway doesn't know the reset policy: the end would make an `earliest` group skip, and the start would give a `latest` group old records. It works only for an empty partition, where that is done too.
 
-**Cost.** A group has a consumer, which counts against its quota on names, on each empty partition that it follows.
+Members that outlive a gateway needed two more guards. The catalog notes whether anybody else has opened or moved a consumer since the members did, so the next gateway doesn't undo a seek. And a member's commit is refused on a connection from before a lapse, as an outsider's is (L215).
 
-**Test.** `a_groups_place_in_an_empty_partition_outlives_its_gateway`, and the marked `a_groups_place_after_older_records_outlives_its_gateway`.
+**What is left.** It needs level 2, and a roster of up to 512 KiB. As in Kafka, a real rebalance or an expired session still resets a member that has committed nothing.
+
+**Cost.** Each rebalance waits for one log entry for each 15 KiB of the roster. A member that dies together with its gateway holds its partitions until its session expires. Rosters take up to 64 MiB of the catalog.
+A group has a consumer, which counts against its quota on names, on each empty partition that it follows.
+
+**Test.** `a_member_that_has_committed_nothing_outlives_its_gateway`, `a_member_that_outlives_its_gateway_undoes_no_move`, `a_members_commit_that_waited_in_the_network_undoes_no_later_one` and `a_groups_place_in_an_empty_partition_outlives_its_gateway`.

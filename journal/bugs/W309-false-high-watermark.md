@@ -6,8 +6,8 @@
 
 **Cause.** A feed looked the end up once, and again only after a fetch had found it behind. It answered with -1 before that.
 
-**Fix.** A full feed looks the end up every second, and any other about every 10 s. While the end is unknown or its look-up is overdue, a fetch that would seem to reach it gets `NOT_LEADER_OR_FOLLOWER`. The watermark can still be as old as those intervals. A gateway without chunkservers still keeps its clients, which is H350.
+**Fix.** A full feed looks the end up every second, and any other about every 10 s. While the end is unknown or its look-up is overdue, a fetch that would seem to reach it gets `NOT_LEADER_OR_FOLLOWER`. The watermark can still be as old as those intervals.
 
 **Cost.** One look-up about every 10 s for each idle feed. A consumer waits for its last batches while the end can't be found.
 
-**Test.** `a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end`. H350 has the marked `a_gateway_that_reaches_no_chunkserver_leaves_the_metadata`.
+**Test.** `a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end`.

@@ -200,3 +200,25 @@ def test_transactions_and_compaction_are_refused(cluster):
     admin = AdminClient(cluster.settings)
     creation = admin.create_topics([NewTopic("compacted", 1, config={"cleanup.policy": "compact"})])["compacted"]
     assert creation.exception(TIMEOUT).args[0].code() == KafkaError.INVALID_CONFIG
+
+
+@pytest.mark.parametrize("codec", CODECS[1:])
+def test_a_batch_that_is_too_large_uncompressed_gets_the_error_on_which_java_splits_it(cluster, codec):
+    settings = {**cluster.settings, "compression.type": codec, "message.max.bytes": 32 << 20}
+    [report] = produce(settings, "huge", [{"value": b"x" * (17 << 20)}])
+    assert report.error().code() == KafkaError.MSG_SIZE_TOO_LARGE
+
+
+def test_native_records_reach_a_consumer_uncompressed(cluster):
+    cluster.run("append", "--compression", "zstd", "/queues/plain", input=TEXT)
+    kcat = ["kcat", "-b", cluster.kafka, "-t", "plain", "-C", "-e", "-d", "fetch"]
+    done = subprocess.run(kcat, capture_output=True, check=True, timeout=TIMEOUT)
+    assert done.stdout == TEXT
+    assert b"uncompressed)" in done.stderr and b"zstd)" not in done.stderr
+
+
+def test_a_headers_name_may_be_any_bytes(cluster):
+    kcat = ["kcat", "-q", "-b", cluster.kafka, "-t", "latin"]
+    output_of([*kcat, "-P", "-H", os.fsdecode(b"caf\xe9=1")], b"value\n")
+    assert output_of([*kcat, "-C", "-e", "-f", "%h %s"]) == b"caf\xe9=1 value"
+    assert cluster.lines("/queues/latin") == [b"value"]

@@ -178,6 +178,7 @@ pub enum Command {
     AddPartitions(protocol::messages::topics::AddPartitions),
     /// Gives a range of offsets to each partition of the topic at this path that needs one (K5).
     AssignOffsets(Added<1>, FilePath),
+    SaveRoster(protocol::messages::kafka_rosters::SaveRoster),
 }
 
 impl Command {
@@ -382,6 +383,7 @@ impl Catalog {
             }
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,
+            Command::SaveRoster(request) => self.save_roster(request)?,
             Command::SetWriterKey(key) => self.tokens.set_writer_key(key),
         }
         Ok(Answer::Done)

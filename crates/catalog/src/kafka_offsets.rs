@@ -5,13 +5,14 @@
 
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
+use protocol::level::Feature;
 use protocol::messages::topics::OffsetRange;
 use protocol::{FileId, FilePath, Fingerprint, RecordNumber, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
-use super::snapshot::{OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
+use super::snapshot::{FORMER_OFFSETS, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
 
 /// Ranges begin at multiples of this, so that an offset's last digits are its record's number.
 const STRIDE: u64 = 1_000_000_000_000;
@@ -19,17 +20,21 @@ const STRIDE: u64 = 1_000_000_000_000;
 const BASE_MAX: u64 = 1 << 62;
 /// This many take about 15 MB.
 const NAMES_MAX: usize = 250_000;
+/// How many of a file's earlier names are remembered.
+const FORMER_NAMES_MAX: usize = 8;
 
-/// The hash of a partition's path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Name(u64, u64);
+/// The hash of a partition's path, or of a group's name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Name(u64, u64);
 
 impl Name {
     /// Partition 0 has its topic's name, so it keeps its offsets when a topic that is one file gets more partitions.
     fn of(topic: &FilePath, partition: usize) -> Self {
-        let hash = Fingerprint::of(
-            format!("{topic}/{partition}").trim_end_matches("/0").trim_start_matches('/').as_bytes(),
-        );
+        Self::hashed(format!("{topic}/{partition}").trim_end_matches("/0").trim_start_matches('/').as_bytes())
+    }
+
+    pub fn hashed(bytes: &[u8]) -> Self {
+        let hash = Fingerprint::of(bytes);
         let (words, _) = hash.as_bytes().as_chunks();
         Self(u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
     }
@@ -49,6 +54,8 @@ impl PartKey for Name {
 pub(super) struct KafkaOffsets {
     /// The name under which each file was last served, and its offsets there.
     ranges: OrdMap<FileId, (Name, OffsetRange)>,
+    /// The entries that each file has had in `ranges` under other names, the newest first.
+    former: OrdMap<FileId, Vec<(Name, OffsetRange)>>,
     /// The end of each name's latest range. It outlasts the files.
     used: OrdMap<Name, u64>,
     /// No name that `used` has forgotten got past this.
@@ -66,7 +73,22 @@ impl KafkaOffsets {
         let unused = Some(used.unwrap_or(self.floor)).filter(|base| *base <= BASE_MAX).unwrap_or(0);
         let base = held.map_or(unused, |(_, range)| range.base);
         // Gateways look a topic up every second, so half a stride is ample room for what is appended meanwhile.
-        OffsetRange { base, end: base.saturating_add((next.0 + STRIDE / 2).next_multiple_of(STRIDE)) }
+        let end = base.saturating_add((next.0 + STRIDE / 2).next_multiple_of(STRIDE));
+        OffsetRange { base, end, earlier: held.and_then(|(_, range)| *range.earlier).into() }
+    }
+
+    /// Notes the range that a file has just left. If it has come back to a name, its consumers may still be in its old range there.
+    fn handle_left(&mut self, file: FileId, left: (Name, OffsetRange)) {
+        let (name, range) = &mut self.ranges[&file];
+        if (*name, range.base) == (left.0, left.1.base) {
+            return;
+        }
+        let former = self.former.entry(file).or_default();
+        former.insert(0, left);
+        let earlier = former.iter().find(|(its, old)| its == name && old.end <= range.base);
+        *range.earlier = earlier.map(|(_, old)| (old.base, old.end));
+        former.retain(|(its, _)| its != name);
+        former.truncate(FORMER_NAMES_MAX);
     }
 
     fn assign(&mut self, name: Name, file: FileId, next: RecordNumber, names_max: usize) {
@@ -85,12 +107,14 @@ impl KafkaOffsets {
 
     pub fn forget_file(&mut self, file: FileId) {
         self.ranges.remove(&file);
+        self.former.remove(&file);
     }
 }
 
 impl Table for KafkaOffsets {
     fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
         parts.add_map(OFFSET_RANGE, table.of(|it| &it.ranges));
+        parts.add_map(FORMER_OFFSETS, table.of(|it| &it.former));
         parts.add_map(OFFSETS_USED, table.of(|it| &it.used));
         parts.add_value(OFFSET_FLOOR, table.of(|it| &it.floor));
     }
@@ -98,6 +122,7 @@ impl Table for KafkaOffsets {
     fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
         match id.0 {
             OFFSET_RANGE => restore_entry(&mut self.ranges, id, bytes),
+            FORMER_OFFSETS => restore_entry(&mut self.former, id, bytes),
             OFFSETS_USED => restore_entry(&mut self.used, id, bytes),
             _ => bytes.decode().map(|floor| self.floor = floor),
         }
@@ -116,7 +141,11 @@ impl Catalog {
 
     pub(super) fn assign_offsets(&mut self, path: &FilePath) -> Result<(), Refusal> {
         for (name, file, next) in self.named_partitions(path, self.resolve(path)?) {
+            let left = self.kafka_offsets.ranges.get(&file).copied();
             self.kafka_offsets.assign(name, file, next, NAMES_MAX);
+            if let Some(left) = left.filter(|_| self.has(Feature::EarlierOffsets)) {
+                self.kafka_offsets.handle_left(file, left);
+            }
         }
         Ok(())
     }

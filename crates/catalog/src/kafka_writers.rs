@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
-use protocol::level::Feature;
+use protocol::level::{Feature, Since};
+use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::kafka_batches::{BatchList, LATEST_BATCHES, StoredBatch, keep_latest};
-use protocol::{ChunkIndex, FileId, Refusal, Version, WriterId};
+use protocol::{ChunkIndex, FileId, Refusal, TokenId, Version, WriterId};
 use serde::{Deserialize, Serialize};
 
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
@@ -22,6 +23,8 @@ use super::{Catalog, Row, Uptime};
 const WRITERS_MAX: u64 = 500_000;
 /// A writer may be forgotten once it has been idle for this long, which is Kafka's default too.
 const WRITER_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// How many of the tokens that have produced to a file are remembered.
+const TOKENS_MAX: usize = 32;
 /// Bounds the work of one log entry.
 const REMOVALS_PER_STEP: usize = 256;
 
@@ -32,11 +35,15 @@ pub struct Fold {
     /// Each chunk, with the version that it had. A fold of none only notes that the file has Kafka producers.
     pub chunks: Vec<(ChunkIndex, Version)>,
     pub list: BatchList,
+    /// A token that has begun to produce to the file.
+    pub token: Since<2, Option<TokenId>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct KafkaFile {
     has_forgotten: bool,
+    /// The tokens that have produced to the file, the newest first.
+    tokens: Since<2, Vec<TokenId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,11 +169,19 @@ impl Table for KafkaWriters {
 }
 
 impl Catalog {
-    pub(super) fn fold_kafka_batches(&mut self, Fold { file, chunks, list }: Fold) -> Result<(), Refusal> {
+    pub(super) fn fold_kafka_batches(
+        &mut self,
+        Fold { file, chunks, list, token }: Fold,
+    ) -> Result<(), Refusal> {
         self.require(Feature::Numbers)?;
         self.file(file).ok_or(Refusal::Removed)?;
         let (owner, now) = (self.ledgers.names.owner(&file), self.uptime());
         self.kafka_writers.add(file, owner, list, now, WRITERS_MAX);
+        let tokens = &mut self.kafka_writers.files[&file].tokens;
+        if let Some(token) = token.filter(|it| !tokens.contains(it)) {
+            tokens.insert(0, token);
+            tokens.truncate(TOKENS_MAX);
+        }
         for (index, version) in chunks {
             // A seal that has been reopened since has more batches (S11).
             if self.table.row(file, index).is_some_and(|row| row.version == version) {
@@ -183,6 +198,18 @@ impl Catalog {
 
     pub fn has_forgotten_kafka_writers(&self, file: FileId) -> bool {
         self.kafka_writers.files.get(&file).is_some_and(|it| it.has_forgotten)
+    }
+
+    /// Whether batches that were acknowledged may be missing, since an operator has accepted a loss.
+    pub fn may_have_lost_batches(&self, file: FileId) -> bool {
+        let mut amendments = self.file(file).into_iter().flat_map(|it| it.amendments.iter());
+        // A lost history may also have had an earlier file of this name.
+        self.history_mark() > 0 || amendments.any(|it| !matches!(it.kind, AmendmentKind::Reopened { .. }))
+    }
+
+    /// A producer whose token has been replaced has its earlier batches under another of these (S8).
+    pub fn kafka_tokens(&self, file: FileId) -> &[TokenId] {
+        self.kafka_writers.files.get(&file).map_or(&[], |it| &it.tokens)
     }
 
     /// A writer's latest batches in the chunks that have been folded.
@@ -217,7 +244,12 @@ impl Catalog {
 
 #[test]
 fn writers_are_forgotten_after_a_day_or_by_their_own_owners_flood() {
-    let batch = StoredBatch { sequence: protocol::Sequence(0), records: 1, place: Default::default() };
+    let batch = StoredBatch {
+        sequence: protocol::Sequence(0),
+        records: 1,
+        place: Default::default(),
+        checksum: None.into(),
+    };
     let list = |ids: std::ops::Range<u64>| BatchList {
         writers: ids.map(|id| (WriterId(id), vec![batch])).collect(),
         is_partial: false,

@@ -21,6 +21,7 @@ mod failover_stats;
 mod grants;
 mod housekeeping;
 mod kafka_offsets;
+mod kafka_rosters;
 mod kafka_writers;
 mod lease_index;
 mod lease_table;
@@ -142,6 +143,7 @@ pub struct Catalog {
     moves: departures::Moves,
     producers: producers::Producers,
     kafka_offsets: kafka_offsets::KafkaOffsets,
+    kafka_rosters: kafka_rosters::KafkaRosters,
     kafka_writers: kafka_writers::KafkaWriters,
     leases: lease_table::Leases,
     concurrent: lease_table::ConcurrentLeases,

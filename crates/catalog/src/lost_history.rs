@@ -70,6 +70,11 @@ impl Catalog {
         *self.head.lost_history.unknown_servers as usize
     }
 
+    /// A number that rises whenever a loss of history is accepted, and is zero until then.
+    pub fn history_mark(&self) -> u64 {
+        self.head.lost_history.abandoned_through.0
+    }
+
     pub fn is_restored(&self) -> bool {
         self.head.lost_history.is_restored
     }

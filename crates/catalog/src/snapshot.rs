@@ -52,6 +52,8 @@ pub const UNFOLDED_CHUNK: u8 = 82;
 pub const OFFSET_RANGE: u8 = 83;
 pub const OFFSETS_USED: u8 = 84;
 pub const OFFSET_FLOOR: u8 = 85;
+pub const FORMER_OFFSETS: u8 = 86;
+pub const KAFKA_ROSTER: u8 = 87;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const CODING_RULE: u8 = 70;
@@ -101,6 +103,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.producers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_offsets), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_rosters), &mut parts);
         parts.add_map(EPOCH, catalog.of(|it| &it.epochs));
         Table::save(catalog.of(|it| &it.leases), &mut parts);
         Table::save(catalog.of(|it| &it.provisional), &mut parts);
@@ -158,7 +161,10 @@ impl Catalog {
             MOVE => self.moves.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
             KAFKA_FILE | KAFKA_WRITER | UNFOLDED_CHUNK => self.kafka_writers.restore(id, bytes)?,
-            OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR => self.kafka_offsets.restore(id, bytes)?,
+            OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR | FORMER_OFFSETS => {
+                self.kafka_offsets.restore(id, bytes)?
+            }
+            KAFKA_ROSTER => self.kafka_rosters.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
             LEASE => self.leases.restore(id, bytes)?,
             PROVISIONAL => self.provisional.restore(id, bytes)?,

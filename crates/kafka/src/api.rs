@@ -52,6 +52,12 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
 /// Starts on a request of a client that may make it. The connection's next request isn't read until this returns.
 pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
     match call.key {
+        // Clients ask for the metadata again when they lose a connection.
+        ApiKey::Produce | ApiKey::Fetch | ApiKey::ListOffsets
+            if call.context.broker.registry.is_withdrawn() =>
+        {
+            Err(Hangup::because("this gateway reaches no chunkserver"))
+        }
         // Producing.
         ApiKey::Produce => crate::produce::produce(call).await,
         ApiKey::InitProducerId => call.answer(crate::produce::init_producer_id),

@@ -49,6 +49,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             version: 0,
             client_id: StrBytes::new(),
             feeds: Arc::default(),
+            has_failed_batch: Arc::default(),
         },
     };
     let (owe, owed) = mpsc::unbounded_channel();

@@ -12,6 +12,7 @@ mod groups;
 mod metadata;
 mod port;
 mod produce;
+mod reach;
 mod registry;
 mod sasl;
 mod session;
@@ -21,6 +22,7 @@ mod wire;
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use kafka_protocol::protocol::StrBytes;
@@ -116,6 +118,8 @@ pub struct Context {
     pub client_id: StrBytes,
     /// The reads that its connection keeps open.
     feeds: Arc<fetch::Feeds>,
+    /// A batch on its connection has failed, which may be why a later one leaves a gap.
+    has_failed_batch: Arc<AtomicBool>,
 }
 
 impl Context {

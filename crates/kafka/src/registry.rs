@@ -16,6 +16,7 @@ use runtime::{Instant, Task};
 use tokio::sync::watch;
 
 use crate::StartOptions;
+use crate::reach::Reach;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Gateway {
@@ -46,6 +47,7 @@ struct View {
     registered_until: Option<Instant>,
     /// How many times it has registered anew.
     tenure: u64,
+    is_withdrawn: bool,
 }
 
 impl Registry {
@@ -54,11 +56,12 @@ impl Registry {
             Gateway::at(advertised).ok_or_else(|| io::Error::other(format!("{advertised} has no port")))?;
         let credentials = options.certificate.as_ref().map(|it| it.credentials.clone());
         let config = client::Config { timeout: RegisterGateway::TIMEOUT, ..client::Config::default() };
+        let reach = Reach::new(credentials.clone());
         let client = Client::with_credentials(options.coordinators.clone(), config, credentials);
         let root = options.config.root.clone();
         let request = RegisterGateway { added: Added, addr: advertised.clone(), root, is_leaving: false };
         let view = watch::Sender::default();
-        let renewing = Task::spawn(keep_registered(client.clone(), request.clone(), view.clone()));
+        let renewing = Task::spawn(keep_registered(client.clone(), request.clone(), view.clone(), reach));
         Ok(Self { own, view, client, request, renewing: Mutex::new(Some(renewing)) })
     }
 
@@ -77,6 +80,11 @@ impl Registry {
     pub fn tenure(&self) -> Option<u64> {
         let view = self.view.borrow();
         view.is_registered().then_some(view.tenure)
+    }
+
+    /// Whether this gateway has left the registry until it reaches a chunkserver again.
+    pub fn is_withdrawn(&self) -> bool {
+        self.view.borrow().is_withdrawn
     }
 
     /// The present tenure, or the one that has lapsed, or the first if that is still to come.
@@ -109,9 +117,10 @@ impl View {
         Some(runtime::now()) < self.registered_until
     }
 
-    fn handle_list(&mut self, list: GatewayList, sent: Instant) {
-        self.tenure += u64::from(!self.is_registered());
-        self.registered_until = Some(sent + RegisterGateway::TIMEOUT);
+    fn handle_list(&mut self, list: GatewayList, sent: Instant, is_withdrawn: bool) {
+        self.tenure += u64::from(!self.is_registered() && !is_withdrawn);
+        self.registered_until = (!is_withdrawn).then_some(sent + RegisterGateway::TIMEOUT);
+        self.is_withdrawn = is_withdrawn;
         self.cluster = Some(list.cluster);
         // A new leader's list only adds, since each change moves clients and groups.
         if list.is_complete {
@@ -123,14 +132,27 @@ impl View {
     }
 }
 
-async fn keep_registered(client: Client, request: RegisterGateway, view: watch::Sender<View>) {
+async fn keep_registered(
+    client: Client,
+    mut request: RegisterGateway,
+    view: watch::Sender<View>,
+    reach: Arc<Reach>,
+) {
     let mut last_error = None;
     loop {
         let sent = runtime::now();
         let is_first = view.borrow().cluster.is_none();
         match register(&client, &request, is_first).await {
             Ok(list) => {
-                view.send_modify(|view| view.handle_list(list, sent));
+                reach.try_server(list.server.0.clone());
+                let should_withdraw = reach.is_cut_off() && list.addrs.iter().any(|it| *it != request.addr);
+                if should_withdraw && !request.is_leaving {
+                    tracing::warn!(
+                        "this gateway reaches no chunkserver, so Kafka's clients are sent to the others"
+                    );
+                }
+                view.send_modify(|view| view.handle_list(list, sent, should_withdraw || request.is_leaving));
+                request.is_leaving = should_withdraw;
                 last_error = None;
             }
             Err(error) if last_error.as_ref() == Some(&error) => {}

@@ -16,7 +16,6 @@ use protocol::messages::topics::{CreateTopic, OffsetRange, OpenTopic, OpenedTopi
 use protocol::messages::upgrade::GetLevel;
 use protocol::{FileId, FilePath};
 use runtime::{Instant, Task};
-use tokio::sync::OnceCell;
 
 use crate::errors;
 
@@ -66,7 +65,8 @@ pub struct Topics {
     client: Client,
     root: FilePath,
     cache: Mutex<Cache>,
-    finalized: OnceCell<()>,
+    /// The cluster is known to have reached this.
+    level: Mutex<Level>,
 }
 
 struct Cache {
@@ -87,7 +87,7 @@ struct LookUp {
 impl Topics {
     pub fn new(client: Client, root: FilePath) -> Self {
         let cache = Mutex::new(Cache { topics: BTreeMap::new(), swept: runtime::now() });
-        Self { client, root, cache, finalized: OnceCell::new() }
+        Self { client, root, cache, level: Mutex::default() }
     }
 
     pub async fn partition(&self, name: &str, index: i32) -> Result<Partition, ResponseError> {
@@ -205,18 +205,27 @@ impl Topics {
 
     /// Records have numbers, and frames may hold Kafka's batches, only once the cluster's upgrade is finalized.
     pub async fn require_finalized(&self) -> Result<(), ResponseError> {
-        let ask = async || match level_of_cluster(&self.client).await {
-            Ok(level) if !level.has(Feature::Numbers) => Err(ResponseError::UnsupportedForMessageFormat),
-            level => level.map(drop).map_err(|error| errors::for_topic(&error)),
-        };
-        self.finalized.get_or_try_init(ask).await.copied()
+        self.cluster_has(Feature::Numbers)
+            .await?
+            .then_some(())
+            .ok_or(ResponseError::UnsupportedForMessageFormat)
+    }
+
+    pub async fn cluster_has(&self, feature: Feature) -> Result<bool, ResponseError> {
+        if !self.level.lock().has(feature) {
+            let found =
+                level_of_cluster(&self.client, feature).await.map_err(|error| errors::for_topic(&error))?;
+            let mut level = self.level.lock();
+            *level = found.max(*level);
+        }
+        Ok(self.level.lock().has(feature))
     }
 }
 
 /// Any coordinator says its own level, which is too low until it has caught up. So only the leader is believed about a low one.
-async fn level_of_cluster(client: &Client) -> Result<Level, Error> {
+async fn level_of_cluster(client: &Client, wanted: Feature) -> Result<Level, Error> {
     let level = client.call(&GetLevel).await?;
-    if level.has(Feature::Numbers) {
+    if level.has(wanted) {
         return Ok(level);
     }
     match client.stat("/").await {

@@ -164,6 +164,22 @@ pub enum Feature {
     #[error("asking for the chunk size")]
     ChunkSizeRequests,
 
+    /// The catalog keeps the members of Kafka's groups, so that they outlive a gateway (K6).
+    #[error("keeping Kafka groups' members")]
+    KafkaRosters,
+
+    /// A file that returns to a topic's name is known by its earlier offsets too (K5).
+    #[error("earlier offsets of a topic")]
+    EarlierOffsets,
+
+    /// A Kafka producer's batches are found under its earlier tokens (K2).
+    #[error("replacing a Kafka producer's token")]
+    KafkaTokens,
+
+    /// A pack's headers may have any bytes as their names.
+    #[error("headers whose names aren't UTF-8")]
+    BinaryHeaderNames,
+
     /// A directory that `undelete` makes again has the rules that it was removed with.
     #[error("bringing back directories' rules")]
     UndeletedRules,
@@ -218,6 +234,10 @@ impl Feature {
             | Self::BatchAliases
             | Self::Departures
             | Self::ChunkSizeRequests
+            | Self::KafkaRosters
+            | Self::EarlierOffsets
+            | Self::KafkaTokens
+            | Self::BinaryHeaderNames
             | Self::UndeletedRules
             | Self::LogMounts
             | Self::TakenBackPieces

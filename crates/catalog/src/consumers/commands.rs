@@ -38,6 +38,8 @@ impl Catalog {
             known_trim: consumer.known_trim,
             file_start,
             metadata: consumer.metadata.clone(),
+            owner: consumer.owner.into(),
+            is_with_members: (*consumer.members_epoch == Some(consumer.place.epoch())).into(),
         }))
     }
 
@@ -89,6 +91,12 @@ impl Catalog {
                 self.remove_consumer(key);
             }
         }
+        if matches!(change, ConsumerChange::OpenForGroup { has_members: true, .. })
+            && self.has(Feature::KafkaRosters)
+            && let Some((key, _)) = self.consumers.find(file, name)
+        {
+            self.update_consumer(key, |it| *it.members_epoch = Some(it.place.epoch()))?;
+        }
         Ok(Answer::Consumer(Added, self.consumer(file, name)?))
     }
 
@@ -109,6 +117,7 @@ impl Catalog {
             place,
             runners: Runners::Any,
             metadata: String::new(),
+            members_epoch: None.into(),
         };
         self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
         let key = (file, ConsumerId(self.head.applied.0));

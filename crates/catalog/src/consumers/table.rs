@@ -5,7 +5,8 @@ use std::sync::Arc;
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
 use protocol::FileId;
-use protocol::messages::consumers::{ConsumerId, ConsumerName, KnownTrim};
+use protocol::level::Since;
+use protocol::messages::consumers::{ConsumerEpoch, ConsumerId, ConsumerName, KnownTrim};
 use serde::{Deserialize, Serialize};
 
 use super::ConsumerPlace;
@@ -27,6 +28,8 @@ pub(super) struct Consumer {
     pub place: ConsumerPlace,
     pub runners: Runners,
     pub metadata: String,
+    /// The epoch under which a Kafka group's members last opened it.
+    pub members_epoch: Since<2, Option<ConsumerEpoch>>,
 }
 
 /// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.

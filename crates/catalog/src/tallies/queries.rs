@@ -208,7 +208,7 @@ impl Catalog {
         };
         // Neighbours mostly share a run, and finding one is most of the work.
         let mut run = None;
-        let numbered = batches.iter().map(|&StoredBatch { sequence, records, place }| {
+        let numbered = batches.iter().map(|&StoredBatch { sequence, records, place, checksum }| {
             let number = number_in(beyond_reports, place).or(number_in(run, place)).or_else(|| {
                 let after = ChunkOrdinal { ordinal: place.ordinal.saturating_add(1), ..place };
                 run = tally.runs_from(tally.lowest_among(&[place..after], &view), &view).next();
@@ -218,6 +218,7 @@ impl Catalog {
                 sequence,
                 records,
                 number,
+                checksum,
             })
         });
         Ok(numbered.collect())

@@ -20,7 +20,7 @@ use rpc::WeakMap;
 const RECENT_BATCHES: usize = 4096;
 /// A list with more writers than this forgets the quarter that wrote longest ago.
 const WRITERS_MAX: usize = 16 << 10;
-/// What one disk's lists may weigh in all. A unit of weight is about 40 bytes.
+/// What one disk's lists may weigh in all. A unit of weight is about 50 bytes.
 const WEIGHT_MAX: usize = 256 << 10;
 
 /// The Kafka batches in a prefix of one chunk.
@@ -45,7 +45,8 @@ impl List {
                 self.retire_oldest();
             }
             let place = ChunkOrdinal { chunk, ordinal: self.records };
-            let batch = StoredBatch { sequence: header.sequence, records: header.records(), place };
+            let checksum = Some(header.payload_checksum).into();
+            let batch = StoredBatch { sequence: header.sequence, records: header.records(), place, checksum };
             self.recent.push_back((self.length, header.writer, batch));
         }
         self.length += header.frame_bytes() as u32;

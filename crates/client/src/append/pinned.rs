@@ -81,7 +81,11 @@ impl PinnedWriter {
         let (sender, known_numbers) = (self.sender.clone(), self.known_numbers.clone());
         async move {
             queued?;
-            sender.number_of(or_stopped(stored.await)?, &known_numbers).await
+            match sender.number_of(or_stopped(stored.await)?, &known_numbers).await {
+                // The pack is committed, and has gone to the trash with its file.
+                Err(Error::Removed) => Ok(None),
+                number => number,
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ use protocol::messages::batches::{ClaimBatch, FinishBatch};
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::consumers::{ChangeConsumer, ClaimRange, CommitRange, GetLagReport, RenewClaim};
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers};
+use protocol::messages::kafka_rosters::SaveRoster;
 use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach, DeclareRetryTime};
 use protocol::messages::namespace::{Open, Stat};
 use protocol::messages::quotas::GetQuotas;
@@ -68,7 +69,7 @@ impl Rule {
             }
             RenewClaim::METHOD | RegisterGateway::METHOD => Self::Read,
             ChangeConsumer::METHOD | ClaimRange::METHOD | CommitRange::METHOD => Self::FrequentChange,
-            ClaimBatch::METHOD => Self::FrequentChange,
+            ClaimBatch::METHOD | SaveRoster::METHOD => Self::FrequentChange,
             _ => Self::Change,
         }
     }

@@ -50,8 +50,12 @@ impl Leader {
     ) -> Result<Option<FoundBatches>, Refusal> {
         let file = lease.file;
         self.read(|catalog| catalog.require(Feature::Numbers).and(serving(catalog, lease)))?;
-        if !self.read(|catalog| catalog.has_kafka_writers(file)) {
-            self.propose(Command::FoldKafkaBatches(Added, Fold { file, ..Fold::default() })).await?;
+        let tokens = self.read(|catalog| catalog.kafka_tokens(file).to_vec());
+        let new_token =
+            token.filter(|it| !tokens.contains(it) && self.read(|catalog| catalog.has(Feature::KafkaTokens)));
+        if new_token.is_some() || !self.read(|catalog| catalog.has_kafka_writers(file)) {
+            let fold = Fold { file, token: new_token.into(), ..Fold::default() };
+            self.propose(Command::FoldKafkaBatches(Added, fold)).await?;
         }
         let if_settled = |catalog: &Catalog| {
             serving(catalog, lease)?;
@@ -64,8 +68,18 @@ impl Leader {
         let mark = self.ask_commit_mark(lease, runtime::now() + LONG_POLL).await;
         let mark =
             mark.ok_or_else(|| Refusal::Unavailable("the file's primary doesn't answer".to_owned()))?;
-        let (mut batches, may_have_forgotten) =
+        let (mut batches, mut may_have_forgotten) =
             self.search(lease, mark, self.stored_writer(file, writer, token), from).await?;
+        may_have_forgotten |= self.read(|catalog| catalog.may_have_lost_batches(file));
+        for earlier in tokens.into_iter().filter(|it| Some(*it) != token) {
+            if batches.iter().any(|batch| batch.sequence <= from) {
+                break;
+            }
+            batches.extend(
+                self.search(lease, mark, self.stored_writer(file, writer, Some(earlier)), from).await?.0,
+            );
+            keep_latest(&mut batches, FOUND_BATCHES_MAX);
+        }
         let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
         batches.retain(|batch| from < batch.next_sequence());
         let numbered = self.await_numbers(file, |catalog| catalog.number_batches(file, &batches)).await?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
+use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, SaveRoster};
 use protocol::messages::topics::{
     AddPartitions, CreateTopic, GatewayList, OpenTopic, OpenedTopic, RegisterGateway,
 };
@@ -91,7 +92,33 @@ impl Leader {
             cluster: self.cluster(),
             addrs,
             is_complete: self.began.elapsed() >= RegisterGateway::TIMEOUT,
+            server: self.any_running_server().into(),
         })
+    }
+
+    fn any_running_server(&self) -> Option<Addr> {
+        let running = Vec::from_iter(
+            self.registry.read().states().filter(|(_, it)| !it.missing).map(|(number, _)| number),
+        );
+        let number = running[(runtime::random() as usize).checked_rem(running.len())?];
+        self.read(|catalog| catalog.server(number).map(|server| server.addr.clone()))
+    }
+
+    pub async fn get_roster(
+        self: Arc<Self>,
+        request: GetRoster,
+        token: Option<TokenId>,
+    ) -> Result<FoundRoster, Refusal> {
+        Ok(self.read(|catalog| catalog.roster(request.group, token)))
+    }
+
+    pub async fn save_roster(
+        self: Arc<Self>,
+        request: SaveRoster,
+        token: Option<TokenId>,
+    ) -> Result<(), Refusal> {
+        self.read(|catalog| catalog.require(Feature::KafkaRosters))?;
+        self.propose(Command::SaveRoster(request).by(token)).await.map(drop)
     }
 
     pub async fn open_topic(

@@ -1,4 +1,6 @@
-//! Turning stored frames into Kafka's record batches. A pack needs only a header, so nothing is ever compressed here.
+//! Turning stored frames into Kafka's record batches. Nothing is ever compressed here.
+
+use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes};
 use client::StoredFrame;
@@ -8,6 +10,12 @@ use protocol::frame::{Codec, Pack};
 use protocol::messages::topics::OffsetRange;
 use protocol::pack::{self, BadPack, Compression, NewRecord, PackBuilder, Times};
 
+use crate::Context;
+
+/// The first version of Fetch whose clients can decompress zstd.
+const ZSTD_VERSION: i16 = 10;
+/// The versions of Fetch that kafka-go's `Reader` has. It hands a transaction's marker to its user as a record.
+const VERSIONS_WITHOUT_MARKERS: [i16; 2] = [5, 10];
 const HEADER_BYTES: usize = 61;
 /// A batch's length doesn't count its base offset or itself.
 const UNCOUNTED_BYTES: usize = 12;
@@ -55,16 +63,7 @@ impl Batch {
         checksum.update(&header[CHECKSUM.end..]);
         checksum.update(&records);
         header[CHECKSUM].copy_from_slice(&(checksum.finalize() as u32).to_be_bytes());
-        Self { header, records, end: first + deltas.len() as u64 }
-    }
-
-    /// Moves a consumer up to `end`, past numbers that name no record. It is a transaction's commit marker, which clients
-    /// hide from their users. An empty batch would do for most, but librdkafka never commits past one.
-    pub fn marker_before(end: RecordNumber) -> Self {
-        let mut builder = PackBuilder::default();
-        builder.push(&NewRecord { key: Some(&[0, 0, 0, 1]), headers: &[], value: &[0; 6] });
-        let outline = Outline::stamped(RecordNumber(end.0 - 1), 0..1, NO_TIME);
-        Self::new(Outline { attributes: TRANSACTIONAL_CONTROL, ..outline }, records_of(builder))
+        Self { header, records, end: RecordNumber(first.0.wrapping_add(deltas.len() as u64)) }
     }
 
     pub fn bytes(&self) -> usize {
@@ -94,7 +93,8 @@ impl Outline {
 pub struct Recipient {
     /// Where it began to read. It drops any record below this, so the batch there can be sent whole.
     pub from: RecordNumber,
-    pub knows_zstd: bool,
+    /// That of its fetches.
+    pub version: i16,
 }
 
 pub struct Undecodable {
@@ -103,11 +103,36 @@ pub struct Undecodable {
 }
 
 impl Recipient {
-    /// The batches for these frames, up to any pack that can't be decoded.
-    pub fn convert(self, frames: Vec<StoredFrame>) -> (Vec<Batch>, Option<Undecodable>) {
-        let mut frames = frames.into_iter().peekable();
+    pub fn new(context: &Context, from: RecordNumber) -> Self {
+        Self { from, version: context.version }
+    }
+
+    pub fn hides_markers(self) -> bool {
+        !VERSIONS_WITHOUT_MARKERS.contains(&self.version)
+    }
+
+    /// Moves a consumer up to `end`, past offsets that name no record. It is a transaction's commit marker. An empty batch won't
+    /// do, since librdkafka never commits past one, and kafka-go goes back to offset 1.
+    pub fn marker_before(self, end: RecordNumber) -> Option<Batch> {
+        let mut builder = PackBuilder::default();
+        builder.push(&NewRecord { key: Some(&[0, 0, 0, 1]), ..NewRecord::of(&[0; 6]) });
+        // Before record 0 there is only an offset, which is the one below the file's base.
+        let outline = Outline::stamped(RecordNumber(end.0.wrapping_sub(1)), 0..1, NO_TIME);
+        self.hides_markers().then(|| {
+            Batch::new(Outline { attributes: TRANSACTIONAL_CONTROL, ..outline }, records_of(builder))
+        })
+    }
+
+    /// Takes frames until their batches fill `room`, or up to a pack that can't be decoded.
+    pub fn convert(
+        self,
+        frames: &mut VecDeque<StoredFrame>,
+        mut room: usize,
+    ) -> (Vec<Batch>, Option<Undecodable>) {
         let mut batches = Vec::new();
-        while let Some(frame) = frames.next() {
+        while room > 0
+            && let Some(frame) = frames.pop_front()
+        {
             match frame.pack.map(|pack| self.convert_pack(&frame, pack)) {
                 Some(Ok(batch)) => batches.push(batch),
                 Some(Err(cause)) => {
@@ -117,13 +142,14 @@ impl Recipient {
                 None => {
                     let mut builder = PackBuilder::default();
                     builder.push(&NewRecord::of(&frame.payload));
-                    while let Some(next) = frames.next_if(|next| continues(&frame, &builder, next)) {
+                    while let Some(next) = frames.pop_front_if(|next| continues(&frame, &builder, next)) {
                         builder.push(&NewRecord::of(&next.payload));
                     }
                     let outline = Outline::stamped(frame.number, 0..builder.records(), stamp_ms(&frame));
                     batches.push(Batch::new(outline, records_of(builder)));
                 }
             }
+            room = room.saturating_sub(batches.last().map_or(0, Batch::bytes));
         }
         (batches, None)
     }
@@ -137,7 +163,8 @@ impl Recipient {
         }
         let drops_the_rest = *number == self.from && u64::from(wanted.start) <= number.0;
         let may_send_all = (wanted.start == 0 || drops_the_rest) && wanted.end == pack.records;
-        if !may_send_all || (pack.codec == Codec::Zstd && !self.knows_zstd) {
+        // Several clients lack zstd whatever their version says, so a consumer gets only a codec that a Kafka producer chose.
+        if !may_send_all || (pack.codec == Codec::Zstd && (!pack.is_kafka || self.version < ZSTD_VERSION)) {
             return Ok(Batch::new(outline, pack::unpack(pack, payload.clone())?.slice(wanted.clone())));
         }
         // A Kafka producer's batch was checked on its way in.
@@ -168,4 +195,10 @@ pub fn stamp_ms(frame: &StoredFrame) -> i64 {
 fn records_of(builder: PackBuilder) -> Bytes {
     let (_, payload) = builder.finish(Compression::None);
     payload.slice_ref(pack::split_payload(&payload).expect("it was just made").1)
+}
+
+#[test]
+fn kafka_go_gets_no_marker() {
+    let marker = |version| Recipient { from: RecordNumber(0), version }.marker_before(RecordNumber(3));
+    assert_eq!([10, 11].map(|version| marker(version).map(|it| it.end.0)), [None, Some(3)]);
 }

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Error, FileNumbers, ReadOptions, Reader, Start};
+use client::{Client, Error, FileNumbers, ReadOptions, Reader, Start, StoredFrame};
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use protocol::RecordNumber;
@@ -23,6 +23,8 @@ use crate::{Context, errors};
 
 /// A feed stops reading once this much is ready.
 const READY_BYTES_MAX: usize = 2 << 20;
+/// About this much is made ready in one step.
+const CONVERTED_BYTES: usize = 1 << 20;
 /// A feed at the end of its file may have this much ready without reserving memory.
 const UNRESERVED_BYTES_MAX: usize = 64 << 10;
 /// How long a feed that is ahead of its consumer keeps its memory if other feeds are waiting for some.
@@ -33,8 +35,6 @@ const END_INTERVAL: Duration = Duration::from_secs(1);
 const QUIET_END_INTERVAL: Duration = Duration::from_secs(10);
 /// A look-up that takes longer than this leaves the end unknown.
 const END_TIMEOUT: Duration = Duration::from_secs(5);
-/// The first version of Fetch whose clients can decompress zstd.
-const ZSTD_VERSION: i16 = 10;
 
 pub struct Feed {
     shared: Arc<Shared>,
@@ -121,7 +121,7 @@ impl Feed {
         let shared = Arc::new(Shared {
             client: context.session.client.clone(),
             partition,
-            recipient: Recipient { from, knows_zstd: context.version >= ZSTD_VERSION },
+            recipient: Recipient::new(context, from),
             memory: context.broker.feed_memory.clone(),
             account: context.account(),
             state: Mutex::new(State {
@@ -153,11 +153,12 @@ impl Feed {
             let is_opening = self.opened.elapsed() < READ_WAIT;
             return Status { ready_bytes: 0, is_blocked: false, is_at_end: false, is_opening };
         }
+        let has_marker = state.position < state.read_to && self.shared.recipient.hides_markers();
         Status {
             is_opening: false,
-            ready_bytes: state.ready_bytes.max(usize::from(state.position < state.read_to)),
+            ready_bytes: state.ready_bytes.max(usize::from(has_marker)),
             is_blocked: state.stopped.is_some() || state.ready_bytes >= READY_BYTES_MAX,
-            is_at_end: state.has_found_end && state.position == state.end,
+            is_at_end: state.has_found_end && state.ready.is_empty() && state.read_to == state.end,
         }
     }
 
@@ -184,7 +185,9 @@ impl Feed {
             if let Some(Stopped::Failed(error)) = state.stopped {
                 return Err(error);
             }
-            batches.extend((state.position < state.read_to).then(|| Batch::marker_before(state.read_to)));
+            if state.position < state.read_to {
+                batches.extend(self.shared.recipient.marker_before(state.read_to));
+            }
         }
         if let Some(last) = batches.last() {
             state.position = last.end;
@@ -264,10 +267,15 @@ impl Shared {
             });
         }
         let mut reader = self.open_reader().await?;
+        // Frames can grow a thousandfold when they are decompressed, so they wait here until there is room.
+        let mut unconverted = VecDeque::new();
         loop {
             let is_full = self.adjust_memory(&mut turn)?;
             if is_full {
                 self.fell_behind.notify_one();
+            } else if !unconverted.is_empty() {
+                self.convert(&mut unconverted, &reader)?;
+                continue;
             }
             let read = tokio::select! {
                 biased;
@@ -277,12 +285,8 @@ impl Shared {
             };
             match read {
                 Ok(frames) => {
-                    let (batches, undecodable) = self.recipient.convert(frames.ok_or(Error::Removed)?);
-                    if let Some(Undecodable { numbers, cause }) = undecodable {
-                        self.push(batches, numbers.start);
-                        return Err(self.stop_at_loss(numbers.end, cause));
-                    }
-                    self.push(batches, reader.next_number().expect("the read is numbered"));
+                    unconverted = frames.ok_or(Error::Removed)?.into();
+                    self.convert(&mut unconverted, &reader)?;
                 }
                 Err(Error::Leapt { to, cause, .. }) => {
                     return Err(self.stop_at_loss(self.first_stored_from(to).await?, cause));
@@ -290,6 +294,17 @@ impl Shared {
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    fn convert(&self, frames: &mut VecDeque<StoredFrame>, reader: &Reader) -> Result<(), Stopped> {
+        let (batches, undecodable) = self.recipient.convert(frames, CONVERTED_BYTES);
+        if let Some(Undecodable { numbers, cause }) = undecodable {
+            self.push(batches, numbers.start);
+            return Err(self.stop_at_loss(numbers.end, cause));
+        }
+        let next = frames.front().map(|frame| frame.number).or(reader.next_number());
+        self.push(batches, next.expect("the read is numbered"));
+        Ok(())
     }
 
     /// Clients report this error to their users and stay where they are, whereas franz-go retries `CORRUPT_MESSAGE` in

@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
+use kafka_protocol::messages::fetch_request::FetchPartition;
 use parking_lot::Mutex;
 use protocol::{FileId, RecordNumber};
 use runtime::Instant;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
-use self::batch::Batch;
+use self::batch::{Batch, Recipient};
 pub use self::feed::log_start;
 use self::feed::{Feed, Status, Taken};
 use self::response::Response;
@@ -51,6 +52,8 @@ struct Kept {
 struct Wanted {
     partition: Partition,
     from: RecordNumber,
+    /// The consumer knows that place by a lower offset than it now has.
+    is_renumbered: bool,
 }
 
 pub fn handle(mut call: Call) -> Result<Reply, Hangup> {
@@ -89,19 +92,31 @@ async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted
     let mut files = FxHashSet::default();
     for topic in &request.topics {
         for asked in &topic.partitions {
-            let found =
-                context.session.topics.partition_at(&topic.topic, asked.partition, asked.fetch_offset).await;
-            all.push(found.and_then(|partition| {
-                // A consumer at 0 has read nothing of any file.
-                let from = partition.offsets.number_at(asked.fetch_offset);
-                let from = from.or((asked.fetch_offset == 0).then_some(RecordNumber(0)));
-                let from = from.ok_or(ResponseError::OffsetOutOfRange)?;
-                let is_new = files.insert(partition.opened.file);
-                is_new.then_some(Wanted { partition, from }).ok_or(ResponseError::InvalidRequest)
+            all.push(locate(context, &topic.topic, asked).await.and_then(|wanted| {
+                files
+                    .insert(wanted.partition.opened.file)
+                    .then_some(wanted)
+                    .ok_or(ResponseError::InvalidRequest)
             }));
         }
     }
     all
+}
+
+async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Result<Wanted, ResponseError> {
+    let offset = asked.fetch_offset;
+    let partition = context.session.topics.partition_at(topic, asked.partition, offset).await?;
+    let from = match partition.offsets.number_at(offset) {
+        Some(number) => number,
+        // The consumer was moved to a file that had the name meanwhile, and an error would send it past its backlog in this one.
+        None if offset > 0 && partition.offsets.earlier.is_some() => {
+            offsets::start_of(context, &partition).await?
+        }
+        // A consumer at 0 has read nothing of any file.
+        None if offset == 0 => RecordNumber(0),
+        None => return Err(ResponseError::OffsetOutOfRange),
+    };
+    Ok(Wanted { is_renumbered: offset < partition.offsets.offset_of(from), partition, from })
 }
 
 /// How long after its arrival a fetch is answered, unless its feeds change. `None` stands for a partition with an error.
@@ -127,7 +142,10 @@ fn respond(context: &Context, request: FetchRequest, wanted: Vec<Result<Wanted, 
         for (asked, wanted) in topic.partitions.iter().zip(&mut wanted) {
             let room = room.saturating_sub(bytes).min(size(asked.partition_max_bytes));
             let answer = wanted.and_then(|wanted| {
-                let taken = context.feeds.take(&wanted, room, bytes == 0)?;
+                let mut taken = context.feeds.take(&wanted, room, bytes == 0)?;
+                if wanted.is_renumbered && taken.batches.is_empty() {
+                    taken.batches.extend(Recipient::new(context, wanted.from).marker_before(wanted.from));
+                }
                 bytes += taken.batches.iter().map(Batch::bytes).sum::<usize>();
                 Ok((taken, wanted.partition.offsets))
             });
@@ -144,7 +162,7 @@ fn size(given: i32) -> usize {
 
 impl Feeds {
     /// Opens the feed, unless it is open at that offset. `None` if too many are open.
-    fn status(&self, context: &Context, Wanted { partition, from }: &Wanted) -> Option<Status> {
+    fn status(&self, context: &Context, Wanted { partition, from, .. }: &Wanted) -> Option<Status> {
         let mut by_file = self.by_file.lock();
         let file = partition.opened.file;
         let position = by_file.get(&file).map(|kept| kept.feed.position());

@@ -17,7 +17,7 @@ use crate::topics::{LOOK_UPS_MAX, Partition};
 use crate::{Context, errors};
 
 const LATEST: i64 = -1;
-const EARLIEST: i64 = -2;
+pub const EARLIEST: i64 = -2;
 /// How far ahead of the cluster's clock a record's time may be, for a search of a large partition to find it.
 const CLOCK_SLACK: Duration = Duration::from_secs(3);
 /// A partition of up to this size is searched from its start, which is right whatever times its records have.
@@ -58,6 +58,11 @@ async fn answer(
     }
 }
 
+pub async fn start_of(context: &Context, partition: &Partition) -> Result<RecordNumber, ResponseError> {
+    let numbers = context.session.client.catalog_numbers_of(partition.opened.clone()).await;
+    numbers.map(log_start).map_err(|error| errors::for_topic(&error))
+}
+
 /// An offset and its record's time.
 async fn find(
     context: &Context,
@@ -70,7 +75,7 @@ async fn find(
     let untimed = |number| Some((number, NO_TIME));
     let found = match time_ms {
         LATEST => client.end_number_of(partition.opened).await.map(untimed),
-        EARLIEST => client.catalog_numbers_of(partition.opened).await.map(log_start).map(untimed),
+        EARLIEST => Ok(untimed(start_of(context, &partition).await?)),
         ..0 => return Err(ResponseError::UnsupportedVersion),
         _ => {
             let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
@@ -108,8 +113,10 @@ async fn search(
         for frame in frames {
             // A record from before the cluster stamped them has only its chunk's time.
             let takes_any = frame.stamp_us == 0 && frame.number >= by_stamp;
-            if let Some(found) = first_since(&frame, if takes_any { i64::MIN } else { time_ms }) {
-                return Ok(Some(found));
+            if let Some((number, found_ms)) = first_since(&frame, if takes_any { i64::MIN } else { time_ms })
+            {
+                // Java's client throws on an offset that comes with no time.
+                return Ok(Some((number, found_ms.max(time_ms))));
             }
         }
     }

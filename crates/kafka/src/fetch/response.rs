@@ -109,13 +109,17 @@ mod tests {
     use kafka_protocol::messages::FetchResponse;
     use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 
-    use super::super::batch::Batch;
+    use super::super::batch::Recipient;
     use super::*;
 
     #[test]
     fn each_version_has_the_bytes_that_the_library_would_write() {
-        let offsets = OffsetRange { base: 1000, end: 2000 };
-        let batches = || Vec::from_iter((5..9).map(|end| Batch::marker_before(RecordNumber(end))));
+        let offsets = OffsetRange { base: 1000, end: 2000, ..OffsetRange::default() };
+        let batches = || {
+            Vec::from_iter((5..9).filter_map(|end| {
+                Recipient { from: RecordNumber(0), version: 12 }.marker_before(RecordNumber(end))
+            }))
+        };
         let mut records = BytesMut::new();
         for batch in batches() {
             let rest = batch.put_header(&mut records, offsets);

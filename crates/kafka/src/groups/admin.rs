@@ -83,7 +83,7 @@ pub async fn describe(context: Context, mut request: DescribeGroupsRequest) -> D
     let view = View::of(&context).await;
     let mut response = DescribeGroupsResponse::default();
     for name in request.groups {
-        let described = async { describe_group(&GroupRef::new(&context, &name)?, view?).await }.await;
+        let described = async { describe_group(&GroupRef::open(&context, &name).await?, view?).await }.await;
         let described =
             described.unwrap_or_else(|error| DescribedGroup::default().with_error_code(error.code()));
         response.groups.push(described.with_group_id(name));
@@ -131,7 +131,7 @@ pub async fn delete(context: Context, request: DeleteGroupsRequest) -> DeleteGro
     let view = View::of(&context).await;
     let mut response = DeleteGroupsResponse::default();
     for name in request.groups_names {
-        let outcome = async { delete_group(&GroupRef::new(&context, &name)?, view?).await }.await;
+        let outcome = async { delete_group(&GroupRef::open(&context, &name).await?, view?).await }.await;
         response
             .results
             .push(DeletableGroupResult::default().with_group_id(name).with_error_code(error_code(&outcome)));
@@ -145,11 +145,18 @@ async fn delete_group(group: &GroupRef<'_>, view: View) -> Result<(), ResponseEr
     let offsets = list_offsets(group.context, Some(&group.key.name)).await?;
     if offsets.is_empty() {
         // A group whose members have just left without committing is known only here.
-        return group.update_existing(|_| Ok(())).or(Err(ResponseError::GroupIdNotFound));
+        let has_run = group.update(0, |group| Ok(group.membership.has_run()))?;
+        return has_run.then_some(()).ok_or(ResponseError::GroupIdNotFound);
+    }
+    let for_group = |error| {
+        if error == ResponseError::GroupSubscribedToTopic { ResponseError::NonEmptyGroup } else { error }
+    };
+    for offset in &offsets {
+        group.read_unused(&offset.topic, offset.file).await.map_err(for_group)?;
     }
     for offset in offsets {
         check_empty()?;
-        group.delete_offset(offset.file).await?;
+        group.delete_offset(&offset.topic, offset.file).await.map_err(for_group)?;
     }
     group.context.broker.groups.lock().remove(&group.key);
     Ok(())

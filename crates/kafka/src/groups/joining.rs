@@ -12,8 +12,10 @@ use kafka_protocol::messages::{
     HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
     LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
+use tokio::sync::oneshot;
 
-use super::membership::{Answer, Identity, Join, Joined, Membership, Profile, Ticket};
+use super::membership::{Answer, Identity, Join, Joined, Membership, Profile};
+use super::table::Group;
 use super::{GroupRef, error_code};
 use crate::Context;
 
@@ -23,12 +25,15 @@ const CLIENT_ID_BYTES_MAX: usize = 128;
 const PROFILE_BYTES_MAX: usize = 1 << 20;
 
 pub async fn join(context: Context, request: JoinGroupRequest) -> JoinGroupResponse {
-    let join = read_join(&context, &request);
+    let mut join = read_join(&context, &request);
     let answer = match join.profile.bytes() {
         bytes if bytes > PROFILE_BYTES_MAX => Answer::Refused(ResponseError::InvalidRequest),
         bytes => {
-            let join = |group: &mut Membership, ticket| group.handle_join(runtime::now(), join, ticket);
-            ask(&context, &request.group_id, bytes, join).await
+            let join = |group: &mut Group| {
+                join.new_id.extend(group.history_mark().map(|mark| format!("-{mark}")));
+                group.ask(|membership, ticket| membership.handle_join(runtime::now(), join, ticket))
+            };
+            ask(&context, &request.group_id, &request.member_id, bytes, join).await
         }
     };
     let refusal = |error: ResponseError| JoinGroupResponse::default().with_error_code(error.code());
@@ -94,8 +99,9 @@ pub async fn sync(context: Context, request: SyncGroupRequest) -> SyncGroupRespo
     let bytes = assignments.clone().map(|it| it.assignment.len()).sum();
     let assignments =
         assignments.map(|it| (it.member_id.to_string(), Bytes::copy_from_slice(&it.assignment))).collect();
-    let sync = |group: &mut Membership, ticket| group.handle_sync(runtime::now(), from, assignments, ticket);
-    match ask(&context, &request.group_id, bytes, sync).await {
+    let sync =
+        |group: &mut Group| group.ask(|it, ticket| it.handle_sync(runtime::now(), from, assignments, ticket));
+    match ask(&context, &request.group_id, from.member, bytes, sync).await {
         Answer::Assigned { protocol_type, protocol, assignment } => SyncGroupResponse::default()
             .with_protocol_type(Some(protocol_type.into()))
             .with_protocol_name(Some(protocol.into()))
@@ -105,17 +111,23 @@ pub async fn sync(context: Context, request: SyncGroupRequest) -> SyncGroupRespo
     }
 }
 
-/// Makes a request of a group, and waits for the answer.
+/// Makes a request of a group, and waits for the answer. No member gets an assignment that the next gateway wouldn't know (K6).
 async fn ask(
     context: &Context,
     name: &str,
+    member: &str,
     growth: usize,
-    request: impl FnOnce(&mut Membership, Ticket) -> Result<(), ResponseError>,
+    request: impl FnOnce(&mut Group) -> Result<oneshot::Receiver<Answer>, ResponseError>,
 ) -> Answer {
-    match GroupRef::new(context, name).and_then(|it| it.update(growth, |group| group.ask(request))) {
-        Ok(answer) => answer.await.unwrap_or(Answer::Refused(ResponseError::NotCoordinator)),
-        Err(error) => Answer::Refused(error),
-    }
+    let asking = async {
+        let group = GroupRef::open_as(context, name, member).await?;
+        let answer = group.update(growth, request)?.await.or(Err(ResponseError::NotCoordinator))?;
+        if matches!(answer, Answer::Assigned { .. }) {
+            group.until_saved().await?;
+        }
+        Ok(answer)
+    };
+    asking.await.unwrap_or_else(Answer::Refused)
 }
 
 pub async fn heartbeat(context: Context, request: HeartbeatRequest) -> HeartbeatResponse {
@@ -124,14 +136,15 @@ pub async fn heartbeat(context: Context, request: HeartbeatRequest) -> Heartbeat
         instance: request.group_instance_id.as_deref(),
         generation: request.generation_id,
     };
-    let outcome = GroupRef::new(&context, &request.group_id)
+    let outcome = GroupRef::open_as(&context, &request.group_id, from.member)
+        .await
         .and_then(|it| it.update_existing(|group| group.membership.handle_heartbeat(runtime::now(), from)));
     HeartbeatResponse::default().with_error_code(error_code(&outcome))
 }
 
 pub async fn leave(context: Context, request: LeaveGroupRequest) -> LeaveGroupResponse {
     let response = LeaveGroupResponse::default();
-    let group = match GroupRef::new(&context, &request.group_id) {
+    let group = match GroupRef::open(&context, &request.group_id).await {
         Ok(group) => group,
         Err(error) => return response.with_error_code(error.code()),
     };
@@ -140,7 +153,9 @@ pub async fn leave(context: Context, request: LeaveGroupRequest) -> LeaveGroupRe
         error_code(&group.update_existing(|group| group.change(leave)))
     };
     if context.version < 3 {
-        return response.with_error_code(leave(&request.member_id, None));
+        let response = response.with_error_code(leave(&request.member_id, None));
+        _ = group.until_saved().await;
+        return response;
     }
     let members = request.members.into_iter().map(|it| {
         MemberResponse::default()
@@ -148,5 +163,8 @@ pub async fn leave(context: Context, request: LeaveGroupRequest) -> LeaveGroupRe
             .with_member_id(it.member_id)
             .with_group_instance_id(it.group_instance_id)
     });
-    response.with_members(members.collect())
+    let response = response.with_members(members.collect());
+    // If this fails, the next gateway waits for the members' sessions to expire.
+    _ = group.until_saved().await;
+    response
 }

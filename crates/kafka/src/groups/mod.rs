@@ -1,11 +1,12 @@
 //! Consumer groups. A group's [`membership`] lives in the memory of one gateway, which is chosen by a hash of the group's
-//! name, and its members join again if that gateway goes. Its [`offsets`] are consumers in the catalog (T11).
+//! name, and which [`store`]s it for the next. Its [`offsets`] are consumers in the catalog (T11).
 
 mod admin;
 mod joining;
 mod membership;
 mod offset_requests;
 mod offsets;
+mod store;
 mod table;
 
 use std::sync::{Arc, Weak};
@@ -20,7 +21,9 @@ use protocol::messages::consumers::ConsumerName;
 
 pub use self::admin::{delete, describe, list};
 pub use self::joining::{heartbeat, join, leave, sync};
+use self::membership::Membership;
 pub use self::offset_requests::{commit_offsets, delete_offsets, fetch_offsets};
+use self::store::Store;
 use self::table::{Group, GroupKey, Table};
 use crate::api::Hangup;
 use crate::{Broker, Context};
@@ -48,7 +51,7 @@ fn tenure_for(broker: &Broker, name: &ConsumerName) -> Option<u64> {
     registry.tenure().filter(|_| *registry.gateways().for_group(name.as_str()) == registry.own)
 }
 
-/// Closes a connection from before a lapse, if it asks to change offsets with no member's id to fence it. The request may have
+/// Closes a connection from before a lapse, if it asks to change offsets and nothing else fences it. The request may have
 /// waited in the network while its client went on through another gateway. A client that still wants it connects again.
 pub fn check_connection(context: &Context) -> Result<(), Hangup> {
     let is_current = context.connected_in_tenure == context.broker.registry.latest_tenure();
@@ -66,10 +69,36 @@ struct GroupRef<'a> {
 }
 
 impl<'a> GroupRef<'a> {
-    fn new(context: &'a Context, name: &str) -> Result<Self, ResponseError> {
+    /// Reads the group from the catalog, unless this gateway has it.
+    async fn open(context: &'a Context, name: &str) -> Result<Self, ResponseError> {
         let name = name.parse().map_err(|_| ResponseError::InvalidGroupId)?;
         let tenure = tenure_for(&context.broker, &name).ok_or(ResponseError::NotCoordinator)?;
-        Ok(Self { context, key: GroupKey { name, token: context.session.token }, tenure })
+        let this = Self { context, key: GroupKey { name, token: context.session.token }, tenure };
+        if this.update_existing(|_| Ok(())).is_err() {
+            let (store, roster) = Store::open(context, &this.key.name).await?;
+            let inherited = Membership::from_roster(runtime::now(), &roster);
+            let bytes = inherited.as_ref().map_or(0, Membership::bytes);
+            let mut table = context.broker.groups.lock();
+            table.admit(runtime::now(), &this.key, this.tenure()?, bytes)?.handle_loaded(store, inherited);
+        }
+        Ok(this)
+    }
+
+    async fn open_as(context: &'a Context, name: &str, member: &str) -> Result<Self, ResponseError> {
+        let this = Self::open(context, name).await?;
+        this.update(0, |group| {
+            group.handle_presented(member);
+            Ok(())
+        })?;
+        Ok(this)
+    }
+
+    /// Returns once the catalog has the group's latest roster.
+    async fn until_saved(&self) -> Result<(), ResponseError> {
+        self.update(0, |group| {
+            group.store.as_ref().map(Store::until_saved).ok_or(ResponseError::NotCoordinator)
+        })?
+        .await
     }
 
     fn tenure(&self) -> Result<u64, ResponseError> {
@@ -77,14 +106,15 @@ impl<'a> GroupRef<'a> {
         present.filter(|it| *it == self.tenure).ok_or(ResponseError::NotCoordinator)
     }
 
-    /// Acts on the group, which is made if need be, and may grow by `growth` bytes.
+    /// Acts on the group, which may grow by `growth` bytes.
     fn update<T>(
         &self,
         growth: usize,
         act: impl FnOnce(&mut Group) -> Result<T, ResponseError>,
     ) -> Result<T, ResponseError> {
         let mut table = self.context.broker.groups.lock();
-        act(table.admit(runtime::now(), &self.key, self.tenure()?, growth)?)
+        table.find(&self.key, self.tenure()?).ok_or(ResponseError::NotCoordinator)?;
+        act(table.admit(runtime::now(), &self.key, self.tenure, growth)?)
     }
 
     /// Acts on the group for one of its members, so it must exist.

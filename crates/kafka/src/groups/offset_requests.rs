@@ -1,8 +1,7 @@
 //! OffsetCommit, OffsetFetch and OffsetDelete, which do the same thing to each of many partitions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
@@ -16,18 +15,18 @@ use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponsePartition, OffsetFetchResponseTopic,
 };
 use kafka_protocol::messages::{
-    ConsumerProtocolSubscription, OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest,
-    OffsetDeleteResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
+    OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse, OffsetFetchRequest,
+    OffsetFetchResponse, TopicName,
 };
-use kafka_protocol::protocol::StrBytes;
 use protocol::FileId;
 use protocol::messages::consumers::METADATA_BYTES_MAX;
 
-use super::membership::Identity;
+use super::membership::{Identity, Member};
 use super::offsets::{for_coordinator, list_offsets};
 use super::{GroupRef, check_connection, error_code};
+use crate::Context;
 use crate::api::{Call, Hangup, Reply};
-use crate::{Context, wire};
+use crate::fetch::offsets::{EARLIEST, start_of};
 
 /// How many partitions of one request are with the leader at once. Commits that wait together share a log entry.
 const PARTITIONS_AT_ONCE: usize = 32;
@@ -60,20 +59,22 @@ async fn file_of(context: &Context, topic: &str, partition: i32) -> Result<FileI
 
 pub fn commit_offsets(mut call: Call) -> Result<Reply, Hangup> {
     let request: OffsetCommitRequest = call.decode()?;
-    if request.generation_id_or_member_epoch < 0 {
-        check_connection(&call.context)?;
-    }
     let response = commit_all(call.context.clone(), request);
-    Ok(call.reply(response))
+    Ok(call.reply_if_any(async { response.await.map(Some) }))
 }
 
-async fn commit_all(context: Context, request: OffsetCommitRequest) -> OffsetCommitResponse {
+async fn commit_all(context: Context, request: OffsetCommitRequest) -> Result<OffsetCommitResponse, Hangup> {
     let from = Identity {
         member: &request.member_id,
         instance: request.group_instance_id.as_deref(),
         generation: request.generation_id_or_member_epoch,
     };
-    let group = &GroupRef::new(&context, &request.group_id);
+    let group = &GroupRef::open_as(&context, &request.group_id, from.member).await;
+    let is_member =
+        |group: &GroupRef| group.update_existing(|it| Ok(it.membership.members().contains_key(from.member)));
+    if from.generation < 0 || group.as_ref().is_ok_and(|it| is_member(it) == Ok(true)) {
+        check_connection(&context)?;
+    }
     let topics = request.topics.into_iter().map(|it| (it.name, it.partitions)).collect();
     let topics = for_each_partition(topics, |topic, partition: OffsetCommitRequestPartition| async move {
         let outcome = match group {
@@ -86,7 +87,7 @@ async fn commit_all(context: Context, request: OffsetCommitRequest) -> OffsetCom
     });
     let topic =
         |(name, partitions)| OffsetCommitResponseTopic::default().with_name(name).with_partitions(partitions);
-    OffsetCommitResponse::default().with_topics(topics.await.into_iter().map(topic).collect())
+    Ok(OffsetCommitResponse::default().with_topics(topics.await.into_iter().map(topic).collect()))
 }
 
 async fn commit(
@@ -100,14 +101,17 @@ async fn commit(
         return Err(ResponseError::OffsetMetadataTooLarge);
     }
     let offset = partition.committed_offset;
-    if offset < 0 {
-        return Err(ResponseError::OffsetOutOfRange);
-    }
     let found = group.context.session.topics.partition_at(topic, partition.partition_index, offset).await;
     let found = found.map_err(for_coordinator)?;
     let file = found.opened.file;
-    // A member that is still in an earlier file of this name has read nothing of this one.
-    let place = found.offsets.number_at(offset).unwrap_or_default();
+    let place = match found.offsets.number_at(offset) {
+        // A member that is still in an earlier file of this name has read nothing of this one.
+        None if offset >= 0 || offset == EARLIEST => {
+            Some(start_of(group.context, &found).await.map_err(for_coordinator)?)
+        }
+        // Kafka stores any other negative offset, and clients read it back as none.
+        place => place,
+    };
     match group.commit_offset(from, file, place, metadata).await {
         // If that was a fence, a member now learns that it is unknown, and anybody else opens the consumer again.
         Err(ResponseError::CoordinatorLoadInProgress | ResponseError::UnknownMemberId) => {
@@ -118,7 +122,7 @@ async fn commit(
 }
 
 pub async fn fetch_offsets(context: Context, request: OffsetFetchRequest) -> OffsetFetchResponse {
-    let group = &GroupRef::new(&context, &request.group_id);
+    let group = &GroupRef::open(&context, &request.group_id).await;
     let topics = match request.topics {
         Some(topics) => topics.into_iter().map(|it| (it.name, it.partition_indexes)).collect(),
         None => match committed_partitions(group).await {
@@ -164,11 +168,9 @@ async fn fetch(
     let fetching = async {
         let found =
             group.context.session.topics.partition(topic, partition).await.map_err(for_coordinator)?;
-        let state = group.fetch_offset(found.opened.file).await?;
-        if state.is_none()
-            && subscribed_topics(group).is_ok_and(|all| all.iter().any(|it| it.as_str() == topic))
-        {
-            group.begin_if_empty(found.opened).await?;
+        let mut state = group.fetch_offset(found.opened.file).await?;
+        if state.is_none() && is_subscribed(group, topic)? {
+            state = group.begin(found.opened).await?;
         }
         // A trimmed wide file begins with scattered records below Kafka's log start, where a fetch would be out of range.
         Ok(state.map(|it| (found.offsets.offset_of(it.place.max(it.known_trim.below)), it.metadata)))
@@ -193,10 +195,8 @@ fn write_offset(
 }
 
 pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> OffsetDeleteResponse {
-    let found =
-        GroupRef::new(&context, &request.group_id).and_then(|group| Ok((subscribed_topics(&group)?, group)));
-    let (subscribed, group) = match &found {
-        Ok(found) => found,
+    let group = &match GroupRef::open(&context, &request.group_id).await {
+        Ok(group) => group,
         Err(error) => return OffsetDeleteResponse::default().with_error_code(error.code()),
     };
     let topics = request
@@ -206,8 +206,7 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
         .collect();
     let topics = for_each_partition(topics, |topic, index| async move {
         let outcome = match file_of(group.context, &topic, index).await {
-            Ok(_) if subscribed.contains(&topic.0) => Err(ResponseError::GroupSubscribedToTopic),
-            Ok(file) => group.delete_offset(file).await,
+            Ok(file) => group.delete_offset(&topic, file).await,
             Err(error) => Err(error),
         };
         OffsetDeleteResponsePartition::default()
@@ -219,19 +218,9 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
     OffsetDeleteResponse::default().with_topics(topics.await.into_iter().map(topic).collect())
 }
 
-fn subscribed_topics(group: &GroupRef) -> Result<BTreeSet<StrBytes>, ResponseError> {
-    let subscriptions = group.update(0, |group| {
-        let members = group.membership.members().values();
-        Ok(Vec::from_iter(members.filter_map(|it| Some(it.profile.protocols.first()?.1.clone()))))
-    })?;
-    // Each version of a subscription begins with the fields of version 0.
-    let topics_in = |mut subscription: Bytes| {
-        subscription.try_get_i16().ok()?;
-        Some(wire::decode::<ConsumerProtocolSubscription>(&mut subscription, 0).ok()?.0.topics)
+fn is_subscribed(group: &GroupRef, topic: &str) -> Result<bool, ResponseError> {
+    let wants = |member: &Member| {
+        member.profile.topics().is_some_and(|all| all.iter().any(|it| it.as_str() == topic))
     };
-    let mut topics = BTreeSet::new();
-    for subscription in subscriptions {
-        topics.extend(topics_in(subscription).ok_or(ResponseError::NonEmptyGroup)?);
-    }
-    Ok(topics)
+    group.update(0, |group| Ok(group.membership.members().values().any(wants)))
 }

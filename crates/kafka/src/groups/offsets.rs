@@ -2,7 +2,7 @@
 //!
 //! A gateway opens that consumer before it first tells a member where to begin, which fences any gateway that had the group
 //! before. It opens one only under the epoch that it read while it was still the group's coordinator. So a gateway that was
-//! paused can't undo what its successor has committed. A gateway that finds itself fenced forgets the group, and the members
+//! paused can't undo what its successor has committed. A gateway that finds itself fenced expels the members, who
 //! join again and resume from the offsets in the catalog.
 
 use std::sync::Arc;
@@ -51,6 +51,9 @@ impl GroupRef<'_> {
         let stored = self.read(file).await?;
         match (&*open, &stored) {
             (None, None) => Ok(None),
+            (None, Some(state)) if self.was_moved_meanwhile(state) => {
+                Err(self.failed(file, &slot, &Error::Fenced))
+            }
             (None, Some(_)) => {
                 self.update_existing(|group| check_slot(group, file, &slot))
                     .or(Err(ResponseError::NotCoordinator))?;
@@ -65,32 +68,40 @@ impl GroupRef<'_> {
         }
     }
 
-    /// Stores the start of an empty partition as the offset of a group that has none there. Every reset policy begins at that
-    /// place, and clients commit nothing until they get a record, so one that had to join again would skip to a later end.
-    pub async fn begin_if_empty(&self, opened: Opened) -> Result<(), ResponseError> {
+    /// Stores a partition's start as the offset of a group that has none there, in two cases. If the partition is empty, every
+    /// reset policy begins there, and a member that had to join again would skip to a later end. If the group's offset may have
+    /// been lost, only the start skips nothing, so it is also returned, to be given in place of "no offset".
+    pub async fn begin(&self, opened: Opened) -> Result<Option<ConsumerState>, ResponseError> {
         let file = opened.file;
         let numbers = self.context.session.client.catalog_numbers_of(opened).await;
         let numbers = numbers.map_err(|error| for_group(&error))?;
-        if log_start(numbers) < numbers.next {
-            return Ok(());
+        let may_be_lost = self.update(0, |group| Ok(group.predates_loss))?;
+        if log_start(numbers) < numbers.next && !may_be_lost {
+            return Ok(None);
         }
         let slot = self.slot(file)?;
         let mut open = slot.lock().await;
-        let change = ConsumerChange::OpenForGroup { place: Some(numbers.next), has_members: true };
+        let change = ConsumerChange::OpenForGroup {
+            place: Some(log_start(numbers).min(numbers.next)),
+            has_members: true,
+        };
         match self.change(file, None, change).await {
-            Ok(made) => *open = made.as_ref().map(OpenConsumer::new),
+            Ok(made) => {
+                *open = made.as_ref().map(OpenConsumer::new);
+                Ok(made.filter(|_| may_be_lost))
+            }
             // A token with no room for the consumer may still read, and learns of that when it commits.
-            Err(Error::Invalid(_)) => {}
-            Err(error) => return Err(for_group(&error)),
+            Err(Error::Invalid(_)) if !may_be_lost => Ok(None),
+            Err(error) => Err(for_group(&error)),
         }
-        Ok(())
     }
 
+    /// With no `place`, the group is left with no offset.
     pub async fn commit_offset(
         &self,
         from: Identity<'_>,
         file: FileId,
-        place: RecordNumber,
+        place: Option<RecordNumber>,
         metadata: &str,
     ) -> Result<(), ResponseError> {
         let slot = self.slot(file)?;
@@ -101,21 +112,28 @@ impl GroupRef<'_> {
             check_slot(group, file, &slot).map(|()| has_members(group))
         };
         self.update_existing(check)?;
-        if open.as_ref().is_none_or(|it| place < it.highest) {
+        if open.as_ref().is_none_or(|it| place < Some(it.highest)) {
             // If this is cancelled or its outcome is unknown, so is the epoch.
             let ours = open.take().map(|it| it.handle);
             let stored = self.read(file).await?;
             let has_members = self.update_existing(check)?;
-            if has_members && ours.is_some() && ours != stored.as_ref().map(|it| it.handle) {
+            let was_moved = match ours {
+                Some(_) => ours != stored.as_ref().map(|it| it.handle),
+                None => stored.as_ref().is_some_and(|it| self.was_moved_meanwhile(it)),
+            };
+            if has_members && was_moved {
                 return Err(failed(Error::Fenced));
             }
-            let change = ConsumerChange::OpenForGroup { place: Some(place), has_members };
+            if place.is_none() {
+                return self.remove(file, stored).await.map_err(failed);
+            }
+            let change = ConsumerChange::OpenForGroup { place, has_members };
             *open = self.change(file, stored, change).await.map_err(failed)?.as_ref().map(OpenConsumer::new);
             if metadata.is_empty() {
                 return Ok(());
             }
         }
-        let open = open.as_mut().ok_or(ResponseError::UnknownServerError)?;
+        let (open, place) = open.as_mut().zip(place).ok_or(ResponseError::UnknownServerError)?;
         open.highest = place;
         let metadata = metadata.to_owned();
         let commit =
@@ -123,12 +141,44 @@ impl GroupRef<'_> {
         self.context.session.client.call(&commit).await.map_err(failed)
     }
 
-    pub async fn delete_offset(&self, file: FileId) -> Result<(), ResponseError> {
+    pub async fn delete_offset(&self, topic: &TopicName, file: FileId) -> Result<(), ResponseError> {
         let slot = self.slot(file)?;
         let mut open = slot.lock().await;
+        let stored = self.read_unused(topic, file).await?;
+        self.update_existing(|group| check_slot(group, file, &slot))?;
         *open = None;
-        let Some(stored) = self.read(file).await? else { return Ok(()) };
-        self.change(file, Some(stored), ConsumerChange::Remove).await.map(drop).map_err(|it| for_group(&it))
+        self.remove(file, stored).await.map_err(|it| for_group(&it))
+    }
+
+    /// The consumer, unless its topic is wanted by members of the caller's token, or of the token that owns it.
+    pub async fn read_unused(
+        &self,
+        topic: &TopicName,
+        file: FileId,
+    ) -> Result<Option<ConsumerState>, ResponseError> {
+        let stored = self.read(file).await?;
+        // Below level 2 the owner isn't told.
+        let may_own = |token| stored.as_ref().is_some_and(|it| it.owner.is_none() || *it.owner == token);
+        let table = self.context.broker.groups.lock();
+        let groups = table.named(&self.key.name).filter(|(key, _)| **key == self.key || may_own(key.token));
+        for member in groups.flat_map(|(_, membership)| membership.members().values()) {
+            if member.profile.topics().ok_or(ResponseError::NonEmptyGroup)?.contains(&topic.0) {
+                return Err(ResponseError::GroupSubscribedToTopic);
+            }
+        }
+        Ok(stored)
+    }
+
+    async fn remove(&self, file: FileId, stored: Option<ConsumerState>) -> Result<(), Error> {
+        if stored.is_some() {
+            self.change(file, stored, ConsumerChange::Remove).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether somebody has moved a consumer since an earlier gateway gave this group's members their places.
+    fn was_moved_meanwhile(&self, stored: &ConsumerState) -> bool {
+        !*stored.is_with_members && self.update_existing(|group| Ok(group.is_inherited)) == Ok(true)
     }
 
     fn slot(&self, file: FileId) -> Result<Arc<Slot>, ResponseError> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use protocol::messages::consumers::ConsumerName;
 use protocol::{FileId, TokenId};
@@ -12,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::membership::{Answer, Identity, Membership, Ticket};
 use super::offsets::Slot;
+use super::store::Store;
 
 const BYTES_MAX: usize = 256 << 20;
 const GROUP_OVERHEAD_BYTES: usize = 4096;
@@ -44,6 +46,12 @@ pub struct Group {
     used: Instant,
     /// Until then, members that a fence has expelled may still be running.
     expelled_until: Instant,
+    /// It is `None` until the stored roster has been read.
+    pub store: Option<Store>,
+    /// Its members came from the roster, and so got their places from another gateway.
+    pub is_inherited: bool,
+    /// It was running in a history that has been lost, so it may have had offsets that the catalog lacks.
+    pub predates_loss: bool,
 }
 
 impl Table {
@@ -63,13 +71,14 @@ impl Table {
     }
 
     pub fn find(&mut self, key: &GroupKey, tenure: u64) -> Option<&mut Group> {
-        if self.groups.get(key)?.tenure != tenure {
+        let group = self.groups.get(key)?;
+        if group.tenure != tenure || group.store.as_ref().is_some_and(Store::has_failed) {
             self.remove(key);
         }
         self.groups.get_mut(key)
     }
 
-    /// Forgets a group. Its members find that they are unknown, and join again.
+    /// Forgets a group. It is read from the catalog when it is next wanted.
     pub fn remove(&mut self, key: &GroupKey) {
         self.groups.remove(key);
     }
@@ -79,7 +88,13 @@ impl Table {
         let Some(group) = self.groups.get_mut(key) else { return };
         let expiries = group.membership.members().values().map(|it| now + it.profile.session_timeout);
         let expelled_until = expiries.fold(group.expelled_until, Instant::max);
-        *group = Group { expelled_until, ..Group::new(now, group.tenure) };
+        let store = group.store.take().inspect(|store| store.save(Bytes::new()));
+        *group = Group {
+            expelled_until,
+            store,
+            predates_loss: group.predates_loss,
+            ..Group::new(now, group.tenure)
+        };
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&GroupKey, &Membership)> {
@@ -112,7 +127,7 @@ impl Table {
         let held = self.bytes_by_token.entry(token).or_default();
         let kept_free = if token.is_some() { *held + growth } else { 0 };
         if growth > 0 && self.bytes + growth + kept_free > BYTES_MAX {
-            return Err(ResponseError::CoordinatorLoadInProgress);
+            return Err(ResponseError::CoordinatorNotAvailable);
         }
         *held += growth;
         self.bytes += growth;
@@ -130,7 +145,30 @@ impl Group {
             last_ticket: Ticket::default(),
             used: now,
             expelled_until: Instant::BOOT,
+            store: None,
+            is_inherited: false,
+            predates_loss: false,
         }
+    }
+
+    /// Takes what the catalog has of the group, unless another request got there first.
+    pub fn handle_loaded(&mut self, store: Store, inherited: Option<Membership>) {
+        if self.store.is_none() {
+            self.store = Some(store);
+            self.is_inherited = inherited.is_some();
+            self.membership = inherited.unwrap_or_default();
+        }
+    }
+
+    /// It ends the id of each new member, which thereby shows the history that it joined in.
+    pub fn history_mark(&self) -> Option<u64> {
+        self.store.as_ref()?.history_mark
+    }
+
+    /// Notes the id that a client presents, whether or not it is a member.
+    pub fn handle_presented(&mut self, member: &str) {
+        let mark = member.rsplit_once('-').and_then(|(_, mark)| mark.parse().ok());
+        self.predates_loss |= mark.is_some() && mark < self.history_mark();
     }
 
     /// Gives the membership an event, and delivers the answers that come of it.
@@ -140,7 +178,11 @@ impl Group {
         if was_empty && !self.membership.members().is_empty() {
             // A first member begins from whatever the catalog has, so no earlier move fences it.
             self.slots.clear();
+            self.is_inherited = false;
             self.expelled_until = Instant::BOOT;
+        }
+        if let Some((roster, store)) = self.membership.poll_roster().zip(self.store.as_ref()) {
+            store.save(roster);
         }
         while let Some((ticket, answer)) = self.membership.poll_answer() {
             _ = self.waiters.remove(&ticket).expect("each request is answered once").send(answer);
@@ -189,7 +231,11 @@ mod tests {
         let count = (0..).take_while(|name| table.admit(now, &key(*name, 1), 0, 0).is_ok()).count();
         assert_eq!(count, BYTES_MAX / 2 / GROUP_OVERHEAD_BYTES);
         table.handle_timeout(now, |_| Some(0));
-        assert!(table.admit(now, &key(count, 1), 0, 0).is_err());
+        // Java's client doesn't retry COORDINATOR_LOAD_IN_PROGRESS from SyncGroup.
+        assert_eq!(
+            table.admit(now, &key(count, 1), 0, 0).err(),
+            Some(ResponseError::CoordinatorNotAvailable)
+        );
         assert!(table.admit(now, &key(0, 1), 0, 0).is_ok(), "a group that doesn't grow is still served");
         assert!(table.admit(now, &key(0, 2), 0, 1 << 20).is_ok());
 

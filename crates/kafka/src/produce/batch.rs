@@ -1,10 +1,11 @@
 //! Checking a producer's record batch, and turning it into a pack without decoding its records into anything else.
 
 use bytes::{Buf, Bytes};
+use client::StoredFrame;
 use kafka_protocol::ResponseError;
 use protocol::ChunkSize;
 use protocol::frame::{Codec, MAX_PACK_RECORDS, Pack, crc};
-use protocol::pack::{self, BadPack, MAX_UNPACKED_BYTES, Times};
+use protocol::pack::{self, BadPack, MAX_UNPACKED_BYTES, PackedRecord, Times};
 
 use super::{Failure, no_transactions};
 
@@ -22,6 +23,9 @@ pub struct Batch {
     pub producer: Option<(ProducerId, Claim)>,
     pub pack: Pack,
     pub payload: Bytes,
+    /// That of the payload.
+    pub checksum: u32,
+    pub needs_level_2: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,7 +72,18 @@ impl Batch {
         }
         // Some producers leave the latest time out, and Kafka works it out too.
         let times = Times { max_ms: contents.latest_time_ms.unwrap_or(times.max_ms), ..times };
-        Ok(Self { producer, pack, payload: pack::payload_of(records, Some(times), rest) })
+        let payload = pack::payload_of(records, Some(times), rest);
+        Ok(Self { producer, pack, checksum: crc(&payload), payload, needs_level_2: contents.needs_level_2 })
+    }
+
+    /// Whether a stored frame has the same keys, values and headers, whatever its times and compression.
+    pub(super) fn has_records_of(&self, frame: StoredFrame) -> bool {
+        let theirs = frame.pack.and_then(|pack| pack::unpack(pack, frame.payload).ok());
+        let both = pack::unpack(self.pack, self.payload.clone()).ok().zip(theirs);
+        both.is_some_and(|(ours, theirs)| {
+            let untimed = |record| PackedRecord { time_ms: None, ..record };
+            ours.records().map(untimed).eq(theirs.records().map(untimed))
+        })
     }
 }
 
@@ -122,10 +137,11 @@ fn codec_of(attributes: i16) -> Result<Codec, Failure> {
 
 fn failure_for(error: BadPack) -> Failure {
     match error {
-        BadPack::Compression => invalid(&format!(
-            "the batch can't be decompressed, or is over {} MiB once it is",
-            MAX_UNPACKED_BYTES >> 20
-        )),
+        // Java's client splits a batch on this error alone.
+        BadPack::TooLarge => {
+            too_large(format!("the batch is over {} MiB uncompressed", MAX_UNPACKED_BYTES >> 20))
+        }
+        BadPack::Compression => invalid("the batch can't be decompressed"),
         _ => invalid("the batch's records are malformed, or their offsets aren't consecutive"),
     }
 }

@@ -10,6 +10,7 @@ mod sequences;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use client::Opened;
@@ -19,6 +20,7 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
 };
 use parking_lot::Mutex;
+use protocol::level::{Feature, not_finalized};
 use protocol::messages::topics::OffsetRange;
 use protocol::{RecordNumber, TokenId};
 use rpc::MemoryBudget;
@@ -170,8 +172,22 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 let Partition { opened: file, offsets, .. } =
                     context.session.topics.partition(&topic.name, partition.index).await?;
                 let batch = Batch::parse(partition.records.as_deref().unwrap_or_default(), file.chunk_size)?;
+                if batch.needs_level_2
+                    && !context.session.topics.cluster_has(Feature::BinaryHeaderNames).await?
+                {
+                    return Err(Failure::new(
+                        ResponseError::InvalidRecord,
+                        not_finalized(Feature::BinaryHeaderNames).to_string(),
+                    ));
+                }
                 let (answer, outcome) = oneshot::channel();
-                let submission = Submission { batch, deadline, answer, _memory: memory.clone() };
+                let submission = Submission {
+                    batch,
+                    deadline,
+                    answer,
+                    follows_failure: context.has_failed_batch.clone(),
+                    _memory: memory.clone(),
+                };
                 let binding = Binding {
                     file: file.file,
                     topic: name.clone(),
@@ -184,7 +200,8 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                     .submit(&context, file, binding, submission)
                     .map(|()| (outcome, offsets))
             };
-            outcomes.push((partition.index, submitting.await));
+            let submitted = submitting.await.inspect_err(|_| context.has_failed_batch.store(true, Relaxed));
+            outcomes.push((partition.index, submitted));
         }
         topics.push((name, outcomes));
     }

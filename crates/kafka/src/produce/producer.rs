@@ -6,13 +6,15 @@
 use std::collections::VecDeque;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter};
+use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter, ReadOptions, Start};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
 use protocol::level::Added;
-use protocol::messages::kafka_batches::{FindBatches, NumberedBatch};
+use protocol::messages::kafka_batches::{FindBatches, LATEST_BATCHES, NumberedBatch};
 use protocol::{RecordNumber, Sequence, WriterId};
 use runtime::{Backoff, Instant};
 use tokio::sync::{mpsc, oneshot};
@@ -34,6 +36,8 @@ pub struct Submission {
     pub batch: Batch,
     pub deadline: Instant,
     pub answer: oneshot::Sender<Outcome>,
+    /// Its connection's [`has_failed_batch`](crate::Context::has_failed_batch).
+    pub follows_failure: Arc<AtomicBool>,
     /// The batch may be appended even if its connection closes, and takes memory until then.
     pub _memory: RequestMemory,
 }
@@ -45,6 +49,8 @@ struct Unanswered {
     was_looked_up: bool,
     /// It has gone to a primary, and so may be stored.
     was_sent: bool,
+    /// It was deferred, and has come again with no earlier batch ahead of it. Clients resend from the oldest that they await.
+    is_oldest: bool,
 }
 
 struct Session {
@@ -67,8 +73,8 @@ pub struct Producer {
     own_claim: Option<Claim>,
     sequences: Sequences,
     unanswered: VecDeque<Unanswered>,
-    /// The oldest batch that was given up on, until the client sends it again or a later one is committed.
-    given_up: Option<Claim>,
+    /// The latest batches that were sent back for leaving a gap, each until it or an earlier one comes.
+    deferred: VecDeque<Claim>,
     session: Option<Session>,
     /// How many sessions have been attempted since a batch was last answered.
     attempts: u32,
@@ -91,7 +97,7 @@ impl Producer {
             own_claim: id.is_none().then(Claim::default),
             sequences: Sequences::default(),
             unanswered: VecDeque::new(),
-            given_up: None,
+            deferred: VecDeque::new(),
             session: None,
             attempts: 0,
         }
@@ -121,8 +127,15 @@ impl Producer {
         let claim =
             producer.map(|(_, claim)| claim).or(self.own_claim).expect("a task has one kind of client");
         self.own_claim = self.own_claim.map(|claim| claim.after(pack.records));
-        self.given_up.take_if(|given_up| *given_up == claim || given_up.epoch < claim.epoch);
-        self.unanswered.push_back(Unanswered { submission, claim, was_looked_up: false, was_sent: false });
+        let is_oldest = self.deferred.contains(&claim);
+        self.deferred.retain(|it| self.sequences.extend(*it) < self.sequences.extend(claim));
+        self.unanswered.push_back(Unanswered {
+            submission,
+            claim,
+            was_looked_up: false,
+            was_sent: false,
+            is_oldest,
+        });
     }
 
     /// K3: appends or answers each batch that isn't in flight, as far as that can be done without waiting.
@@ -133,10 +146,12 @@ impl Producer {
             let Submission { batch, deadline, answer, .. } = &next.submission;
             let sequence = self.sequences.extend(next.claim);
             let is_abandoned = self.own_claim.is_none() && answer.is_closed();
-            match self.sequences.judge(sequence, batch.pack.records) {
+            match self.sequences.judge(sequence, batch.pack.records, batch.checksum) {
                 // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted. If
                 // not, that client will send it again.
-                Verdict::Next | Verdict::NewEpoch if is_abandoned && self.sequences.may_have_forgotten() => {
+                Verdict::Next | Verdict::NewEpoch | Verdict::AfterUnknown
+                    if is_abandoned && self.sequences.may_have_forgotten() =>
+                {
                     if !session.in_flight.is_empty() {
                         return;
                     }
@@ -151,7 +166,17 @@ impl Producer {
                     self.answer_oldest(Ok(number));
                     continue;
                 }
-                Verdict::Refused(_) if !next.was_looked_up => return self.session = None,
+                _ if !next.was_looked_up => return self.session = None,
+                Verdict::AfterUnknown if next.is_oldest || self.own_claim.is_some() => session.writer = None,
+                Verdict::AfterUnknown => {
+                    self.defer_oldest();
+                    continue;
+                }
+                Verdict::Differs(_) => {
+                    let message = "other records are stored under the batch's sequence numbers";
+                    self.answer_oldest(Err(Failure::new(ResponseError::OutOfOrderSequenceNumber, message)));
+                    continue;
+                }
                 Verdict::Refused(error) => {
                     self.refuse_oldest(error);
                     continue;
@@ -168,9 +193,11 @@ impl Producer {
 
     fn handle_outcome(&mut self, sequence: Sequence, outcome: Result<Option<RecordNumber>, Error>) {
         let Ok(number) = outcome else { return self.session = None };
-        let records = self.unanswered[0].submission.batch.pack.records;
-        self.sequences.handle_committed(NumberedBatch { sequence, records, number });
-        self.given_up = None;
+        let Batch { pack, checksum, .. } = self.unanswered[0].submission.batch;
+        let checksum = Some(checksum).into();
+        self.sequences.handle_committed(NumberedBatch { sequence, records: pack.records, number, checksum });
+        // Its file may have been removed, and a batch that is never sent can be refused with no doubt.
+        self.session.take_if(|session| number.is_none() && session.in_flight.is_empty());
         self.answer_oldest(Ok(number));
     }
 
@@ -217,13 +244,8 @@ impl Producer {
         // K5: a rename that this doesn't show will end the lease before it returns.
         let binding = self.topics.rebind(&self.binding).await?;
         if binding.as_ref() != Some(&self.binding) {
-            let is_same_file = binding.is_some_and(|it| it.file == self.binding.file);
-            let is_in_mid_sequence = self.own_claim.is_none() && self.unanswered[0].claim.sequence > 0;
-            // Another file will need a new epoch, and librdkafka begins one only if that is a batch's first error.
             let error = if from < found.next {
                 ResponseError::RequestTimedOut
-            } else if is_in_mid_sequence && !is_same_file {
-                ResponseError::UnknownProducerId
             } else {
                 ResponseError::NotLeaderOrFollower
             };
@@ -233,8 +255,40 @@ impl Producer {
         // The producer's earlier batches may be in an earlier file of this name.
         found.may_have_forgotten |= self.binding.base > 0;
         self.sequences.handle_found(found);
+        self.recognise_rebuilt_batches().await?;
         self.unanswered.iter_mut().for_each(|it| it.was_looked_up = true);
         Ok(Some(Session { lease, writer: None, in_flight: VecDeque::new() }))
+    }
+
+    /// Some clients build a batch afresh for each try, with new timestamps. Such a retry takes the stored batch's checksum.
+    async fn recognise_rebuilt_batches(&mut self) -> Result<(), Error> {
+        for Unanswered { submission: Submission { batch, .. }, claim, .. } in &mut self.unanswered {
+            let verdict =
+                self.sequences.judge(self.sequences.extend(*claim), batch.pack.records, batch.checksum);
+            let Verdict::Differs(NumberedBatch { number: Some(number), checksum, .. }) = verdict else {
+                continue;
+            };
+            let reading = async {
+                let options = ReadOptions {
+                    from: Start::Number(number),
+                    allow_repeats: true,
+                    ..ReadOptions::default()
+                };
+                self.client
+                    .reader_of(self.file.clone(), &self.binding.topic, options)
+                    .await?
+                    .next_frames()
+                    .await
+            };
+            let frames = match reading.await {
+                Err(error) if error.is_transient() => return Err(error),
+                frames => frames.ok().flatten().unwrap_or_default(),
+            };
+            if frames.into_iter().next().is_some_and(|it| it.number == number && batch.has_records_of(it)) {
+                batch.checksum = checksum.unwrap_or(batch.checksum);
+            }
+        }
+        Ok(())
     }
 
     fn answer_oldest(&mut self, outcome: Outcome) {
@@ -243,7 +297,17 @@ impl Producer {
         _ = oldest.submission.answer.send(outcome);
     }
 
+    /// Sends back a batch that leaves a gap. If its client still awaits an earlier one, it will resend that first.
+    fn defer_oldest(&mut self) {
+        self.deferred.push_front(self.unanswered[0].claim);
+        self.deferred.truncate(LATEST_BATCHES);
+        let message = "the batch doesn't follow any that is known; send the oldest unanswered one again";
+        self.answer_oldest(Err(Failure::new(ResponseError::RequestTimedOut, message)));
+    }
+
     fn refuse_oldest(&mut self, error: ResponseError) {
+        let Unanswered { submission, is_oldest, .. } = &self.unanswered[0];
+        let may_be_filled = !is_oldest && submission.follows_failure.load(Relaxed);
         runtime::cover("a Kafka batch is refused for its sequence number");
         let (error, message) = match error {
             // Its client knows nothing of sequence numbers, and needs only to hear that the batch is stored.
@@ -257,11 +321,9 @@ impl Producer {
             ResponseError::DuplicateSequenceNumber => (error, "the batch is stored already"),
             ResponseError::InvalidProducerEpoch => (error, "the producer has written under a newer epoch"),
             // The errors below have a client send everything again under a new epoch, which would repeat a batch that is in doubt.
-            _ if self.given_up.is_some() => {
-                (ResponseError::RequestTimedOut, "an earlier batch has failed; send that one again first")
-            }
+            _ if may_be_filled => return self.defer_oldest(),
             ResponseError::UnknownProducerId => {
-                (error, "the producer's earlier batches are no longer known; begin a new epoch")
+                (error, "the epoch's sequence numbers are used up; begin a new epoch")
             }
             _ => (
                 ResponseError::OutOfOrderSequenceNumber,
@@ -274,7 +336,7 @@ impl Producer {
     /// Fails every unanswered batch, so that none is stored after a gap.
     fn give_up(&mut self, failure: &Failure) {
         runtime::cover("a gateway gives up on a Kafka batch");
-        self.given_up = self.given_up.or(self.unanswered.front().map(|oldest| oldest.claim));
+        self.unanswered.iter().for_each(|it| it.submission.follows_failure.store(true, Relaxed));
         while !self.unanswered.is_empty() {
             self.answer_oldest(Err(failure.clone()));
         }

@@ -27,8 +27,12 @@ pub enum Verdict {
     Next,
     /// It begins a newer epoch, and so follows nothing.
     NewEpoch,
+    /// It leaves a gap, where batches may have been forgotten or lost. This holds only when `Refused` would.
+    AfterUnknown,
     /// It is committed already.
     Stored(Option<RecordNumber>),
+    /// This committed batch has its sequence numbers, and other bytes.
+    Differs(NumberedBatch),
     /// This holds only if nothing is in flight, and the leader has been asked since the batch arrived. Otherwise the batches
     /// that explain it may have gone through another gateway.
     Refused(ResponseError),
@@ -55,28 +59,37 @@ impl Sequences {
         Sequence(first + (self.sent.0 + WRAP / 2).saturating_sub(first) / WRAP * WRAP)
     }
 
-    pub fn judge(&self, sequence: Sequence, records: u32) -> Verdict {
+    pub fn judge(&self, sequence: Sequence, records: u32, checksum: u32) -> Verdict {
         let end = sequence + records.into();
         let overlaps =
             |known: &&NumberedBatch| known.sequence < end && sequence < known.sequence + known.records.into();
         let error = match self.batches.iter().rfind(overlaps) {
             Some(known) if (known.sequence, known.records) == (sequence, records) => {
-                return Verdict::Stored(known.number);
+                let is_same = known.checksum.is_none_or(|stored| stored == checksum);
+                return if is_same { Verdict::Stored(known.number) } else { Verdict::Differs(*known) };
             }
-            // Every client begins a new epoch on this error.
+            // This asks the client for a new epoch.
             _ if epoch_of(end) > epoch_of(sequence) => ResponseError::UnknownProducerId,
             _ if epoch_of(sequence) < epoch_of(self.sent) => ResponseError::InvalidProducerEpoch,
             _ if sequence == self.sent => return Verdict::Next,
             _ if sequence > self.sent && sequence.0.is_multiple_of(RECORDS_PER_EPOCH) => {
                 return Verdict::NewEpoch;
             }
-            None if end <= self.committed => ResponseError::DuplicateSequenceNumber,
-            None if self.committed == Sequence(0) && self.may_have_forgotten => {
-                ResponseError::UnknownProducerId
+            None if end <= self.committed && !self.may_have_skipped() => {
+                ResponseError::DuplicateSequenceNumber
             }
+            None if sequence > self.sent && self.may_have_forgotten => return Verdict::AfterUnknown,
             _ => ResponseError::OutOfOrderSequenceNumber,
         };
         Verdict::Refused(error)
+    }
+
+    /// Whether a batch that its client still awaits could be in a gap that [`Verdict::AfterUnknown`] has left.
+    fn may_have_skipped(&self) -> bool {
+        let mut neighbours = self.batches.iter().zip(self.batches.iter().skip(1));
+        let has_gap =
+            neighbours.any(|(earlier, later)| earlier.sequence + earlier.records.into() < later.sequence);
+        self.may_have_forgotten && (has_gap || self.batches.len() < LATEST_BATCHES)
     }
 
     /// Whether the leader may have missed some of the file's stored batches (K4).
@@ -85,10 +98,7 @@ impl Sequences {
     }
 
     pub fn handle_sent(&mut self, sequence: Sequence, records: u32) {
-        assert!(
-            matches!(self.judge(sequence, records), Verdict::Next | Verdict::NewEpoch),
-            "K3: a batch is appended only if it leaves no gap and repeats nothing"
-        );
+        assert!(self.sent <= sequence, "K3: a batch is appended only if it repeats nothing");
         self.sent = sequence + records.into();
     }
 
@@ -127,14 +137,19 @@ mod tests {
     /// A producer whose last batch had ten records, from this count of this epoch on, and got the number 77.
     fn after_batch(epoch: u64, count: u64) -> Sequences {
         let sequence = Sequence(epoch * RECORDS_PER_EPOCH + count);
-        let batches = vec![NumberedBatch { sequence, records: 10, number: Some(RecordNumber(77)) }];
+        let batches = vec![NumberedBatch {
+            sequence,
+            records: 10,
+            number: Some(RecordNumber(77)),
+            checksum: Some(0).into(),
+        }];
         let mut sequences = Sequences::default();
-        sequences.handle_found(FoundBatches { next: sequence + 10, batches, may_have_forgotten: true });
+        sequences.handle_found(FoundBatches { next: sequence + 10, batches, may_have_forgotten: false });
         sequences
     }
 
     fn judge(sequences: &Sequences, epoch: u16, sequence: u32, records: u32) -> Verdict {
-        sequences.judge(sequences.extend(Claim { epoch, sequence }), records)
+        sequences.judge(sequences.extend(Claim { epoch, sequence }), records, 0)
     }
 
     #[test]
@@ -170,14 +185,16 @@ mod tests {
     }
 
     #[test]
-    fn an_unknown_producer_starts_at_zero_and_is_told_if_it_may_have_been_forgotten() {
-        for (may_have_forgotten, error) in [(false, OutOfOrderSequenceNumber), (true, UnknownProducerId)] {
+    fn an_unknown_producer_starts_at_zero_unless_it_may_have_been_forgotten() {
+        for (may_have_forgotten, verdict) in
+            [(false, Refused(OutOfOrderSequenceNumber)), (true, Verdict::AfterUnknown)]
+        {
             let nothing = FoundBatches { may_have_forgotten, ..FoundBatches::default() };
             let (mut new, mut known_here) = (Sequences::default(), after_batch(0, 0));
             new.handle_found(nothing.clone());
             known_here.handle_found(nothing);
             assert_eq!(judge(&new, 0, 0, 1), Next);
-            assert_eq!(judge(&new, 0, 10, 1), Refused(error));
+            assert_eq!(judge(&new, 0, 10, 1), verdict);
             assert_eq!(judge(&known_here, 0, 10, 1), Next);
         }
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
-use crate::level::Added;
-use crate::{FileId, FilePath, Nonce, Offset, RecordNumber, Rights};
+use crate::level::{Added, Hint};
+use crate::{FileId, FilePath, Nonce, Offset, RecordNumber, Rights, TokenId};
 
 requests! {
     250: GetConsumer => Option<ConsumerState>, |it| File(Rights::READ, it.file), reads 0;
@@ -100,6 +100,9 @@ pub struct ConsumerState {
     pub file_start: Offset,
     /// The text that came with the commit of this place.
     pub metadata: String,
+    pub owner: Hint<2, Option<TokenId>>,
+    /// Nobody has opened or moved it since a Kafka group's members did.
+    pub is_with_members: Hint<2, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
 use super::numbers::ChunkOrdinal;
-use crate::level::Added;
+use crate::level::{Added, Hint};
 use crate::{DiskId, Handle, LeaseId, RecordNumber, Rights, Sequence, Version, WriterId};
 
 requests! {
@@ -40,7 +40,7 @@ pub struct FoundBatches {
     pub next: Sequence,
     /// The latest of the batches that were wanted, in order.
     pub batches: Vec<NumberedBatch>,
-    /// Some of the file's writers have been forgotten (K4).
+    /// Some of the file's batches may have been forgotten or lost (K4).
     pub may_have_forgotten: bool,
 }
 
@@ -51,6 +51,8 @@ pub struct NumberedBatch {
     pub records: u32,
     /// The number of its first record, or `None` if it has been trimmed or lost.
     pub number: Option<RecordNumber>,
+    /// As in [`StoredBatch`].
+    pub checksum: Hint<2, Option<u32>>,
 }
 
 /// The leader asks a holder for the latest Kafka batches in the first `length` bytes of a chunk (K1).
@@ -81,6 +83,8 @@ pub struct StoredBatch {
     pub records: u32,
     /// Where its first record is.
     pub place: ChunkOrdinal,
+    /// That of its payload, unless it was listed below level 2.
+    pub checksum: Hint<2, Option<u32>>,
 }
 
 impl StoredBatch {

@@ -9,6 +9,7 @@
 //! | [`numbers`] | client | coordinator | 230… |
 //! | [`snapshots`] | client | coordinator | 234… |
 //! | [`consumers`] | client | coordinator | 250… |
+//! | [`kafka_rosters`] | gateway | coordinator | 280… |
 //! | [`kafka_batches`] | gateway, and then the leader | leader, and then chunkserver | 290, 330 |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
@@ -84,6 +85,7 @@ pub mod data;
 pub mod heartbeat;
 pub mod housekeeping;
 pub mod kafka_batches;
+pub mod kafka_rosters;
 pub mod layout;
 pub mod members;
 pub mod namespace;
@@ -138,6 +140,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     visitor.visit::<data::Tail>();
     heartbeat::visit(visitor);
     kafka_batches::visit(visitor);
+    kafka_rosters::visit(visitor);
     layout::visit(visitor);
     members::visit(visitor);
     namespace::visit(visitor);

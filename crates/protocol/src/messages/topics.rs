@@ -7,11 +7,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::namespace::{Creation, Opened};
-use crate::level::Added;
+use crate::level::{Added, Hint};
 use crate::{Addr, ClusterId, FileId, FilePath, Nonce, RecordNumber, Rights};
 
 requests! {
-    270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 16 << 10;
+    270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 24 << 10;
     271: CreateTopic => (), |it| Path(Rights::APPEND, &it.path), once creation;
     272: AddPartitions => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
     273: RegisterGateway => GatewayList, |_| Gateway, repeatable "the leader forgets it within seconds";
@@ -42,6 +42,8 @@ pub struct OffsetRange {
     pub base: u64,
     /// An offset from here on may be a later file's.
     pub end: u64,
+    /// The base and the end that the same file last had under this name, if it has left the name and come back.
+    pub earlier: Hint<2, Option<(u64, u64)>>,
 }
 
 impl OffsetRange {
@@ -51,7 +53,9 @@ impl OffsetRange {
 
     /// `None` if the offset is negative, or is an earlier file's.
     pub fn number_at(self, offset: i64) -> Option<RecordNumber> {
-        u64::try_from(offset).ok()?.checked_sub(self.base).map(RecordNumber)
+        let offset = u64::try_from(offset).ok()?;
+        let base = self.earlier.filter(|(_, end)| offset < *end).map_or(self.base, |(base, _)| base);
+        offset.checked_sub(base).map(RecordNumber)
     }
 }
 
@@ -101,4 +105,6 @@ pub struct GatewayList {
     pub addrs: Vec<Addr>,
     /// False while the leader is so new that a running gateway may have yet to register with it.
     pub is_complete: bool,
+    /// A chunkserver that the leader hears from, drawn at random, on which the gateway can try its own reach.
+    pub server: Hint<2, Option<Addr>>,
 }

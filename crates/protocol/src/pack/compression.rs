@@ -3,11 +3,16 @@
 use std::cell::RefCell;
 use std::io::Read;
 
+use bytes::Buf;
+use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
+use super::BadPack;
 use crate::frame::Codec;
 
 const ZSTD_LEVEL: i32 = 1;
+/// zstd returns its error codes negated.
+const ZSTD_NO_ROOM: usize = (ZSTD_ErrorCode::ZSTD_error_dstSize_tooSmall as usize).wrapping_neg();
 
 /// Fewer bytes than this don't repay zstd's own header and tables.
 const COMPRESSED_BYTES_MIN: usize = 256;
@@ -51,8 +56,7 @@ pub(super) fn compress<T>(bytes: &[u8], keep: impl FnOnce(&[u8]) -> T) -> Option
     (length <= bytes.len() - bytes.len() / 10).then(|| keep(&compressed))
 }
 
-/// `None` if the bytes aren't of that codec, or stand for more than `limit` bytes.
-pub(super) fn decompress(codec: Codec, bytes: &[u8], limit: usize) -> Option<Vec<u8>> {
+pub(super) fn decompress(codec: Codec, bytes: &[u8], limit: usize) -> Result<Vec<u8>, BadPack> {
     let mut out = match codec {
         Codec::None => read(bytes, limit),
         Codec::Gzip => read(flate2::bufread::MultiGzDecoder::new(bytes), limit),
@@ -61,44 +65,51 @@ pub(super) fn decompress(codec: Codec, bytes: &[u8], limit: usize) -> Option<Vec
         Codec::Zstd => zstd(bytes, limit),
     }?;
     out.shrink_to_fit();
-    (out.len() <= limit).then_some(out)
+    (out.len() <= limit).then_some(out).ok_or(BadPack::TooLarge)
 }
 
-fn read(decoder: impl Read, limit: usize) -> Option<Vec<u8>> {
+fn read(decoder: impl Read, limit: usize) -> Result<Vec<u8>, BadPack> {
     let mut out = Vec::new();
-    decoder.take(limit as u64 + 1).read_to_end(&mut out).ok()?;
-    Some(out)
+    decoder.take(limit as u64 + 1).read_to_end(&mut out).or(Err(BadPack::Compression))?;
+    Ok(out)
 }
 
 /// This decompresses in one step, which needs no window, however large a one the bytes ask for.
-fn zstd(bytes: &[u8], limit: usize) -> Option<Vec<u8>> {
+fn zstd(bytes: &[u8], limit: usize) -> Result<Vec<u8>, BadPack> {
     let within = |capacity: usize| {
         let mut out = Vec::with_capacity(capacity);
-        DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&mut out, bytes)).ok()?;
-        Some(out)
+        match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&mut out, bytes)) {
+            Ok(_) => Ok(out),
+            Err(ZSTD_NO_ROOM) => Err(BadPack::TooLarge),
+            Err(_) => Err(BadPack::Compression),
+        }
     };
     // The size is optional, and covers only the first of what may be several zstd frames.
-    let stated = zstd_safe::get_frame_content_size(bytes).ok()?.filter(|size| *size < limit as u64);
-    stated.and_then(|size| within(size as usize)).or_else(|| within(limit))
+    let stated = zstd_safe::get_frame_content_size(bytes).or(Err(BadPack::Compression))?;
+    let exact = stated.filter(|size| *size < limit as u64).and_then(|size| within(size as usize).ok());
+    exact.map_or_else(|| within(limit), Ok)
 }
 
-fn snappy(bytes: &[u8], limit: usize) -> Option<Vec<u8>> {
+fn snappy(bytes: &[u8], limit: usize) -> Result<Vec<u8>, BadPack> {
     let mut out = Vec::new();
     let mut add = |block: &[u8]| {
         let start = out.len();
-        let length = snap::raw::decompress_len(block).ok().filter(|length| *length <= limit - start)?;
+        let length = snap::raw::decompress_len(block).or(Err(BadPack::Compression))?;
+        if length > limit - start {
+            return Err(BadPack::TooLarge);
+        }
         out.resize(start + length, 0);
-        snap::raw::Decoder::new().decompress(block, &mut out[start..]).ok()
+        snap::raw::Decoder::new().decompress(block, &mut out[start..]).or(Err(BadPack::Compression))
     };
     match bytes.strip_prefix(XERIAL_MAGIC) {
         None => _ = add(bytes)?,
         Some(versions_and_blocks) => {
-            let mut blocks = versions_and_blocks.get(8..)?;
+            let mut blocks = versions_and_blocks.get(8..).ok_or(BadPack::Compression)?;
             while !blocks.is_empty() {
-                let length = u32::from_be_bytes(blocks.split_off(..4)?.try_into().ok()?);
-                add(blocks.split_off(..length as usize)?)?;
+                let length = blocks.try_get_u32().or(Err(BadPack::Compression))?;
+                add(blocks.split_off(..length as usize).ok_or(BadPack::Compression)?)?;
             }
         }
     }
-    Some(out)
+    Ok(out)
 }

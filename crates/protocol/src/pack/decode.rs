@@ -9,6 +9,8 @@ use crate::frame::{Codec, Pack};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadPack {
     #[error("the pack can't be decompressed within the size that its header gives")]
+    TooLarge,
+    #[error("the pack can't be decompressed")]
     Compression,
     #[error("the pack's records are malformed")]
     Malformed,
@@ -54,9 +56,7 @@ pub fn unpack(pack: Pack, payload: Bytes) -> Result<Unpacked, BadPack> {
     let (times, encoded) = split_payload(&payload).ok_or(BadPack::Malformed)?;
     let bytes = match pack.codec {
         Codec::None => payload.slice_ref(encoded),
-        codec => compression::decompress(codec, encoded, pack.unpacked_bytes_max())
-            .ok_or(BadPack::Compression)?
-            .into(),
+        codec => compression::decompress(codec, encoded, pack.unpacked_bytes_max())?.into(),
     };
     let Contents { records, appended_bytes, .. } = walk(&bytes, times)?;
     if records != pack.records {
@@ -76,6 +76,8 @@ pub struct Contents {
     /// Their length once they are decompressed.
     pub unpacked_bytes: usize,
     pub latest_time_ms: Option<i64>,
+    /// A header's name isn't UTF-8, which readers of level 1 take for a malformed pack.
+    pub needs_level_2: bool,
 }
 
 /// Checks records that somebody else has encoded and compressed, and finds what a header has to say of them.
@@ -83,10 +85,7 @@ pub fn examine(codec: Codec, times: Option<Times>, encoded: &[u8]) -> Result<Con
     if codec == Codec::None {
         return walk(encoded, times);
     }
-    walk(
-        &compression::decompress(codec, encoded, super::MAX_UNPACKED_BYTES).ok_or(BadPack::Compression)?,
-        times,
-    )
+    walk(&compression::decompress(codec, encoded, super::MAX_UNPACKED_BYTES)?, times)
 }
 
 #[inline]
@@ -97,6 +96,7 @@ fn walk(mut rest: &[u8], times: Option<Times>) -> Result<Contents, BadPack> {
         contents.appended_bytes += length(record.key) + length(record.value);
         contents.appended_bytes += record.headers.appended_bytes().ok_or(BadPack::Malformed)?;
         contents.latest_time_ms = contents.latest_time_ms.max(record.time_ms);
+        contents.needs_level_2 |= record.headers.iter_bytes().any(|(name, _)| str::from_utf8(name).is_err());
         contents.records += 1;
     }
     Ok(contents)
@@ -163,8 +163,12 @@ impl<'a> Headers<'a> {
         self.0.is_empty()
     }
 
-    /// The names and values, in order. A value of `None` is Kafka's null.
+    /// The names and values, in order. A value of `None` is Kafka's null. A name that isn't UTF-8 is given as U+FFFD.
     pub fn iter(self) -> impl Iterator<Item = (&'a str, Option<&'a [u8]>)> {
+        self.iter_bytes().map(|(name, value)| (str::from_utf8(name).unwrap_or("\u{fffd}"), value))
+    }
+
+    fn iter_bytes(self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
         let mut rest = self.0;
         let _count = take_varint(&mut rest);
         std::iter::from_fn(move || take_header(&mut rest))
@@ -205,9 +209,8 @@ fn take_record<'a>(rest: &mut &'a [u8], nth: u32, times: Option<Times>) -> Optio
     Some(PackedRecord { time_ms: times.map(|it| it.base_ms.saturating_add(time_delta)), key, value, headers })
 }
 
-fn take_header<'a>(rest: &mut &'a [u8]) -> Option<(&'a str, Option<&'a [u8]>)> {
-    let name = str::from_utf8(take_field(rest)??).ok()?;
-    Some((name, take_field(rest)?))
+fn take_header<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+    Some((take_field(rest)??, take_field(rest)?))
 }
 
 /// Bytes that follow their length, where a length of -1 stands for null.

@@ -132,7 +132,7 @@ fn a_pack_that_lies_is_refused() {
         refusal(TWO, &good[..length]);
     }
     for (codec, bomb) in in_every_codec(&vec![0; 1 << 20]) {
-        assert_eq!(refusal(Pack { codec, ..TWO }, &bomb), BadPack::Compression, "{codec:?}");
+        assert_eq!(refusal(Pack { codec, ..TWO }, &bomb), BadPack::TooLarge, "{codec:?}");
         assert_eq!(refusal(Pack { codec, ..TWO }, &good), BadPack::Compression, "{codec:?}");
     }
 }

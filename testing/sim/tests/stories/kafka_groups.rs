@@ -10,10 +10,11 @@ use kafka_protocol::messages::offset_commit_request::{
 };
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::{
-    GroupId, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest, OffsetFetchRequest, SyncGroupRequest,
-    TopicName,
+    GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest, OffsetFetchRequest,
+    SyncGroupRequest, TopicName,
 };
 use kafka_protocol::protocol::{Request, StrBytes};
+use protocol::RecordNumber;
 use runtime::sleep;
 use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, KafkaConnection, Settings, Story};
@@ -29,6 +30,7 @@ struct Member<'a> {
     gateway: &'a Machine,
     connection: KafkaConnection,
     id: StrBytes,
+    generation: i32,
 }
 
 fn group() -> GroupId {
@@ -36,7 +38,7 @@ fn group() -> GroupId {
 }
 
 impl<'a> Member<'a> {
-    /// Joins at whichever running gateway has the group, as the only member of its first generation there.
+    /// Joins at whichever running gateway has the group, and waits until it is the only member.
     async fn join(cluster: &'a Cluster) -> Self {
         let gateways = cluster.clients.iter().map(|node| &node.machine).filter(|it| !it.is_paused());
         let attempts = join_all(gateways.map(|gateway| Self::join_at(cluster, gateway))).await;
@@ -47,10 +49,11 @@ impl<'a> Member<'a> {
 
     async fn join_at(cluster: &Cluster, gateway: &'a Machine) -> Option<Self> {
         let connection = KafkaConnection::open(gateway, &cluster.files()[0]).await.unwrap();
-        let mut member = Self { gateway, connection, id: StrBytes::default() };
+        let mut member = Self { gateway, connection, id: StrBytes::default(), generation: -1 };
         let join = JoinGroupRequest::default()
             .with_group_id(group())
             .with_session_timeout_ms(600_000)
+            .with_rebalance_timeout_ms(3000)
             .with_protocol_type("consumer".into())
             .with_protocols(vec![
                 JoinGroupRequestProtocol::default()
@@ -62,8 +65,10 @@ impl<'a> Member<'a> {
             return None;
         }
         member.id = offer.member_id;
-        assert_eq!(member.call(join.with_member_id(member.id.clone())).await.generation_id, 1);
-        let sync = SyncGroupRequest::default().with_group_id(group()).with_generation_id(1);
+        let joined = member.call(join.with_member_id(member.id.clone())).await;
+        assert_eq!((joined.error_code, joined.members.len()), (0, 1));
+        member.generation = joined.generation_id;
+        let sync = SyncGroupRequest::default().with_group_id(group()).with_generation_id(member.generation);
         assert_eq!(member.call(sync.with_member_id(member.id.clone())).await.error_code, 0);
         Some(member)
     }
@@ -71,6 +76,19 @@ impl<'a> Member<'a> {
     async fn call<R: Request>(&mut self, request: R) -> R::Response {
         self.connection.send(&request).await.unwrap();
         self.connection.receive::<R>().await.unwrap()
+    }
+
+    /// Pauses its gateway, and connects to the other.
+    async fn change_gateway(&mut self, cluster: &'a Cluster) {
+        self.gateway.pause();
+        sleep(5 * SECOND).await;
+        self.gateway = cluster.clients.iter().map(|node| &node.machine).find(|it| !it.is_paused()).unwrap();
+        self.connection = KafkaConnection::open(self.gateway, &cluster.files()[0]).await.unwrap();
+    }
+
+    async fn heartbeat(&mut self) -> Option<ResponseError> {
+        let request = HeartbeatRequest::default().with_group_id(group()).with_member_id(self.id.clone());
+        ResponseError::try_from_code(self.call(request.with_generation_id(self.generation)).await.error_code)
     }
 
     async fn leave(&mut self) {
@@ -88,16 +106,19 @@ impl<'a> Member<'a> {
     }
 
     async fn commit(&mut self, offset: i64) -> Option<ResponseError> {
-        self.commit_in(1, offset).await
+        self.commit_in(self.generation, offset).await
     }
 
-    async fn commit_in(&mut self, generation: i32, offset: i64) -> Option<ResponseError> {
+    fn commit_request(&self, generation: i32, offset: i64) -> OffsetCommitRequest {
         let topic = OffsetCommitRequestTopic::default()
             .with_name(TopicName(PATH.trim_start_matches("/queues/").into()))
             .with_partitions(vec![OffsetCommitRequestPartition::default().with_committed_offset(offset)]);
         let request = OffsetCommitRequest::default().with_group_id(group()).with_member_id(self.id.clone());
-        let response =
-            self.call(request.with_generation_id_or_member_epoch(generation).with_topics(vec![topic])).await;
+        request.with_generation_id_or_member_epoch(generation).with_topics(vec![topic])
+    }
+
+    async fn commit_in(&mut self, generation: i32, offset: i64) -> Option<ResponseError> {
+        let response = self.call(self.commit_request(generation, offset)).await;
         ResponseError::try_from_code(response.topics[0].partitions[0].error_code)
     }
 }
@@ -187,28 +208,107 @@ fn a_member_that_a_move_has_expelled_cannot_undo_it_as_an_outsider() {
     });
 }
 
-/// A member begins at the end of a partition, commits nothing, and loses its gateway.
-fn expect_quiet_place_to_last(earlier: &'static str) {
+#[test]
+fn a_groups_place_in_an_empty_partition_outlives_its_gateway() {
     tell(async move |cluster, client, _| {
-        write_each(&client, PATH, earlier).await;
+        write_each(&client, PATH, "").await;
         sleep(5 * SECOND).await;
         let mut member = Member::join(cluster).await;
         assert_eq!(member.committed().await, Ok(-1));
         member.gateway.pause();
         write_each(&client, PATH, "x").await;
         sleep(5 * SECOND).await;
-        let offset = Member::join(cluster).await.committed().await;
-        assert_eq!(offset, Ok(earlier.len() as i64), "the group has lost its place");
+        assert_eq!(Member::join(cluster).await.committed().await, Ok(0), "the group has lost its place");
+    });
+}
+
+/// Tells of a group's only member, on a partition with three records.
+fn tell_of_member(story: impl for<'a> AsyncFnOnce(&'a Cluster, client::Client, Member<'a>) + Send + 'static) {
+    tell(async |cluster, client, _| {
+        write_each(&client, PATH, "abc").await;
+        sleep(5 * SECOND).await;
+        story(cluster, client, Member::join(cluster).await).await;
+    });
+}
+
+/// Only the member knows where it began, so it must not be made to begin again.
+#[test]
+fn a_member_that_has_committed_nothing_outlives_its_gateway() {
+    tell_of_member(async |cluster, _, mut member| {
+        assert_eq!(member.committed().await, Ok(-1));
+        member.change_gateway(cluster).await;
+        assert_eq!(member.heartbeat().await, None, "the group has lost its place");
+        assert_eq!(member.committed().await, Ok(-1));
+        assert!(member.commit_in(-1, 1).await.is_some(), "an outsider took the group for empty");
+        assert_eq!(member.commit(3).await, None);
     });
 }
 
 #[test]
-fn a_groups_place_in_an_empty_partition_outlives_its_gateway() {
-    expect_quiet_place_to_last("");
+fn a_member_that_has_left_does_not_outlive_its_gateway() {
+    tell_of_member(async |cluster, _, mut member| {
+        member.leave().await;
+        member.change_gateway(cluster).await;
+        assert_eq!(member.heartbeat().await, Some(UnknownMemberId));
+    });
 }
 
 #[test]
-#[should_panic(expected = "the group has lost its place")] // Known bug W307
-fn a_groups_place_after_older_records_outlives_its_gateway() {
-    expect_quiet_place_to_last("ab");
+fn a_member_that_outlives_its_gateway_undoes_no_move() {
+    tell_of_member(async |cluster, client, mut member| {
+        assert_eq!(member.commit(1).await, None);
+        client.consumer("group", PATH, ConsumeOptions::default()).await.unwrap();
+        member.change_gateway(cluster).await;
+        assert_eq!(member.commit(2).await, Some(UnknownMemberId));
+        assert_eq!(Member::join(cluster).await.committed().await, Ok(1));
+    });
+}
+
+#[test]
+fn a_members_commit_that_waited_in_the_network_undoes_no_later_one() {
+    tell_of_member(async |cluster, client, mut member| {
+        assert_eq!(member.commit(1).await, None);
+        let connection = KafkaConnection::open(member.gateway, &cluster.files()[0]).await.unwrap();
+        let mut old = Member { connection, id: member.id.clone(), ..member };
+        assert_eq!(old.heartbeat().await, None);
+        member.change_gateway(cluster).await;
+        assert_eq!(member.commit(3).await, None);
+        old.gateway.resume();
+        sleep(5 * SECOND).await;
+        let late = old.commit_request(old.generation, 2);
+        assert!(old.connection.call(&late).await.is_err());
+        assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 3);
+    });
+}
+
+#[test]
+fn a_negative_commit_stands_for_the_start_or_for_no_offset() {
+    tell_of_member(async |_, _, mut member| {
+        for (offset, stored) in [(2, 2), (-2, 0), (-1, -1), (1, 1)] {
+            assert_eq!(member.commit(offset).await, None);
+            assert_eq!(member.committed().await, Ok(stored));
+        }
+    });
+}
+
+#[test]
+fn a_group_that_is_younger_than_the_restored_backup_skips_nothing() {
+    tell(async |cluster, client, _| {
+        write_each(&client, PATH, "abc").await;
+        sleep(5 * SECOND).await;
+        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        let mut member = Member::join(cluster).await;
+        assert_eq!(member.commit(1).await, None);
+        sleep(5 * SECOND).await;
+        cluster.restore_coordinators(&backup);
+        sleep(10 * SECOND).await;
+        crate::rolled_back_coordinators::accept_loss(&client).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(member.heartbeat().await, Some(UnknownMemberId));
+        let from = RecordNumber(
+            Member::join(cluster).await.committed().await.unwrap().try_into().expect("it has an offset"),
+        );
+        let records = member.connection.fetch(from, from + 3).await.unwrap();
+        assert_eq!(Vec::from_iter(records.into_iter().map(|(_, value)| value)), ["a", "b", "c"]);
+    });
 }

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use client::{Client, ReadOptions, Start};
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::{InitProducerIdRequest, TransactionalId};
-use protocol::RecordNumber;
 use protocol::frame::crc;
 use protocol::level::Level;
+use protocol::messages::housekeeping::Undelete;
 use protocol::messages::width::WidthLimits;
+use protocol::{FilePath, LogIndex, Nonce, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Node, Produced, Settings, Stop, Story};
 
@@ -397,12 +398,25 @@ fn what_we_cannot_store_is_refused_with_kafkas_own_error_and_uses_no_sequence_nu
 
 #[test]
 fn a_batch_for_a_removed_file_is_refused() {
-    tell(async |_, client, [mut gateway, _]| {
+    tell(async |cluster, client, [mut gateway, _]| {
         assert_eq!(gateway.produce(batch("a")).await, at(0));
         client.remove(PATH, false).await.unwrap();
         // The first try goes to the primary, and so is in doubt.
         assert_eq!(gateway.produce(batch("b")).await, Err(RequestTimedOut));
         assert_eq!(gateway.produce(batch("b")).await, Err(UnknownTopicOrPartition));
+        let path: FilePath = PATH.parse().unwrap();
+        let node = cluster.files()[0].id;
+        client
+            .change(&Undelete {
+                nonce: Nonce(1),
+                seen: LogIndex(u64::MAX),
+                path: path.clone(),
+                node,
+                to: path,
+            })
+            .await
+            .unwrap();
+        expect_stored(&client, "a").await;
     });
 }
 
@@ -438,11 +452,89 @@ fn a_stored_batch_whose_topic_is_deleted_before_its_answer_stays_in_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "other records were acknowledged")] // Known bug L250
+fn a_committed_batch_whose_wide_topic_is_deleted_before_it_is_numbered_is_acknowledged() {
+    tell(async |_, client, [mut gateway, _]| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        gateway.send(batch("b")).await;
+        sleep(SECOND / 50).await;
+        client.remove(PATH, false).await.unwrap();
+        assert_eq!(gateway.answer().await, Ok(None));
+        assert_eq!(gateway.produce(batch("c")).await, Err(UnknownTopicOrPartition));
+    });
+}
+
+#[test]
 fn other_records_under_a_stored_batchs_sequence_number_are_refused() {
     tell(async |_, _, [mut one, mut other]| {
         assert_eq!(one.produce(batch("a")).await, at(0));
         let rival = letters(KafkaClaim { id: 7, epoch: 0, sequence: 0 }, "X");
-        assert!(other.produce(rival).await.is_err(), "other records were acknowledged");
+        for gateway in [&mut one, &mut other] {
+            assert_eq!(gateway.produce(rival.clone()).await, Err(OutOfOrderSequenceNumber));
+        }
+    });
+}
+
+#[test]
+fn a_retry_whose_client_has_given_it_a_new_time_is_still_a_retry() {
+    tell(async |_, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("ab")).await, at(0));
+        let mut later = batch("ab").to_vec();
+        later[34] += 1;
+        let checksum = crc(&later[21..]);
+        later[17..21].copy_from_slice(&checksum.to_be_bytes());
+        assert_eq!(other.produce(later.into()).await, at(0));
+        expect_stored(&client, "ab").await;
+    });
+}
+
+#[test]
+fn a_producer_goes_on_in_a_topic_that_is_made_again_from_its_oldest_batch() {
+    tell(async |_, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        client.remove(PATH, false).await.unwrap();
+        crate::kafka_topics::write_each(&client, PATH, "").await;
+        sleep(2 * SECOND).await;
+        // The second batch has overtaken the first.
+        for text in ["c", "b", "c"] {
+            assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
+        }
+        for (text, number) in [("b", 0), ("c", 1), ("b", 0)] {
+            assert_eq!(gateway.produce(batch(text)).await, at(crate::kafka_topics::STRIDE + number));
+        }
+        assert_eq!(gateway.produce(batch("a")).await, Err(OutOfOrderSequenceNumber));
+        expect_stored(&client, "bc").await;
+    });
+}
+
+#[test]
+fn a_gap_behind_a_batch_that_failed_at_the_look_up_is_refused_only_if_its_client_insists() {
+    tell(async |_, client, [mut gateway, _]| {
+        let mut send = async |text| {
+            let mut request = gateway.0.produce_request(batch(text));
+            request.topic_data[0].name.0 = "late".into();
+            gateway.0.send(&request).await.unwrap();
+            gateway.answer().await
+        };
+        assert_eq!(send("a").await, Err(UnknownTopicOrPartition));
+        client.appender("/queues/late").await.unwrap();
+        assert_eq!(send("b").await, Err(RequestTimedOut));
+        assert_eq!(send("b").await, Err(OutOfOrderSequenceNumber));
+    });
+}
+
+#[test]
+fn a_client_that_has_dropped_a_batch_in_doubt_is_told_of_the_gap() {
+    tell(async |cluster, _, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        cluster.servers.iter().for_each(|it| it.machine.pause());
+        for text in ["b", "c"] {
+            assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
+        }
+        cluster.servers.iter().for_each(|it| it.machine.resume());
+        sleep(20 * SECOND).await;
+        for error in [RequestTimedOut, OutOfOrderSequenceNumber] {
+            assert_eq!(gateway.produce(batch("d")).await, Err(error));
+        }
     });
 }

@@ -155,7 +155,7 @@ fn every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic() {
         assert_eq!(gateway.watermarks().await, [0, 1]);
         client.rename(PATH, "/rotated", false).await.unwrap();
         client.rename("/next", PATH, false).await.unwrap();
-        assert_eq!(other.produce(batch("b")).await, Err(UnknownProducerId));
+        assert_eq!(other.produce(batch("b")).await, Err(RequestTimedOut));
         assert_eq!(other.produce(batch("a")).await, at(STRIDE + 2));
         // This gateway's cache still has the earlier file.
         assert_eq!(gateway.consume(STRIDE + 1, STRIDE + 3).await.unwrap(), "ya");
@@ -387,6 +387,8 @@ fn a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end() {
     tell(async |cluster, client, [mut gateway, _]| {
         gateway.produce_each("a").await;
         assert_eq!(gateway.high_watermark(0).await, Ok(1));
+        // With no other gateway to send its clients to, it must go on answering them.
+        cluster.clients[1].stop(Stop::Crash);
         for server in &cluster.servers {
             cluster.world.network().cut(&server.machine, &cluster.clients[0].machine);
         }
@@ -397,7 +399,6 @@ fn a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end() {
 }
 
 #[test]
-#[should_panic(expected = "it keeps its clients")] // Known bug H350
 fn a_gateway_that_reaches_no_chunkserver_leaves_the_metadata() {
     tell(async |cluster, _, [mut gateway, mut other]| {
         gateway.produce_each("a").await;
@@ -408,5 +409,35 @@ fn a_gateway_that_reaches_no_chunkserver_leaves_the_metadata() {
         _ = gateway.produce(batch("b")).await;
         sleep(30 * SECOND).await;
         assert_eq!(other.metadata().await.brokers.len(), 1, "it keeps its clients");
+        cluster.world.network().heal();
+        sleep(10 * SECOND).await;
+        assert_eq!(other.metadata().await.brokers.len(), 2);
+    });
+}
+
+#[test]
+fn a_consumer_keeps_its_place_in_a_file_that_returns_to_its_name() {
+    tell(async |_, client, [mut gateway, _]| {
+        write_each(&client, PATH, "abc").await;
+        gateway.metadata().await;
+        client.rename(PATH, "/queues/away", false).await.unwrap();
+        write_each(&client, PATH, "x").await;
+        gateway.metadata().await;
+        client.remove(PATH, false).await.unwrap();
+        client.rename("/queues/away", PATH, false).await.unwrap();
+        gateway.metadata().await;
+        assert_eq!(gateway.consume(1, 2 * STRIDE + 3).await.unwrap(), "bc");
+        assert_eq!(gateway.consume(STRIDE + 1, 2 * STRIDE + 3).await.unwrap(), "abc");
+    });
+}
+
+#[test]
+fn a_consumer_at_zero_is_led_to_the_end_of_an_empty_remade_topic() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("a").await;
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, PATH, "").await;
+        gateway.metadata().await;
+        runtime::timeout(10 * SECOND, gateway.consume(0, STRIDE)).await.unwrap().unwrap();
     });
 }

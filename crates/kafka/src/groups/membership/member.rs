@@ -1,10 +1,16 @@
 //! One member of a group, what it asks for, and what it is told.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::ConsumerProtocolSubscription;
+use kafka_protocol::protocol::StrBytes;
 use runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::wire;
 
 /// What a member and each of its protocols are charged, besides their strings and bytes.
 pub(super) const MEMBER_OVERHEAD_BYTES: usize = 512;
@@ -24,8 +30,8 @@ pub struct Identity<'a> {
     pub generation: i32,
 }
 
-/// What a member says of itself when it joins.
-#[derive(Clone, Debug, PartialEq)]
+/// What a member says of itself when it joins. It is stored in rosters.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     /// A static member's `group.instance.id`, which outlives its process.
     pub instance: Option<String>,
@@ -82,6 +88,21 @@ pub struct Member {
 impl Profile {
     pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
         self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, metadata)| metadata)
+    }
+
+    /// The topics that it subscribes to, or `None` if it isn't a consumer.
+    pub fn topics(&self) -> Option<BTreeSet<StrBytes>> {
+        // Each version of a subscription begins with the fields of version 0.
+        let mut subscription = self.protocols.first()?.1.clone();
+        subscription.try_get_i16().ok()?;
+        Some(
+            wire::decode::<ConsumerProtocolSubscription>(&mut subscription, 0)
+                .ok()?
+                .0
+                .topics
+                .into_iter()
+                .collect(),
+        )
     }
 
     pub fn bytes(&self) -> usize {

@@ -8,6 +8,7 @@
 //! The members choose the assignment themselves, so eager and cooperative assignors look the same from here.
 
 mod member;
+mod roster;
 #[cfg(test)]
 mod tests;
 
@@ -53,6 +54,7 @@ pub struct Membership {
     /// Ids that have been given out, and when each lapses unless somebody joins with it.
     offered: BTreeMap<MemberId, Instant>,
     answers: Vec<(Ticket, Answer)>,
+    roster: Option<Bytes>,
 }
 
 pub struct Join {
@@ -102,7 +104,7 @@ impl Membership {
             for (id, member) in &mut self.members {
                 member.assignment = assignments.remove(id).unwrap_or_default();
             }
-            self.phase = Phase::Stable;
+            self.become_stable();
         }
         if self.phase == Phase::Stable {
             self.answer_waiters(now, |group, id| Answer::Assigned {
@@ -170,6 +172,10 @@ impl Membership {
 
     pub fn members(&self) -> &BTreeMap<MemberId, Member> {
         &self.members
+    }
+
+    pub fn has_run(&self) -> bool {
+        self.generation != 0
     }
 
     pub fn is_vacant(&self) -> bool {
@@ -264,16 +270,21 @@ impl Membership {
         Ok(())
     }
 
-    /// A static member that has restarted fences its predecessor. In a stable group it inherits the assignment, with no rebalance.
+    /// A static member that has restarted fences its predecessor. In a stable group it inherits the assignment, with no rebalance,
+    /// unless it wants other topics.
     fn replace(&mut self, now: Instant, predecessor: &str, id: MemberId, profile: Profile, ticket: Ticket) {
-        let assignment = self.remove(predecessor, ResponseError::FencedInstanceId).assignment;
+        let Member { assignment, profile: before, .. } =
+            self.remove(predecessor, ResponseError::FencedInstanceId);
         if self.leader == predecessor {
             self.leader = id.clone();
         }
-        if self.stable_protocol().and_then(|protocol| profile.metadata(protocol)).is_none() {
+        if self.stable_protocol().and_then(|protocol| profile.metadata(protocol)).is_none()
+            || before.topics() != profile.topics()
+        {
             return self.enter(now, id, profile, ticket);
         }
         self.members.insert(id.clone(), Member { profile, assignment, waiting: None, heard: now });
+        self.become_stable();
         self.answers.push((ticket, Answer::Joined(self.joined(&id))));
     }
 
@@ -323,6 +334,7 @@ impl Membership {
         self.members.retain(|_, it| it.waiting.is_some() || it.profile.instance.is_some());
         if self.members.is_empty() {
             self.phase = Phase::Empty;
+            self.roster = Some(Bytes::new());
         }
         let joined = self.members.iter().filter(|(_, it)| it.waiting.is_some()).map(|(id, _)| id);
         let Some(leader) = joined.min_by_key(|id| **id != self.leader) else { return };

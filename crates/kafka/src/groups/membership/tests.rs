@@ -329,3 +329,23 @@ fn under_random_requests_each_is_answered_once_and_no_generation_has_two_assignm
     }
     assert!(assignment_count > 1000, "{assignment_count}");
 }
+
+#[test]
+fn a_static_member_that_restarts_with_other_topics_causes_a_rebalance() {
+    let wanting =
+        |subscription| Profile { instance: Some("one".to_owned()), ..profile(&["range"], subscription) };
+    let mut bench = Bench::stable(&[("a", wanting("\0\0\0\0\0\x01\0\x01x\0\0\0\0")), ("b", eager())]);
+    bench.arrive("c", wanting("\0\0\0\0\0\x01\0\x01y\0\0\0\0")).unwrap();
+    assert_eq!(bench.group.state(), "PreparingRebalance");
+}
+
+#[test]
+fn a_roster_restores_a_stable_group_whose_silent_members_then_expire() {
+    let mut bench = Bench::stable(&[("a", eager()), ("b", eager())]);
+    let roster = bench.group.poll_roster().unwrap();
+    assert!((0..roster.len()).all(|cut| Membership::from_roster(bench.now(), &roster[..cut]).is_none()));
+    bench.group = Membership::from_roster(bench.now(), &roster).unwrap();
+    assert_eq!((bench.group.state(), bench.group.members().len()), ("Stable", 2));
+    bench.pass(SESSION_S, &[]);
+    assert_eq!(bench.group.poll_roster(), Some(Bytes::new()));
+}

@@ -1,0 +1,121 @@
+//! Keeps the catalog's copy of one group's roster up to date (K6).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use client::Error;
+use kafka_protocol::ResponseError;
+use protocol::level::{Added, Feature};
+use protocol::messages::consumers::ConsumerName;
+use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, PAGE_BYTES, ROSTER_BYTES_MAX, SaveRoster};
+use protocol::{Fingerprint, Nonce};
+use runtime::Task;
+use tokio::sync::watch;
+
+use super::TIMER_INTERVAL;
+use crate::Context;
+use crate::session::Session;
+
+pub struct Store {
+    /// The catalog's, when the roster was read. It isn't known below level 2.
+    pub history_mark: Option<u64>,
+    /// The newest roster, until it is stored.
+    unsaved: watch::Sender<Option<Bytes>>,
+    /// It closes when the task that saves has been fenced, or has been dropped.
+    saving: watch::Receiver<()>,
+    _task: Task,
+}
+
+impl Store {
+    /// Also returns the stored roster. Clients retry the error whichever request it answers.
+    pub async fn open(context: &Context, name: &ConsumerName) -> Result<(Self, Bytes), ResponseError> {
+        let session = context.session.clone();
+        let group = Fingerprint::of(format!("{name}\0{}", context.broker.config.root).as_bytes());
+        let has_rosters = session.topics.cluster_has(Feature::KafkaRosters).await;
+        let has_rosters = has_rosters.or(Err(ResponseError::CoordinatorNotAvailable))?;
+        let found = match has_rosters {
+            true => session.client.call(&GetRoster { added: Added, group }).await,
+            false => Ok(FoundRoster::default()),
+        };
+        let FoundRoster { version, bytes, history_mark } =
+            found.or(Err(ResponseError::CoordinatorNotAvailable))?;
+        let unsaved = watch::Sender::new(None);
+        let (is_saving, saving) = watch::channel(());
+        let running = Saver { session, group, version }.run(unsaved.clone());
+        let _task = Task::spawn(async move {
+            running.await;
+            drop(is_saving);
+        });
+        Ok((Self { history_mark: has_rosters.then_some(history_mark), unsaved, saving, _task }, bytes))
+    }
+
+    pub fn save(&self, roster: Bytes) {
+        self.unsaved.send_replace(Some(roster));
+    }
+
+    /// Whether somebody else has changed the stored roster, so that the group must be read again.
+    pub fn has_failed(&self) -> bool {
+        self.saving.has_changed().is_err()
+    }
+
+    pub fn until_saved(&self) -> impl Future<Output = Result<(), ResponseError>> + use<> {
+        let mut unsaved = self.unsaved.subscribe();
+        let mut saving = self.saving.clone();
+        async move {
+            tokio::select! {
+                biased;
+                Ok(_) = unsaved.wait_for(Option::is_none) => Ok(()),
+                _ = saving.changed() => Err(ResponseError::NotCoordinator),
+            }
+        }
+    }
+}
+
+struct Saver {
+    session: Arc<Session>,
+    group: Fingerprint,
+    version: Option<Nonce>,
+}
+
+impl Saver {
+    async fn run(mut self, unsaved: watch::Sender<Option<Bytes>>) {
+        let mut changes = unsaved.subscribe();
+        while let Ok(roster) = changes.wait_for(Option::is_some).await.map(|it| it.clone()) {
+            match Box::pin(self.session.topics.cluster_has(Feature::KafkaRosters)).await {
+                Ok(false) => {}
+                Ok(true) if Box::pin(self.save(roster.clone().unwrap_or_default())).await.is_ok() => {}
+                _ => return,
+            }
+            unsaved.send_if_modified(|newest| *newest == roster && newest.take().is_some());
+        }
+    }
+
+    async fn save(&mut self, mut roster: Bytes) -> Result<(), Error> {
+        if roster.len() > ROSTER_BYTES_MAX {
+            tracing::warn!(
+                bytes = roster.len(),
+                limit = ROSTER_BYTES_MAX,
+                "a Kafka group is too large to store, so it will rebalance if its gateway changes"
+            );
+            roster.clear();
+        }
+        for start in (0..roster.len().max(1)).step_by(PAGE_BYTES) {
+            let request = SaveRoster {
+                added: Added,
+                group: self.group,
+                seen: self.version,
+                version: Nonce(runtime::random()),
+                is_first: start == 0,
+                page: roster.slice(start..roster.len().min(start + PAGE_BYTES)),
+            };
+            while let Err(error) = self.session.client.call(&request).await {
+                if !error.is_transient() {
+                    return Err(error);
+                }
+                runtime::sleep(TIMER_INTERVAL).await;
+            }
+            self.version = (!roster.is_empty()).then_some(request.version);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,15 @@
+# W312: A group skipped records when its file returned to its name, or after a restore
+
+**Found by** independent tests of Kafka's port and of restores.
+
+**How it showed.** A member skipped 190,000 records after `mv` and back. A group that was younger than the backup skipped about 80 after a restore.
+
+**Cause.** A file that returned got new offsets, so the member's was out of range. After a restore, the member was told that it had no offset. Both send a client to the end.
+
+**Fix.** From level 2, the catalog remembers a file's offsets under its last eight names. An offset in its earlier range still names its record, and one in a file that had the name meanwhile stands for the start (K5).
+A member's id ends with a number that rises at each accepted loss. Once a client presents an older one, its group gets a partition's start in place of "no offset".
+A client that has dropped its id by then, because it was restarted or its session expired, still looks like a new group's.
+
+**Cost.** After a restore, such a group reads its partitions again from their start, and then stops at the loss.
+
+**Test.** `a_consumer_keeps_its_place_in_a_file_that_returns_to_its_name`, and `a_group_that_is_younger_than_the_restored_backup_skips_nothing`.
