@@ -154,6 +154,7 @@ pub struct Catalog {
     last_piece_discards: OrdMap<DiskNumber, LogIndex>,
     coding_rules: rules::Rules<CodingRule, { snapshot::CODING_RULE }>,
     retentions: rules::Rules<Retention, { snapshot::RETENTION }>,
+    trash_origins: rules::Rules<housekeeping::undeleted_rules::TrashOrigin, { snapshot::TRASH_ORIGIN }>,
     width_rules: rules::Rules<WidthLimits, { snapshot::WIDTH_RULE }>,
     revisions: revisions::Revisions,
     tokens: tokens::Tokens,

@@ -6,7 +6,7 @@
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::frame::crc;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::changes::Revision;
 use protocol::messages::housekeeping::SetRetention;
 use protocol::messages::namespace::Creation;
@@ -162,14 +162,15 @@ impl Catalog {
         create: impl FnOnce(&mut Self) -> Result<Answer, Refusal>,
     ) -> Result<Answer, Refusal> {
         self.apply_once(nonce, |catalog| {
-            if catalog.is_missing_and_vacated_since(path, seen) {
+            if catalog.resolve(path).is_err() && catalog.may_be_vacated_since(path, seen) {
                 return Err(Refusal::Replaced(path.clone()));
             }
             create(catalog)
         })
     }
 
-    fn is_missing_and_vacated_since(&self, path: &FilePath, seen: LogIndex) -> bool {
+    /// Whether something may have left `path`, or a path above it.
+    fn may_be_vacated_since(&self, path: &FilePath, seen: LogIndex) -> bool {
         let vacated = &self.revisions.vacated;
         let oldest = vacated.get_min().filter(|_| vacated.len() >= VACATED_NAMES_MAX);
         let mut may_be_vacated =
@@ -180,10 +181,10 @@ impl Catalog {
                 self.revisions.is_set_since(Setting::Vacated(crc(name.as_bytes()), directory), seen);
             match self.child(directory, name) {
                 Some(child) => directory = child,
-                None => return may_be_vacated,
+                None => break,
             }
         }
-        false
+        may_be_vacated
     }
 
     /// Notes that the entry being applied takes `node` away from its name.
@@ -219,7 +220,9 @@ impl Catalog {
         let below_rule = self.ancestors(nearest).take_while(|id| *id != set_on);
         let mut deciding = below_rule.chain([set_on]).chain(self.ancestors(node));
         let is_new = deciding.any(|id| self.revisions.is_set_since(Setting::Retention(id), seen))
-            || self.ancestors(nearest).any(|id| self.namespace[id].moved > seen);
+            || self.ancestors(nearest).any(|id| self.namespace[id].moved > seen)
+            || self.has(Feature::UndeletedRules)
+                && to.split_last().is_some_and(|(above, _)| self.may_be_vacated_since(&above, seen));
         match rule {
             _ if !rule.has_limit() => Ok(()),
             _ if is_new => Err(Setting::Retention(set_on).conflict()),

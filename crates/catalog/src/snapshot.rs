@@ -32,6 +32,7 @@ pub const CONCURRENT_LEASE: u8 = 19;
 pub const WIDTH_RULE: u8 = 20;
 pub const REVISION: u8 = 21;
 pub const MOVE: u8 = 27;
+pub const TRASH_ORIGIN: u8 = 25;
 pub const PRODUCER: u8 = 29;
 pub const BATCH: u8 = 30;
 pub const STAMP: u8 = 40;
@@ -98,6 +99,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.ledgers), &mut parts);
         Table::save(catalog.of(|it| &it.retentions), &mut parts);
         Table::save(catalog.of(|it| &it.width_rules), &mut parts);
+        Table::save(catalog.of(|it| &it.trash_origins), &mut parts);
         Table::save(catalog.of(|it| &it.revisions), &mut parts);
         Table::save(catalog.of(|it| &it.moves), &mut parts);
         Table::save(catalog.of(|it| &it.producers), &mut parts);
@@ -159,6 +161,7 @@ impl Catalog {
             WIDTH_RULE => self.width_rules.restore(id, bytes)?,
             REVISION => self.revisions.restore(id, bytes)?,
             MOVE => self.moves.restore(id, bytes)?,
+            TRASH_ORIGIN => self.trash_origins.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
             KAFKA_FILE | KAFKA_WRITER | UNFOLDED_CHUNK => self.kafka_writers.restore(id, bytes)?,
             OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR | FORMER_OFFSETS => {

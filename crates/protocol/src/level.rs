@@ -180,7 +180,7 @@ pub enum Feature {
     #[error("headers whose names aren't UTF-8")]
     BinaryHeaderNames,
 
-    /// A directory that `undelete` makes again has the rules that it was removed with.
+    /// The trash records the rules that each entry inherited, and `undelete` brings them back.
     #[error("bringing back directories' rules")]
     UndeletedRules,
 

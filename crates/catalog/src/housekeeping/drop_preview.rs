@@ -48,8 +48,7 @@ impl Catalog {
             }
             PreviewDrop::Undelete { from, to } => {
                 let top = self.last_removed_from(from)?;
-                let remade = self.removed_directories_above(top, to).into_iter().flatten();
-                (top, self.retention_at(to, [top].into_iter().chain(remade)), Kind::Undelete)
+                (top, Some(self.undeleted_rules(top, to).retention), Kind::Undelete)
             }
         };
         Ok(DropTarget { top, keep: retention.and_then(limit_of), kind })
@@ -85,7 +84,11 @@ impl Catalog {
     }
 
     /// The limits of a node at `path`, if the rules of `nearer` came before those of the directories that are there now.
-    fn retention_at(&self, path: &FilePath, nearer: impl IntoIterator<Item = FileId>) -> Option<Retention> {
+    pub(super) fn retention_at(
+        &self,
+        path: &FilePath,
+        nearer: impl IntoIterator<Item = FileId>,
+    ) -> Option<Retention> {
         let above =
             path.split_last().into_iter().flat_map(|_| self.ancestors(self.nearest_directory_above(path)));
         self.retention_along(nearer.into_iter().chain(above)).map(|(_, retention)| retention)
@@ -110,6 +113,8 @@ impl Catalog {
         self.head.uptime = self.head.uptime.max(now);
         let retention = rule_of(target.keep);
         let mut preview = DropPreview { node: target.top, retention, ..DropPreview::default() };
+        *preview.keeps_as_much = target.kind == Kind::Undelete
+            && retention.unwrap_or_default().keeps_as_much_as(self.retention_when_removed(target.top));
         let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();
         for (id, keep) in original.limited_files(target) {

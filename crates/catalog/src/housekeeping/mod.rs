@@ -13,6 +13,7 @@ mod resend_horizon;
 mod retention;
 mod trash;
 mod trim_limit;
+pub(crate) mod undeleted_rules;
 
 use std::time::SystemTime;
 

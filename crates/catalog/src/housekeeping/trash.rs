@@ -1,9 +1,7 @@
 //! The trash: restoring what was removed, or purging it for good (S20).
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use protocol::level::Feature;
 use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
 use protocol::{ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal};
 
@@ -99,23 +97,6 @@ impl Catalog {
         }
     }
 
-    /// For each directory that must be made to bring `id` back at `to`, the nearest first, the one in the trash whose rules it
-    /// takes. That is the one that `id` was removed in, or else the last to have had the path.
-    pub(super) fn removed_directories_above(&self, id: FileId, to: &FilePath) -> Vec<Option<FileId>> {
-        if !self.has(Feature::UndeletedRules) {
-            return Vec::new();
-        }
-        let own = BTreeMap::from_iter(self.ancestors(id).skip(1).map(|it| (self.path_of(it), it)));
-        let parent = |path: &FilePath| path.split_last().map(|(above, _)| above);
-        let missing =
-            std::iter::successors(parent(to), parent).take_while(|path| self.resolve(path).is_err());
-        let original = |path: FilePath| {
-            let removed = own.get(path.as_str()).copied().or_else(|| self.find_in_trash(&path));
-            removed.filter(|it| self.file(*it).is_none())
-        };
-        missing.map(original).collect()
-    }
-
     pub(super) fn undelete(&mut self, id: FileId, to: &FilePath, seen: LogIndex) -> Result<Answer, Refusal> {
         let Some(top) = self.trash_entry_above(id).filter(|top| self.expiry(*top) != Some(PURGING)) else {
             return Err(Refusal::Invalid("it is no longer in the trash".to_owned()));
@@ -127,17 +108,10 @@ impl Catalog {
         self.namespace.check_move(id, to)?;
         self.check_unmoved(to, id, seen)?;
         self.check_rule_is_known(id, to, seen)?;
-        let originals = self.removed_directories_above(id, to);
+        let rules = self.undeleted_rules(id, to);
         let directory = self.make_directory(&above)?;
-        for (remade, original) in Vec::from_iter(self.ancestors(directory).zip(originals)) {
-            if let Some(original) = original {
-                self.retentions.set(remade, self.retentions.on(original));
-                self.width_rules.set(remade, self.width_rules.on(original));
-                self.coding_rules.set(remade, self.coding_rules.on(original));
-                self.byte_rules.set(remade, self.byte_rules.on(original));
-            }
-        }
         self.move_node(id, NodeLocation::In { directory, name: name.into() });
+        self.set_undeleted_rules(id, rules);
         // The leases that were being ended may have left with the node, and then others under `top` take their turn.
         self.changes.extend([id, top].map(Change::File));
         Ok(Answer::Done)
@@ -190,6 +164,7 @@ impl Catalog {
             self.retentions.set(id, None);
             self.width_rules.set(id, None);
             self.coding_rules.set(id, None);
+            self.trash_origins.set(id, None);
             self.revisions.forget_node(id);
             self.forget_concurrent_leases(id, ChunkIndex(0)..=ChunkIndex(u32::MAX));
         }

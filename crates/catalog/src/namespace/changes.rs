@@ -122,6 +122,7 @@ impl Catalog {
             self.charge_node_to_caller(id);
         }
         self.revise_name_of(id);
+        self.record_origin(id);
         self.move_node(id, location);
         self.changes.push(Change::File(id));
         Ok(())

@@ -302,6 +302,12 @@ impl Retention {
         self.age.is_some() || self.bytes.is_some()
     }
 
+    /// Whether this rule keeps every chunk that `other` does.
+    pub fn keeps_as_much_as(self, other: Self) -> bool {
+        self.age.unwrap_or(Duration::MAX) >= other.age.unwrap_or(Duration::MAX)
+            && self.bytes.unwrap_or(u64::MAX) >= other.bytes.unwrap_or(u64::MAX)
+    }
+
     /// What this rule comes to in a directory that keeps `above`.
     #[must_use]
     pub fn beneath(self, above: Self) -> Self {
@@ -423,6 +429,8 @@ pub struct DropPreview {
     pub unsealed_leases: u64,
     /// The coordinator stopped counting, so more would go than this says.
     pub is_partial: bool,
+    /// For an undelete, whether the node is known to keep from then on as much as it did before its removal.
+    pub keeps_as_much: crate::level::Hint<2, bool>,
 }
 
 impl DropPreview {

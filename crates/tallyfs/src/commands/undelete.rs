@@ -8,7 +8,7 @@ use crate::destination::Destination;
 
 /// Bring back what was last removed from a path, while it is still in the trash
 ///
-/// It asks first if a retention rule would drop some of its records. --to can save those from a rule of the directories above.
+/// It asks first if a retention rule would drop some of its records, or may keep less than before its removal. --to can save it from a rule of the directories above.
 #[derive(clap::Args)]
 pub struct Undelete {
     path: FilePath,

@@ -77,6 +77,24 @@ fn a_file_is_not_put_under_a_rule_that_would_cut_it_without_asking() {
 }
 
 #[test]
+fn undelete_asks_if_less_would_be_kept_than_before_even_if_nothing_goes_at_once() {
+    let cluster = Cluster::small();
+    let run = |arguments| cluster.tallyfs(arguments).run();
+    cluster.tallyfs("append /logs/file").feed("one\n").ok();
+    run("mkdir /short").ok();
+    run("retention /short --age 1h --yes").ok();
+    run("retention /logs --age 2h --yes").ok();
+
+    run("rm /logs/file").ok();
+    run("undelete /logs/file --to /short/file").fails(2, "would keep only the last 1h");
+    run("undelete /logs/file").ok();
+    run("rm /logs/file").ok();
+    run("retention /logs --age 1h --yes").ok();
+    run("undelete /logs/file").fails(2, "would keep only the last 1h");
+    run("undelete /logs/file --yes").ok();
+}
+
+#[test]
 fn a_move_asks_about_records_that_a_rule_drops_only_when_the_lease_ends() {
     let cluster = Cluster::small();
     let run = |arguments| cluster.tallyfs(arguments).run();

@@ -24,6 +24,7 @@ mod revisions;
 mod servers;
 mod snapshots;
 mod trim_limits;
+mod undeleted_rules;
 mod unfinalized;
 mod wide_histories;
 mod wide_offsets;

@@ -1,0 +1,135 @@
+//! The rules that a node comes back from the trash under.
+//!
+//! A node that returns to the directory that it left follows that directory again. If another directory has that path by
+//! now, the node takes what it used to inherit as its own rules. A node that is put elsewhere follows its new directory, as
+//! after a rename.
+
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use protocol::level::{Added, Feature};
+use protocol::messages::coding::CodingRule;
+use protocol::messages::housekeeping::Retention;
+use protocol::messages::width::WidthLimits;
+use protocol::{FileId, FilePath};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, NodeLocation, ROOT};
+
+/// The directory that an entry of the trash was removed from, and the rules that governed it at that moment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TrashOrigin {
+    added: Added<2>,
+    directory: FileId,
+    retention: Retention,
+    width: Option<WidthLimits>,
+    coding: Option<CodingRule>,
+}
+
+/// The rules that an undelete sets. Its preview counts on the same.
+#[derive(Default)]
+pub(super) struct UndeletedRules {
+    /// For each directory that must be made, the nearest first, the one in the trash whose rules it takes.
+    originals: Vec<Option<FileId>>,
+    /// The width and the coding that the node had, if its directory has been replaced.
+    width: Option<WidthLimits>,
+    coding: Option<CodingRule>,
+    /// The rule that the node must be given so as to keep as much as it did.
+    own_retention: Option<Retention>,
+    /// The limits that will govern the node.
+    pub retention: Retention,
+}
+
+impl Catalog {
+    /// Notes where a node is, as it is about to go to the trash.
+    pub(crate) fn record_origin(&mut self, id: FileId) {
+        if self.has(Feature::UndeletedRules)
+            && let NodeLocation::In { directory, .. } = self.namespace[id].location
+        {
+            let origin = TrashOrigin {
+                added: Added,
+                directory,
+                retention: self.retention_of(directory).map(|(_, rule)| rule).unwrap_or_default(),
+                width: self.width_rules.nearest(self.ancestors(directory)).map(|(_, rule)| rule),
+                coding: self.coding_rules.nearest(self.ancestors(directory)).map(|(_, rule)| rule),
+            };
+            self.trash_origins.set(id, Some(origin));
+        }
+    }
+
+    fn origin_of(&self, id: FileId) -> Option<TrashOrigin> {
+        self.trash_origins.on(self.trash_entry_above(id)?)
+    }
+
+    /// The limits that governed a node when it was removed. An entry from before level 2 has no origin, and so may have
+    /// inherited none.
+    pub(super) fn retention_when_removed(&self, id: FileId) -> Retention {
+        let inherited = self.origin_of(id).map(|origin| origin.retention).unwrap_or_default();
+        let rules = Vec::from_iter(self.ancestors(id).filter_map(|it| self.retentions.on(it)));
+        let limits = rules.into_iter().rfold(inherited, |above, rule| rule.beneath(above));
+        Retention::new(limits.age, limits.bytes)
+    }
+
+    pub(super) fn undeleted_rules(&self, id: FileId, to: &FilePath) -> UndeletedRules {
+        let mut rules = UndeletedRules::default();
+        let mut replaced = None;
+        let left = self.path_of(id).parse().ok().and_then(|from| parent(&from));
+        if let Some(directory) = parent(to).filter(|it| Some(it) == left.as_ref())
+            && self.has(Feature::UndeletedRules)
+        {
+            rules.originals = self.removed_directories(id, &directory);
+            replaced = self.origin_of(id).filter(|it| self.resolve(&directory) != Ok(it.directory));
+        }
+        let remade = rules.originals.iter().copied().flatten();
+        let found = self.retention_at(to, [id].into_iter().chain(remade)).unwrap_or_default();
+        if let Some(origin) = replaced {
+            rules.own_retention =
+                Some(self.retention_when_removed(id)).filter(|had| !found.keeps_as_much_as(*had));
+            rules.width = self.width_rules.nearest(self.ancestors(id)).map(|(_, rule)| rule).or(origin.width);
+            rules.coding =
+                self.coding_rules.nearest(self.ancestors(id)).map(|(_, rule)| rule).or(origin.coding);
+        }
+        rules.retention = rules.own_retention.unwrap_or(found);
+        rules
+    }
+
+    /// For each missing directory at or above `directory`, the one in the trash that had its path and that `id` was in.
+    fn removed_directories(&self, id: FileId, directory: &FilePath) -> Vec<Option<FileId>> {
+        let above = |it: &FileId| self.ancestors(*it).nth(1).or_else(|| Some(self.origin_of(*it)?.directory));
+        let is_removed = |it: &FileId| self.node(*it).is_some() && !self.is_within(*it, ROOT);
+        let removed = successors(above(&id), |it| is_removed(it).then(|| above(it))?).filter(is_removed);
+        let own =
+            BTreeMap::from_iter(removed.take(directory.names().count()).map(|it| (self.path_of(it), it)));
+        let missing = successors(Some(directory.clone()), parent).take_while(|it| self.resolve(it).is_err());
+        missing.map(|path| own.get(path.as_str()).copied()).collect()
+    }
+
+    /// Sets the rules once the node is back.
+    pub(super) fn set_undeleted_rules(&mut self, id: FileId, rules: UndeletedRules) {
+        for (remade, original) in Vec::from_iter(self.ancestors(id).skip(1).zip(rules.originals)) {
+            if let Some(original) = original {
+                self.retentions.set(remade, self.retentions.on(original));
+                self.width_rules.set(remade, self.width_rules.on(original));
+                self.coding_rules.set(remade, self.coding_rules.on(original));
+                self.byte_rules.set(remade, self.byte_rules.on(original));
+            }
+        }
+        if rules.own_retention.is_some() {
+            self.retentions.set(id, rules.own_retention);
+        }
+        // A lower maximum stands, since somebody may count on the order that it gives.
+        let found = self.width_limits(id);
+        if rules.width.is_some_and(|had| had != found && had.max <= found.max) {
+            self.width_rules.set(id, rules.width);
+        }
+        let found = self.coding_rules.nearest(self.ancestors(id)).map(|(_, rule)| rule).unwrap_or_default();
+        if rules.coding.is_some_and(|had| had != found) {
+            self.coding_rules.set(id, rules.coding);
+        }
+        self.trash_origins.set(id, None);
+    }
+}
+
+fn parent(path: &FilePath) -> Option<FilePath> {
+    path.split_last().map(|(above, _)| above)
+}
