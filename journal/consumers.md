@@ -30,7 +30,7 @@ A commit may be sent twice, and by the second time its range is gone from the ca
 - **Remember one number,** below which some range has had a second claim. This was chosen. Above it, a finished range can only have been finished by its one claim. Below it the catalog refuses, and the client, which knows
   whether an earlier attempt went unanswered, reports either a refusal or a doubt. Neither is ever false.
 
-The model has 646,281, 759,580 and 258,221 states in its three scopes, and catches seven breaches. One of them is a rule that the first design lacked: a single consumer that takes over a pool at its lowest unfinished
+The model has 1,499,305, 2,107,652 and 338,861 states in its three scopes, and catches seven breaches. One of them is a rule that the first design lacked: a single consumer that takes over a pool at its lowest unfinished
 number gets committed ranges again. So that is refused.
 
 ## A trimmed wide file

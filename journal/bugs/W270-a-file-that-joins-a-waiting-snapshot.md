@@ -17,8 +17,10 @@ Putting the list in the entry would be simpler, but needs a new format, and up t
 
 ## Test
 
-`a_file_that_is_moved_in_while_a_snapshot_waits_has_its_acknowledged_records` read 2 of 26 records without the fix. No test forces the check afterwards.
+`a_file_that_is_moved_in_while_a_snapshot_waits_has_its_acknowledged_records` read 2 of 26 records without the fix.
 
-## What is left
+## The last instant
 
-If such a move is committed in that last instant, and the leader also stops before it has removed the snapshot, the snapshot stays, and the client's retry succeeds. The moved file may then lack its latest records.
+A review of the documented limits pointed out that if the leader stopped before it had removed such a snapshot, the snapshot stayed, and the client's retry succeeded.
+At level 2 the entry lists the files that were waited for, and is refused for the moment if there is another. That costs up to 5,000 ids in the entry.
+`a_move_just_before_a_snapshots_entry_makes_no_snapshot_that_has_to_be_removed` failed without it.

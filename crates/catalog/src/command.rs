@@ -179,6 +179,8 @@ pub enum Command {
     /// Gives a range of offsets to each partition of the topic at this path that needs one (K5).
     AssignOffsets(Added<1>, FilePath),
     SaveRoster(protocol::messages::kafka_rosters::SaveRoster),
+    /// Takes a snapshot, unless it would have a file that the leader hasn't waited for (T13).
+    CreateAwaitedSnapshot(Added<2>, protocol::messages::snapshots::CreateSnapshot, super::AwaitedFiles),
 }
 
 impl Command {
@@ -369,6 +371,9 @@ impl Catalog {
             Command::NoteAcknowledgedLoss(_, handle, prefix) => self.note_acknowledged_loss(handle, &prefix),
             Command::Numbering(_, command) => self.apply_numbering(command)?,
             Command::CreateSnapshot(request) => return self.create_snapshot(&request),
+            Command::CreateAwaitedSnapshot(_, request, awaited) => {
+                return self.create_awaited_snapshot(&request, &awaited);
+            }
             Command::RemoveSnapshot(request) => self.remove_snapshot(&request),
             Command::Reopen(_, reopen) => self.reopen(&reopen)?,
             Command::ChangeConsumer(request) => {

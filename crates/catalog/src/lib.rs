@@ -88,6 +88,7 @@ pub use namespace::{File, Node, NodeLocation, ROOT, Totals};
 pub use parts::PartBytes;
 pub use path_limits::MAX_PATH_DEPTH;
 pub use pieces::Pieces;
+pub use pins::AwaitedFiles;
 pub use protocol::messages::housekeeping::Mode;
 pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
@@ -230,7 +231,8 @@ impl Catalog {
         self.head.uptime
     }
 
-    fn now(&self) -> SystemTime {
+    /// The cluster's time of day at the last command.
+    pub fn now(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + self.head.clock
     }
 }

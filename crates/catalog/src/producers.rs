@@ -5,7 +5,8 @@
 
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
-use protocol::level::{Added, Feature};
+use protocol::level::{Added, Feature, Since};
+use protocol::messages::consumers::Superseded;
 use protocol::messages::producers::{BadEpoch, ProducerEpoch, RegisterProducer};
 use protocol::{Fingerprint, LogIndex, Refusal};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
 use super::quotas::{Ledger, Owner};
 use super::snapshot::PRODUCER;
-use super::{Answer, Catalog};
+use super::{Answer, Catalog, Uptime};
 
 const PRODUCERS_MAX: u64 = 250_000;
 
@@ -23,6 +24,7 @@ pub(super) struct Producer {
     name: Fingerprint,
     /// The entry that registered it, or claimed its latest batch.
     last_used: LogIndex,
+    registered: Since<2, Uptime>,
 }
 
 /// Only `by_epoch` is in a snapshot.
@@ -47,7 +49,7 @@ impl Producers {
     }
 
     fn remove(&mut self, epoch: ProducerEpoch) {
-        let Some(Producer { owner, name, last_used }) = self.by_epoch.remove(&epoch) else { return };
+        let Some(Producer { owner, name, last_used, .. }) = self.by_epoch.remove(&epoch) else { return };
         self.by_name.remove(&(owner, name));
         self.by_last_use.remove(&(owner, last_used, epoch));
         self.counts.resize(owner, 1, 0);
@@ -82,7 +84,7 @@ impl Producers {
         if epoch < newest {
             return Err(BadEpoch::Fenced);
         }
-        self.insert(epoch, Producer { owner, name, last_used: now });
+        self.insert(epoch, Producer { last_used: now, ..self.by_epoch[&epoch] });
         Ok(())
     }
 }
@@ -103,7 +105,14 @@ impl Catalog {
         self.require(Feature::ProducerEpochs)?;
         let (owner, index) = (self.caller, self.head.applied);
         let epoch = ProducerEpoch(index.0);
-        self.producers.insert(epoch, Producer { owner, name: request.name, last_used: index });
+        let newest =
+            self.producers.by_name.get(&(owner, request.name)).map(|it| &self.producers.by_epoch[it]);
+        if newest.zip(*request.asked).is_some_and(|(newest, asked)| Uptime(asked) < *newest.registered) {
+            return Err(Superseded::Fenced.into());
+        }
+        let registered =
+            Since(if self.has(Feature::DatedRegistrations) { self.uptime() } else { Uptime::ZERO });
+        self.producers.insert(epoch, Producer { owner, name: request.name, last_used: index, registered });
         self.producers.make_room(owner, self.quota_report().names.quota.per_token, PRODUCERS_MAX);
         Ok(Answer::ProducerEpoch(Added, epoch))
     }
@@ -118,7 +127,10 @@ fn a_flood_of_names_pushes_out_only_its_own_tokens_least_recently_used() {
         for number in 0..50 {
             let owner = if number == 0 { quiet } else { flooding };
             let last_used = LogIndex(2 * number);
-            producers.insert(ProducerEpoch(number), Producer { owner, name: name(number), last_used });
+            producers.insert(
+                ProducerEpoch(number),
+                Producer { owner, name: name(number), last_used, registered: Since::default() },
+            );
             producers.make_room(owner, per_token_max, total_max);
             let busy = number.min(1);
             assert_eq!(producers.admit(owner, name(busy), ProducerEpoch(busy), last_used + 1), Ok(()));

@@ -3,6 +3,7 @@
 //! Rows hold the cluster's uptime, which stands still while there is no leader, and ignores steps of the leader's clock. So the
 //! catalog lists each change in the difference between the two.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,8 +50,25 @@ impl ClockDifferences {
         let first = self.0.partition_point(|(from, _)| *from < second).saturating_sub(1);
         let changes = self.0.iter().skip(first + 1).take_while(|(from, _)| *from == second);
         let difference = self.0.get(first).into_iter().chain(changes).map(|it| it.1).max().unwrap_or(0);
-        TimeOfDay(0) + Duration::from_millis((second * 1000).saturating_add_signed(difference)) + ROW_MARGIN
+        time_at(second, difference) + ROW_MARGIN
     }
+
+    /// The seconds of uptime from each step forward to the step back that undid it, with the time of a row recorded just after.
+    fn undone_steps(&self) -> Vec<(RangeInclusive<u64>, TimeOfDay)> {
+        let step =
+            |pair: &[(u64, i64)]| (pair[1].0, time_at(pair[1].0, pair[0].1), time_at(pair[1].0, pair[1].1));
+        let steps = Vec::from_iter(self.0.windows(2).map(step));
+        let back = steps.iter().enumerate().filter(|(_, (_, from, to))| *to + ROW_MARGIN < *from);
+        let undone = back.filter_map(|(nth, &(last, _, time))| {
+            let &(first, _, ahead) = steps[..nth].iter().rfind(|(_, from, _)| *from <= time)?;
+            (time < ahead).then_some((first..=last, time + ROW_MARGIN))
+        });
+        undone.collect()
+    }
+}
+
+fn time_at(second: u64, difference_ms: i64) -> TimeOfDay {
+    TimeOfDay(0) + Duration::from_millis((second * 1000).saturating_add_signed(difference_ms))
 }
 
 impl Catalog {
@@ -74,7 +92,12 @@ impl Catalog {
         self.require(Feature::Times)?;
         let &FindTime { file, time, .. } = request;
         let start = self.chunk_size().index_of(self.readable_file(file)?.start);
-        let is_earlier = |row: &Row| self.head.clock_differences.time_of(row.finished()) < time;
+        let mut undone = self.head.clock_differences.undone_steps();
+        undone.retain(|(_, put_right)| *put_right < time);
+        let is_earlier = |row: &Row| {
+            self.head.clock_differences.time_of(row.finished()) < time
+                || undone.iter().any(|(seconds, _)| seconds.contains(&row.finished().0.as_secs()))
+        };
         let last_earlier = self.last_readable_row(file, is_earlier).map(|row| row.index);
 
         let mut chunks = Vec::new();

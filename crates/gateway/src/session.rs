@@ -139,12 +139,14 @@ impl Sessions {
             return Ok(appender);
         }
         let options = AppendOptions { bucket: Some(bucket), compression, ..AppendOptions::default() };
-        let new = Arc::new(client.appender_of(opened.clone(), options).await?);
+        let mut new = client.appender_of(opened.clone(), options).await?;
         let mut writers = self.writers.lock();
         let slot = &mut writers.entry(*owner, opened.file, runtime::now()).appenders[index];
         // Another request may have filled the slot meanwhile.
-        let appender = slot.take().filter(is_open).unwrap_or(new);
-        Ok(slot.insert(appender).clone())
+        if let Some(closed) = slot.take_if(|kept| kept.is_closed()) {
+            new.succeed(&closed);
+        }
+        Ok(slot.get_or_insert_with(|| Arc::new(new)).clone())
     }
 }
 

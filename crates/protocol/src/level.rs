@@ -148,6 +148,18 @@ pub enum Feature {
     #[error("consumers that belong to a token")]
     OwnedConsumers,
 
+    /// Heartbeats bring the chunkservers' clocks, which decide whether the cluster's time of day may go back (T10).
+    #[error("checking the leader's clock")]
+    ClockVotes,
+
+    /// A request for a producer's epoch is refused if a later one has been granted (S23).
+    #[error("refusing late requests for epochs")]
+    DatedRegistrations,
+
+    /// A snapshot's log entry lists the files that the leader has waited for (T13).
+    #[error("listing a snapshot's files in its entry")]
+    AwaitedSnapshots,
+
     /// The catalog remembers who committed the batches that changed hands, so that it can answer a resent commit (T11, T12).
     #[error("remembering who committed a batch")]
     KnownCommitters,
@@ -230,6 +242,9 @@ impl Feature {
             | Self::DiskDrains
             | Self::HeldTrims => Level(1),
             Self::OwnedConsumers
+            | Self::ClockVotes
+            | Self::DatedRegistrations
+            | Self::AwaitedSnapshots
             | Self::KnownCommitters
             | Self::BatchAliases
             | Self::Departures

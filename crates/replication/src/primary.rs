@@ -339,6 +339,12 @@ impl<A> Primary<A> {
         self.live_until = self.live_until.max(live_until);
     }
 
+    pub fn handle_step_back(&mut self, stamp_max: TimeOfDay, now: Instant, out: &mut Outputs<A>) {
+        if self.sequencer.stamp() > stamp_max {
+            self.handle_hand_over_request(now, out);
+        }
+    }
+
     pub fn handle_hand_over_request(&mut self, now: Instant, out: &mut Outputs<A>) {
         // A lease that took nothing needs no successor, or an idle file could be moved around for ever.
         let took_nothing = self.sequencer.is_unused();

@@ -24,6 +24,9 @@ use crate::replica::Replica;
 use crate::writers::EntryPool;
 use crate::{Action, Config, Instant, Write};
 
+/// A lease's stamps never fall, so it ends if the leader's time goes back to over this much before them (T10).
+const STAMP_LEAD_MAX: Duration = Duration::from_secs(5);
+
 /// Ticks are this many times as far apart while no batch is in flight.
 const IDLE_SLOWDOWN: u32 = 10;
 
@@ -137,7 +140,14 @@ impl<A, B> Shard<A, B> {
 
     /// Takes the leader's time of day from the reply to a heartbeat that was sent at `asked`. Frames are stamped from then on.
     pub fn handle_time_of_day(&mut self, time: TimeOfDay, asked: Instant, now: Instant) {
+        let before = self.leader_clock.at(now);
         self.leader_clock.handle_reading(time, asked, now);
+        let stamp_max = time + (now - asked) + STAMP_LEAD_MAX;
+        if before > Some(stamp_max) {
+            for lease in std::collections::BTreeSet::from_iter(self.leases.keys().copied()) {
+                self.with_primary(lease, |primary, _, out| primary.handle_step_back(stamp_max, now, out));
+            }
+        }
     }
 
     /// S1: a process takes part only in a lease that names its incarnation. Returns whether the lease is new to it.

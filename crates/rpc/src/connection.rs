@@ -102,7 +102,8 @@ impl Connection {
             shared.outbox.push_without_call(GetLevel::METHOD, &GetLevel);
         }
         shared.outbox.send(false);
-        let driven = shared.clone();
+        // The task may be dropped with its runtime, and the callers on other runtimes must then make a new connection.
+        let driven = scopeguard::guard(shared.clone(), |shared| shared.abandon());
         let (in_use, dropped) = oneshot::channel();
         runtime::spawn(async move {
             let driving = runtime::with_panic_handler(driven.drive(), || driven.close("its task panicked"));
@@ -431,6 +432,13 @@ impl Shared {
                 then(Err(error.clone()), self);
             }
         }
+    }
+
+    /// Closes it without running any callback, since there may be no runtime to run them on.
+    fn abandon(&self) {
+        let callbacks = mem::take(&mut self.calls.lock().waiting);
+        self.close("its runtime has ended");
+        drop(callbacks);
     }
 
     fn decode_reply<R: Request>(&self, (level, message): (Level, &[u8])) -> Result<R::Reply, CallError> {

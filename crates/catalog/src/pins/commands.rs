@@ -1,5 +1,6 @@
 //! Taking and removing snapshots, and keeping their pins as they were while their sources change.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use protocol::level::Feature;
@@ -7,6 +8,7 @@ use protocol::messages::amendments::{Amendment, AmendmentKind};
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::messages::snapshots::{CreateSnapshot, RemoveSnapshot};
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LeaseId, Offset, Refusal};
+use serde::{Deserialize, Serialize};
 
 use super::pin::{Cut, Extent, Pin};
 use super::table::Snapshot;
@@ -19,6 +21,20 @@ const NODES_PER_SNAPSHOT_MAX: usize = 5000;
 /// A trim may check each chunk against each of its file's pins.
 const SNAPSHOTS_PER_NODE_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 100;
+
+/// The files whose acknowledged records have been numbered since a snapshot was asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitedFiles {
+    pub files: BTreeSet<FileId>,
+    /// Any later file was made since then, so the snapshot is owed none of its records.
+    pub newest_owed: FileId,
+}
+
+impl AwaitedFiles {
+    pub fn lack(&self, file: FileId) -> bool {
+        file <= self.newest_owed && !self.files.contains(&file)
+    }
+}
 
 impl Catalog {
     /// The files that a snapshot would have, unless it would be refused.
@@ -67,6 +83,21 @@ impl Catalog {
     /// Every file that is made later has a higher id.
     pub fn last_file_id(&self) -> FileId {
         self.head.last_file
+    }
+
+    pub(crate) fn create_awaited_snapshot(
+        &mut self,
+        request: &CreateSnapshot,
+        awaited: &AwaitedFiles,
+    ) -> Result<Answer, Refusal> {
+        let files = self.files_for_snapshot(request).unwrap_or_default();
+        if self.answer_to(request.nonce).is_none() && files.into_iter().any(|file| awaited.lack(file)) {
+            return Err(Refusal::NotYet(format!(
+                "a file has just been moved into {}; try again",
+                request.path
+            )));
+        }
+        self.create_snapshot(request)
     }
 
     pub(crate) fn create_snapshot(&mut self, request: &CreateSnapshot) -> Result<Answer, Refusal> {

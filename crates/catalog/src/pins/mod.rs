@@ -12,4 +12,5 @@ mod pin;
 mod reads;
 mod table;
 
+pub use commands::AwaitedFiles;
 pub(crate) use table::Pins;

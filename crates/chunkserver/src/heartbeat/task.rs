@@ -229,6 +229,7 @@ fn build_heartbeat(server: &Server, reported: Option<&mut Reported>) -> Heartbea
         leases,
         leaving: server.heartbeat.leaving.load(Ordering::Relaxed),
         appends,
+        wall_time: Some(runtime::wall_time().into()).into(),
         failed_disks: server.disks.failed(),
     }
 }

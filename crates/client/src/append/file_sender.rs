@@ -112,11 +112,11 @@ impl FileSender {
         sender
     }
 
-    /// Has `push` queue a frame, unless its writer takes no more. `new_acks` is called for a writer's first.
+    /// Has `push` queue a frame, unless its writer takes no more. `new_entry` is called for a writer's first.
     pub fn append(
         self: &Arc<Self>,
         id: WriterId,
-        new_acks: impl FnOnce() -> PendingAcks,
+        new_entry: impl FnOnce() -> WriterEntry,
         push: impl FnOnce(&mut Writer<AckSender>),
     ) -> Result<(), Error> {
         let now = runtime::now();
@@ -126,11 +126,7 @@ impl FileSender {
         }
         let version = match state.lease_of.get(&id) {
             Some(version) => *version,
-            None => {
-                let writer = Writer::new(id, self.chunk_size);
-                let entry = WriterEntry::new(writer, new_acks());
-                self.add_writer(&mut state, id, entry, now)
-            }
+            None => self.add_writer(&mut state, id, new_entry(), now),
         };
         self.push(state.lease_mut(version), id, push, now)
     }
@@ -239,10 +235,29 @@ impl FileSender {
     /// Makes a lease's sender, and starts its supervisor.
     fn start(self: &Arc<Self>, offer: Option<LeaseOffer>, flood: Flood, now: Instant) -> LeaseSender {
         let lease = LeaseSender::new(Route::new(offer, self.chunk_size, now), flood);
-        let supervising = supervise(self.clone(), lease.route.version(), lease.wake_supervisor.clone());
-        let sender = self.clone();
-        runtime::spawn(runtime::with_panic_handler(supervising, move || sender.handle_panic()));
+        self.ensure_supervisor(&lease);
         lease
+    }
+
+    /// Starts the lease's supervisor unless one is running. It ends with its runtime, which the client may outlive.
+    fn ensure_supervisor(self: &Arc<Self>, lease: &LeaseSender) {
+        if Arc::strong_count(&lease.wake_supervisor) > 1 {
+            return;
+        }
+        let (sender, version) = (self.clone(), lease.route.version());
+        let supervising = supervise(self.clone(), version, lease.wake_supervisor.clone());
+        runtime::spawn(async move {
+            let cancelled = scopeguard::guard((), |()| sender.handle_cancelled_supervisor(version));
+            runtime::with_panic_handler(supervising, || sender.handle_panic()).await;
+            scopeguard::ScopeGuard::into_inner(cancelled);
+        });
+    }
+
+    /// Nothing would resend the lease's outstanding records, or time them out.
+    fn handle_cancelled_supervisor(&self, version: Version) {
+        if self.inspect(version, |lease| Some(lease.queue.has_outstanding_records())) == Some(true) {
+            self.handle_panic();
+        }
     }
 
     /// Closes every appender, since the state can't be trusted. Dropping the queues gives each outstanding record and each
@@ -278,6 +293,7 @@ impl FileSender {
 
     fn send(self: &Arc<Self>, lease: &mut LeaseSender, now: Instant) {
         let version = lease.route.version();
+        self.ensure_supervisor(lease);
         lease.send(&self.client, now, |sent| {
             let sender = Arc::downgrade(self);
             move |reply| {

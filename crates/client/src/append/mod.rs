@@ -254,6 +254,20 @@ impl Appender {
         self.room_bytes.min(record.appended_bytes() + overhead) as u32
     }
 
+    /// Has this unused appender go on as the writer of one that has closed. A primary that has taken any of its records then
+    /// refuses the closed one's late requests (S8). Each appender may have only one successor.
+    #[doc(hidden)]
+    pub fn succeed(&mut self, closed: &Self) {
+        let route = |it: &Self| (it.file(), it.sender.bucket);
+        assert!(closed.is_closed(), "one writer has one sender at a time");
+        assert!(
+            self.sender.bucket.is_some() && route(self) == route(closed),
+            "W2: only a bucket keeps their leases in order"
+        );
+        self.packer.inherit(&closed.packer);
+        self.writer = closed.writer;
+    }
+
     fn level(&self) -> Level {
         self.sender.client.shared.identity.level()
     }

@@ -15,7 +15,8 @@ use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
-use protocol::messages::producers::{ProducerEpoch, RegisterProducer};
+use protocol::messages::members::FindLeader;
+use protocol::messages::producers::{GetUptime, ProducerEpoch, RegisterProducer};
 use protocol::pack::{Compression, NewRecord};
 use protocol::{ChunkSize, Fingerprint, Nonce, Offset, Sequence, WriterId};
 use runtime::Instant;
@@ -109,16 +110,35 @@ impl Numbering {
     }
 }
 
+/// Requests for an epoch that are made this close together may take effect in either order.
+const RACING_TIME: std::time::Duration = std::time::Duration::from_millis(250);
+
 impl Client {
     /// Begins a new run of a producer of numbered batches, and fences its earlier runs.
+    ///
+    /// The shipper may have given up on a call that was held up, and got its epoch elsewhere. So the request is dated from the
+    /// start of the call, and fences no later run. A gateway that was paused before that sees the shipper hang up during the
+    /// first round trip, which changes nothing.
     #[doc(hidden)]
     pub async fn register_producer(&self, name: &[u8]) -> Result<ProducerEpoch, Error> {
-        self.call(&RegisterProducer {
-            added: Added,
-            nonce: Nonce(runtime::random()),
-            name: Fingerprint::of(name),
-        })
-        .await
+        let began = runtime::now();
+        if !self.shared.identity.level().has(Feature::DatedRegistrations) {
+            self.call(&FindLeader).await?;
+            self.shared.coordinators.learn_level(self.config().connect_timeout).await;
+        }
+        let mut asked = None;
+        if self.shared.identity.level().has(Feature::DatedRegistrations) {
+            let uptime = self.call(&GetUptime(Added)).await?;
+            asked = Some((uptime + RACING_TIME).saturating_sub(began.elapsed()));
+        }
+        let (nonce, name) = (Nonce(runtime::random()), Fingerprint::of(name));
+        match self.call(&RegisterProducer { added: Added, nonce, name, asked: asked.into() }).await {
+            Err(Error::Fenced) => Err(Error::Unavailable(
+                "a later request has already got an epoch for this producer; ask again to fence that one"
+                    .to_owned(),
+            )),
+            outcome => outcome,
+        }
     }
 }
 

@@ -19,7 +19,8 @@ use super::AppendOptions;
 use super::acks::{self, Ack, AckSender, FrameOutcome, PendingAcks, SharedOutcome};
 use super::file_sender::FileSender;
 use super::framing::{Frame, Framing, OpenFrame};
-use super::writer::Deadlines;
+use super::queue::WriterEntry;
+use super::writer::{Deadlines, Writer};
 use crate::{AppendError, Error};
 
 /// A program that has awaited this many records one by one will probably await the next. So that is sent at once, which spares
@@ -28,7 +29,7 @@ const AWAITED_STREAK_MIN: u64 = 8;
 
 pub struct Packer {
     pub sender: Arc<FileSender>,
-    /// The writer id that it sends in requests.
+    /// Its key at the sender, and the writer id in its requests unless it has inherited one.
     pub writer: WriterId,
     /// The bytes that may yet be queued. It is closed when the appender is.
     pub room: Arc<Semaphore>,
@@ -50,7 +51,10 @@ struct State {
     closed_frames: u64,
     /// How many records in a row have each been awaited before the next was appended.
     awaited_streak: u64,
-    has_timer: bool,
+    /// The timer's task holds the other end, and may be dropped with its runtime.
+    timer: Weak<()>,
+    /// The writer id and the first sequence number that it has taken over from a closed appender.
+    inherited: Option<(WriterId, Sequence)>,
     /// The appender has been dropped.
     is_detached: bool,
     /// Why the sender refused a pack whose records had been taken.
@@ -188,8 +192,10 @@ impl Packer {
         let outcome = outcome_of(Arc::downgrade(self), state.closed_frames, receiver).boxed().shared();
         let close_at = runtime::now() + self.linger.unwrap_or(AppendOptions::DEFAULT_LINGER);
         state.open = Some(OpenPack { frame, first, close_at, deadline, ack, outcome: outcome.clone() });
-        if !std::mem::replace(&mut state.has_timer, true) {
-            runtime::spawn(self.clone().close_when_due());
+        if state.timer.strong_count() == 0 {
+            let running = Arc::new(());
+            state.timer = Arc::downgrade(&running);
+            runtime::spawn(self.clone().close_when_due(running));
         }
         Ok(Ack::in_pack(first, first, outcome))
     }
@@ -197,6 +203,14 @@ impl Packer {
     /// Whether the writer would send its `nth` frame at once.
     fn may_send(&self, nth: u64, completed_frames: u64) -> bool {
         nth < completed_frames.saturating_add(self.sender.client.config().eager_requests.max(1) as u64)
+    }
+
+    pub fn inherit(&self, closed: &Self) {
+        let (state, closed_state) = (&mut *self.state.lock(), closed.state.lock());
+        assert_eq!(state.next_sequence, 0, "a writer keeps one id");
+        state.next_sequence = closed_state.next_sequence;
+        let id = closed_state.inherited.map_or(closed.writer, |(id, _)| id);
+        state.inherited = Some((id, Sequence(state.next_sequence)));
     }
 
     /// Sends the open pack, if there is one. Gives the failure of any pack that the sender never took.
@@ -232,8 +246,12 @@ impl Packer {
         ack: &mut Option<AckSender>,
     ) -> Result<(), Error> {
         let deadlines = Deadlines::at(deadline.unwrap_or_else(|| runtime::now() + self.give_up_after));
-        let new_acks = || PendingAcks::new(self.room.clone(), self.completed_frames.clone());
-        self.sender.append(self.writer, new_acks, |writer| {
+        let (id, first) = state.inherited.unwrap_or((self.writer, Sequence(0)));
+        let new_entry = || {
+            let acks = PendingAcks::new(self.room.clone(), self.completed_frames.clone());
+            WriterEntry::new(Writer::starting_at(id, first, self.sender.chunk_size), acks)
+        };
+        self.sender.append(self.writer, new_entry, |writer| {
             writer.push(frame, deadlines, ack.take().expect("a frame is sent once"));
         })?;
         state.closed_frames += 1;
@@ -241,7 +259,7 @@ impl Packer {
     }
 
     /// One timer serves pack after pack, and ends when it finds none open.
-    async fn close_when_due(self: Arc<Self>) {
+    async fn close_when_due(self: Arc<Self>, _running: Arc<()>) {
         while let Some(close_at) = self.close_if_due() {
             let _ = runtime::timeout_at(close_at, self.wake_timer.notified()).await;
         }
@@ -255,7 +273,7 @@ impl Packer {
             return Some(open.close_at);
         }
         self.close(state);
-        state.has_timer = false;
+        state.timer = Weak::new();
         if state.is_detached {
             self.sender.detach(self.writer);
         }

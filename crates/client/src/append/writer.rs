@@ -194,9 +194,13 @@ impl<T> Writer<T> {
         }
     }
 
+    pub fn starting_at(id: WriterId, next: Sequence, chunk_size: ChunkSize) -> Self {
+        Self { next_sequence: next, ..Self::new(id, chunk_size) }
+    }
+
     /// A writer that keeps to one lease, and whose first record has the sequence number `next`.
     pub fn pinned(id: WriterId, next: Sequence, chunk_size: ChunkSize) -> Self {
-        Self { is_pinned: true, next_sequence: next, ..Self::new(id, chunk_size) }
+        Self { is_pinned: true, ..Self::starting_at(id, next, chunk_size) }
     }
 
     pub fn is_pinned(&self) -> bool {

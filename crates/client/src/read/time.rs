@@ -13,7 +13,7 @@ use protocol::level::Added;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::{Layout, LayoutTail, UnsealedLease};
 use protocol::messages::numbers::{ChunkOrdinal, FindNumber};
-use protocol::messages::places::{FindTime, FoundFrame, Target, TimeCandidates};
+use protocol::messages::places::{FindTime, FoundFrame, SETTLING_DELAY, Target, TimeCandidates};
 use protocol::{ChunkIndex, ConcurrentLease, Offset, RecordNumber, TimeOfDay, Version};
 
 use super::locate::Locator;
@@ -23,10 +23,6 @@ use super::position::{LeasePosition, Place, Position};
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use crate::{Client, Error, Opened, Start, Stop};
-
-/// A time is resolved once it is this far in the past. A resent frame's stamp is rounded down by up to a second, and the
-/// other second is for a primary whose clock is behind.
-const SETTLING_DELAY: Duration = Duration::from_secs(2);
 
 /// A time that is further ahead is more likely a mistake than something to wait for.
 const FUTURE_MAX: Duration = Duration::from_secs(60);

@@ -92,6 +92,7 @@ impl Fleet {
                 leases: Vec::new(),
                 leaving: false,
                 appends: None,
+                wall_time: None.into(),
                 failed_disks: Vec::new(),
             };
             let number = self.catalog.server_of_incarnation(incarnation).unwrap();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::level::Feature;
 use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch, RETRY_WINDOW};
-use protocol::messages::producers::{ProducerEpoch, RegisterProducer};
+use protocol::messages::producers::{GetUptime, ProducerEpoch, RegisterProducer};
 use protocol::{Principal, Refusal, TokenId};
 use rpc::FairQueue;
 use runtime::{Instant, Task};
@@ -79,6 +79,10 @@ impl Leader {
             Answer::Claim(claim) => Ok(claim),
             other => unreachable!("a claim was answered with {other:?}"),
         }
+    }
+
+    pub async fn get_uptime(self: Arc<Self>, _: GetUptime) -> Result<std::time::Duration, Refusal> {
+        Ok(self.clock.uptime().0)
     }
 
     pub async fn register_producer(

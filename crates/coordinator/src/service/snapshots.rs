@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::namespace::{Entry, Opened};
 use protocol::messages::numbers::AwaitNumbered;
 use protocol::messages::snapshots::{
@@ -18,20 +18,7 @@ use tokio::sync::Semaphore;
 use super::Leader;
 use super::changes::nonce_reused;
 use super::previews::PRIMARIES_ASKED_AT_ONCE;
-use crate::catalog::{Answer, Catalog, Command};
-
-/// The files whose acknowledged records have been numbered since a snapshot was asked for.
-struct AwaitedFiles {
-    files: BTreeSet<FileId>,
-    /// Any later file was made since then, so the snapshot is owed none of its records.
-    newest_owed: FileId,
-}
-
-impl AwaitedFiles {
-    fn lack(&self, file: FileId) -> bool {
-        file <= self.newest_owed && !self.files.contains(&file)
-    }
-}
+use crate::catalog::{Answer, AwaitedFiles, Catalog, Command};
 
 impl Leader {
     pub async fn create_snapshot(
@@ -40,13 +27,17 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<SnapshotInfo, Refusal> {
         let is_first_try = self.answer_to(request.nonce).is_none();
-        let awaited = if is_first_try { Some(self.await_files(&request).await?) } else { None };
+        let mut awaited = if is_first_try { Some(self.await_files(&request).await?) } else { None };
         let path = request.path.clone();
-        let Answer::File(id) =
-            self.propose_once(request.nonce, Command::CreateSnapshot(request).by(token)).await?
-        else {
+        let nonce = request.nonce;
+        let command = match awaited.take_if(|_| self.read(|catalog| catalog.has(Feature::AwaitedSnapshots))) {
+            Some(awaited) => Command::CreateAwaitedSnapshot(Added, request, awaited),
+            None => Command::CreateSnapshot(request),
+        };
+        let Answer::File(id) = self.propose_once(nonce, command.by(token)).await? else {
             return Err(nonce_reused());
         };
+        // Below level 2 the entry can't check this itself.
         if awaited.is_some_and(|it| self.read(Catalog::clone).snapshot_sources(id).any(|file| it.lack(file)))
         {
             let why = format!(

@@ -16,7 +16,9 @@ use crate::catalog::{Catalog, Command};
 impl Leader {
     /// Checks the rights of a token whose secret has been checked. `None` is a caller that needed no token.
     pub fn authorise(&self, token: Option<TokenId>, access: Access) -> Result<(), Refusal> {
-        token.map_or(Ok(()), |id| self.read(|catalog| catalog.authorise_id(id, access, runtime::wall_time())))
+        token.map_or(Ok(()), |id| {
+            self.read(|catalog| catalog.authorise_id(id, access, self.clock.time_of_day()))
+        })
     }
 
     pub async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<(), Refusal> {
@@ -59,7 +61,7 @@ impl Leader {
         self.check_secured()?;
         let lifetime = self.config.file_token_lifetime;
         let file_token =
-            self.read(|catalog| catalog.file_token(&token, file, runtime::wall_time(), lifetime))?;
+            self.read(|catalog| catalog.file_token(&token, file, self.clock.time_of_day(), lifetime))?;
         Ok(GrantedFileToken { file_token, lifetime })
     }
 

@@ -1,6 +1,7 @@
 //! Finding where a time or a record lies in a file: its chunks at the coordinator, and then its frame at a holder (T8, T10).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,10 @@ requests! {
     240: FindTime => TimeCandidates, |it| File(Rights::READ, it.file), reads 0;
     310: FindFrame => FoundFrame, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
 }
+
+/// A time is resolved once it is this far in the past. A resent frame's stamp is rounded down by up to a second, and the
+/// other second is for a primary whose clock is behind.
+pub const SETTLING_DELAY: Duration = Duration::from_secs(2);
 
 /// The most of a replica that a [`FindFrame`] has in memory at once.
 pub const SEARCH_READ_BYTES: u32 = 1 << 20;

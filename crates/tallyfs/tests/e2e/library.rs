@@ -62,3 +62,25 @@ async fn a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_
     let both = futures::future::join(appending, follow_impatiently(&client, count));
     runtime::timeout(2 * TIMEOUT, both).await.unwrap();
 }
+
+#[test]
+fn a_client_and_its_appender_outlive_the_runtime_that_first_used_them() {
+    let cluster = Cluster::new(Shape::default());
+    let run = |work: futures::future::LocalBoxFuture<'_, ()>| {
+        let limited = async { tokio::time::timeout(TIMEOUT, work).await.expect("it hung") };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(limited);
+    };
+    let mut opened = None;
+    run(Box::pin(async {
+        let client = cluster.client();
+        opened = Some((client.appender(PATH).await.unwrap(), client));
+    }));
+    let (kept, client) = opened.unwrap();
+    for number in [0, 2, 4] {
+        run(Box::pin(async {
+            kept.append(record(number)).await.unwrap().await.unwrap();
+            client.appender(PATH).await.unwrap().append(record(number + 1)).await.unwrap().await.unwrap();
+            follow_impatiently(&client, number + 2).await;
+        }));
+    }
+}

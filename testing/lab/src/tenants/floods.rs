@@ -36,7 +36,7 @@ use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns,
 };
 use protocol::messages::places::{FindFrame, FindTime, Target};
-use protocol::messages::producers::RegisterProducer;
+use protocol::messages::producers::{GetUptime, RegisterProducer};
 use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
@@ -193,9 +193,10 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
         ClaimBatch => it.call(new_claim(it)).await;
+        GetUptime => it.call(GetUptime(Default::default())).await;
         RegisterProducer => {
             let nonce = protocol::Nonce(runtime::random());
-            it.call(RegisterProducer { added: Default::default(), nonce, name: protocol::Fingerprint::of(&nonce.0.to_le_bytes()) }).await
+            it.call(RegisterProducer { added: Default::default(), asked: None.into(), nonce, name: protocol::Fingerprint::of(&nonce.0.to_le_bytes()) }).await
         };
         FinishBatch => {
             let claim = new_claim(it);

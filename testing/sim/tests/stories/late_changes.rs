@@ -129,3 +129,36 @@ fn late_and_repeated_changes_act_once_through_snapshots_elections_and_power_cuts
         Story::on(settings).seed(seed).run(async move |cluster| send_late_and_again(&cluster).await);
     }
 }
+
+/// A gateway replaces its appender in this way after a batch has got 503. The control shows that the request does come late.
+#[test]
+fn a_record_that_was_held_up_is_not_stored_behind_those_of_its_appenders_successor() {
+    use crate::hidden_losses::story;
+
+    for (succeeds, letters) in [(false, "acb"), (true, "ac")] {
+        let settings = Settings { clients: 1, ..Settings::plain(1 << 20) };
+        Story::on(settings).tell(async move |cluster, client| {
+            let bucket = Some(client::Bucket::of(b"till"));
+            let options = move || client::AppendOptions { bucket, ..Default::default() };
+            let (machine, held) = (cluster.clients[0].machine.clone(), cluster.clone());
+            let closed = machine.spawn(async move {
+                let appender = held.client().appender_with(story::PATH, options()).await.unwrap();
+                appender.append("a").await.unwrap().await.unwrap();
+                held.world.network().set_delay(&held.clients[0].machine, story::SECOND / 2);
+                let record = client::NewRecord::of(b"b");
+                let (room, deadline) =
+                    (appender.reserve(record).await.unwrap(), runtime::now() + story::SECOND / 100);
+                appender.submit(room, record, None, Some(deadline)).unwrap().await.unwrap_err();
+                appender
+            });
+            let closed = closed.await.unwrap();
+            let mut successor = client.appender_with(story::PATH, options()).await.unwrap();
+            if succeeds {
+                successor.succeed(&closed);
+            }
+            successor.append("c").await.unwrap().await.unwrap();
+            runtime::sleep(3 * story::SECOND).await;
+            assert_eq!(story::read(&client).await, (letters.to_owned(), None));
+        });
+    }
+}

@@ -438,3 +438,26 @@ fn a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting() {
         assert!(began.elapsed() < 10 * RETRY_WINDOW / UNPACED_BATCHES, "expired claims were kept");
     });
 }
+
+#[test]
+fn a_request_for_an_epoch_that_was_held_up_fences_no_later_run() {
+    tallyfs_sim::Story::on(Settings { clients: 1, ..Settings::plain(1 << 20) }).after(3 * SECOND).tell(
+        async |cluster, client| {
+            let gateway = &cluster.clients[0];
+            crate::hidden_losses::story::stop_reports(cluster, gateway);
+            let cut_off = cluster.clone();
+            let late =
+                gateway.machine.spawn(async move { cut_off.client().register_producer(b"till").await });
+            runtime::sleep(SECOND).await;
+            client.register_producer(b"till").await.unwrap();
+            cluster.world.network().heal();
+            let late = late.await.unwrap();
+            assert!(
+                matches!(&late, Err(Error::Unavailable(why)) if why.contains("later request")),
+                "{late:?}"
+            );
+            let racing = (0..4).map(|_| client.register_producer(b"till"));
+            futures::future::try_join_all(racing).await.unwrap();
+        },
+    );
+}

@@ -138,3 +138,21 @@ fn a_snapshot_of_many_open_files_takes_about_a_heartbeat_and_ends_no_lease() {
         }
     });
 }
+
+/// A snapshot that had to be removed again would stay if the leader stopped first.
+#[test]
+fn a_move_just_before_a_snapshots_entry_makes_no_snapshot_that_has_to_be_removed() {
+    usual().tell(async |_, client| {
+        for nth in 0..12 {
+            let (directory, moved) = (format!("/to{nth}"), format!("/to{nth}/moved"));
+            client.make_directory(&directory).await.unwrap();
+            client.appender("/outside").await.unwrap().append("a").await.unwrap().await.unwrap();
+            let taking = async {
+                sleep(nth * SECOND / 1000).await;
+                client.create_snapshot(&directory, "nightly").await.unwrap()
+            };
+            futures::join!(client.rename("/outside", &moved, false), taking).0.unwrap();
+            assert!(read_snapshot(&client, &moved).await.ok().is_none_or(|letters| letters == "a"));
+        }
+    });
+}

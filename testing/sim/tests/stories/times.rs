@@ -206,3 +206,70 @@ fn a_window_by_number_has_the_records_that_their_primary_has_yet_to_report() {
         assert_eq!(tokio::join!(read_with(&client, options), healing).0, ("abcdefg".to_owned(), None));
     });
 }
+
+/// Appends each of `parts` in a window of its own, after stepping the coordinators' clocks by so many seconds.
+async fn append_across_steps(cluster: &Cluster, client: &Client, parts: &[(i64, &str)]) -> Vec<SystemTime> {
+    let mut times = vec![wall_time()];
+    for (step, letters) in parts {
+        step_the_coordinators_clocks(cluster, *step);
+        sleep(6 * SECOND).await;
+        append(cluster, client, letters).await;
+        sleep(3 * SECOND).await;
+        times.push(wall_time());
+    }
+    times
+}
+
+#[test]
+fn a_leader_whose_clock_is_slow_moves_no_record_out_of_its_window() {
+    for is_new_leader in [false, true] {
+        usual().tell(async move |cluster, client| {
+            let mut times = append_across_steps(cluster, &client, &[(0, "abcde")]).await;
+            step_the_coordinators_clocks(cluster, -3600);
+            if is_new_leader {
+                while_down(&[cluster.leader().clone()], || {});
+                sleep(10 * SECOND).await;
+            }
+            times.extend(&append_across_steps(cluster, &client, &[(0, "fghij"), (3600, "klmno")]).await[1..]);
+            for (pair, letters) in times.windows(2).zip(["abcde", "fghij", "klmno"]) {
+                assert_eq!(read_window(&client, pair[0], pair[1]).await, letters);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_window_that_has_been_read_gains_nothing_under_a_new_leader_that_is_a_little_behind() {
+    usual().tell(async |cluster, client| {
+        let began = wall_time();
+        append(cluster, &client, "a").await;
+        sleep(200 * SECOND).await;
+        let until = wall_time();
+        assert_eq!(read_window(&client, began, until).await, "a");
+        while_down(&[cluster.leader().clone()], || step_the_coordinators_clocks(cluster, -12));
+        sleep(6 * SECOND).await;
+        append(cluster, &client, "b").await;
+        assert_eq!(read_window(&client, began, until).await, "a");
+    });
+}
+
+#[test]
+fn stamps_are_right_again_once_a_clock_that_was_ahead_has_been_put_right() {
+    usual().tell(async |cluster, client| {
+        let times =
+            append_across_steps(cluster, &client, &[(0, "a"), (3600, "b"), (-3600, "c"), (0, "d")]).await;
+        assert_eq!(read_window(&client, times[0], times[3]).await, "abc");
+        assert_eq!(read_window(&client, times[3], times[4]).await, "d");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the window has changed")] // Known bug W380
+fn a_window_keeps_its_records_when_every_machines_clock_steps_back() {
+    usual().tell(async |cluster, client| {
+        let times = append_across_steps(cluster, &client, &[(0, "abcde")]).await;
+        cluster.servers.iter().for_each(|node| node.machine.step_wall_time(-3600));
+        append_across_steps(cluster, &client, &[(-3600, "fghij"), (3600, "k")]).await;
+        assert_eq!(read_window(&client, times[0], times[1]).await, "abcde", "the window has changed");
+    });
+}

@@ -94,3 +94,26 @@ fn a_writer_and_a_reader_that_are_idle_for_longer_than_a_file_token_lasts_carry_
         assert_eq!(reader.next().await.unwrap().unwrap().offset, second);
     });
 }
+
+#[test]
+fn a_revocation_holds_when_clocks_that_were_slow_are_put_right() {
+    story(async |cluster| {
+        let (operator, token) = (cluster.operator_client(), cluster.create_token(Rights::APPEND, "/").await);
+        let appender = cluster.client_of(token).appender(FILE).await.unwrap();
+        append(&appender).await.unwrap();
+        let step = |seconds| {
+            cluster
+                .coordinators
+                .iter()
+                .chain(&cluster.servers)
+                .for_each(|it| it.machine.step_wall_time(seconds))
+        };
+        step(-1800);
+        runtime::sleep(5 * SECOND).await;
+        operator.change(&RevokeToken { id: token.id }).await.unwrap();
+        step(1800);
+        runtime::sleep(2 * SECOND).await;
+        let refusal = append_for(&appender, SECOND).await;
+        assert!(matches!(refusal, Some(AppendError::Refused(Error::Unauthenticated(_)))), "{refusal:?}");
+    });
+}

@@ -91,6 +91,7 @@ fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_ro
             leaving: false,
             appends: None,
             leases: Vec::new(),
+            wall_time: None.into(),
             failed_disks: Vec::new(),
         };
         let log_position = client.call(&beat).await.unwrap().log_position;

@@ -114,6 +114,7 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
             leaving: false,
             appends: None,
             leases: Vec::new(),
+            wall_time: None.into(),
             failed_disks: Vec::new(),
         };
         let latest = client.call(&heartbeat).await.unwrap().log_position;

@@ -62,7 +62,7 @@ impl Leader {
             stream::iter(unknown).for_each_concurrent(CALLS_AT_ONCE, |place| self.fetch_stamp(place, caller));
         let _ = runtime::timeout(STAMPS_TIMEOUT, fetching).await;
 
-        let (cache, now) = (cache.lock(), TimeOfDay::from(runtime::wall_time()));
+        let (cache, now) = (cache.lock(), TimeOfDay::from(self.clock.time_of_day()));
         for consumer in consumers.iter_mut().filter(|it| it.lag_records > 0) {
             if let Some(Some(stamp)) = cache.get(&(consumer.file, consumer.place)) {
                 consumer.lag = now.since(*stamp);

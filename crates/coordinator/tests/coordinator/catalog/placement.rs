@@ -73,6 +73,7 @@ impl Harness {
             leaving: false,
             appends: None,
             leases,
+            wall_time: None.into(),
             failed_disks: Vec::new(),
         };
         assert!(self.registry.handle_heartbeat(self.number(server), &heartbeat, self.now));

@@ -43,6 +43,7 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
     Heartbeat {
         leases_as_of: None,
         leases: vec![report],
+        wall_time: None.into(),
         failed_disks: Vec::new(),
         incarnation: replica.incarnation,
         log_position: None,

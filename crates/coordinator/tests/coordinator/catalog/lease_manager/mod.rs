@@ -193,6 +193,7 @@ fn heartbeat(server: u64) -> Heartbeat {
         leases: Vec::new(),
         leaving: false,
         appends: None,
+        wall_time: None.into(),
         failed_disks: Vec::new(),
     }
 }
