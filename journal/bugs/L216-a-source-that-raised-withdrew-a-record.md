@@ -13,6 +13,9 @@ Under a profile function, any Ctrl-C that removed that function counted too, whi
 
 A record is withdrawn only if its instruction is a call, and that call is known to have succeeded: the exception was raised after it, or by the profile function itself as it was told of that call. Every other case keeps the record. Readers and consumers use the same rule.
 
+A run on Python 3.10 then showed a second cause. The check for a result's arrival runs once, and gave up if any Python code was running inside the instruction. When that instruction later ran again and failed, as in `[list(map(append, lines)) for lines in files]`, the old record was withdrawn.
+Now only a handler, tracer or profiler delays the arrival, and after that only an interrupt withdraws.
+
 Two other designs were weighed, and neither was built. Never withdrawing brings W61 back, since CPython runs handlers between a native call's return and the storing of its result: 92 of 167 interrupted appends were stored then.
 Withdrawing whenever a handler has run still loses the record if the signal comes while a native source, such as `sys.stdin`, is waiting.
 

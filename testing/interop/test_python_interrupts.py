@@ -191,6 +191,8 @@ assert stored() == ["record"] * 2
         "[out.append('1'), fail()]",
         "[f('1') for f in [out.append, fail]]",
         "[*map(out.append, source())]",
+        "[list(map(out.append, lines)) for lines in [(line for line in '1'), map(fail, '1')]]",
+        "[f('1') for f in [out.append, functools.partial(fail)]]",
         "{*map(out.append, source())}",
         "print(0, *map(out.append, source()))",
         "for _ in zip(map(out.append, '1'), map(fail, '1')): pass",
@@ -231,6 +233,26 @@ with fs.appender(path) as out:
     except KeyboardInterrupt:
         pass
 assert stored() == ["1"]
+"""
+    run(cluster, path, script)
+
+
+@pytest.mark.parametrize("headers", ["{'host': 'a'}", "[('host', 'a')]"])
+def test_an_append_with_headers_swallows_no_interrupt(cluster, path, headers):
+    script = f"""
+def append_until_interrupted():
+    while is_armed:
+        out.append("x", headers={headers})
+with fs.appender(path) as out:
+    start_interrupting()
+    for _ in range(1000):
+        try:
+            is_armed = True
+            append_until_interrupted()
+            sys.exit("an interrupt was swallowed")
+        except Interrupt:
+            pass
+    stop_interrupting()
 """
     run(cluster, path, script)
 

@@ -8,7 +8,7 @@ use std::task::Poll;
 use client::{AppendError, AppendOptions, Bytes, Error, Offset, Opened, Reservation};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyTimeoutError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyMapping, PyMemoryView, PyString};
+use pyo3::types::{PyBytes, PyDict, PyMapping, PyMemoryView, PyString};
 
 use crate::errors::{raise, raise_outcome, seconds};
 use crate::exit;
@@ -215,14 +215,15 @@ fn payload(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
 
 /// From a mapping, or from pairs of a name and a value.
 fn header_list(headers: &Bound<'_, PyAny>) -> PyResult<Vec<(String, Bytes)>> {
-    if let Ok(mapping) = headers.cast::<PyMapping>() {
-        return header_list(mapping.items()?.as_any());
-    }
+    // The test may run a signal's handler, whose exception a cast would discard.
+    let is_mapping =
+        headers.is_instance_of::<PyDict>() || headers.is_instance(&headers.py().get_type::<PyMapping>())?;
+    let pairs = if is_mapping { &headers.call_method0("items")? } else { headers };
     let header = |pair: PyResult<Bound<'_, PyAny>>| {
         let (name, value): (Bound<'_, PyAny>, Bound<'_, PyAny>) = pair?.extract()?;
         Ok((name.extract()?, if value.is_none() { Bytes::new() } else { payload(&value)? }))
     };
-    headers.try_iter()?.map(header).collect()
+    pairs.try_iter()?.map(header).collect()
 }
 
 /// The outcome of one append. Dropping it doesn't stop the append.

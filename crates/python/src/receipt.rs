@@ -10,8 +10,10 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 
+use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use pyo3::types::PyTuple;
 use pyo3::{ffi, intern};
 
 use crate::interrupts::is_main_thread;
@@ -49,6 +51,8 @@ pub struct CallSite {
     instruction: Instruction,
     /// The address of the code of the profile function, if one is set and is written in Python.
     profiler: Option<usize>,
+    /// The same for a [hook](Self::is_hook) that was running when the arrival was checked. It may have returned unseen since.
+    hook: Option<usize>,
 }
 
 /// Names one result on its way to its caller.
@@ -60,7 +64,7 @@ impl CallSite {
     pub fn enter(py: Python<'_>) -> PyResult<Option<Self>> {
         let Some(frame) = is_main_thread(py)?.then(|| running_frame(py)).flatten() else { return Ok(None) };
         confirm_arrivals(py);
-        Ok(Some(Self { instruction: Instruction::of(&frame)?, profiler: profiler(py)? }))
+        Ok(Some(Self { instruction: Instruction::of(&frame)?, profiler: profiler(py)?, hook: None }))
     }
 
     /// Ends the call. `confirm` runs once its result is known to have arrived, or is dropped for any reason but an interrupt.
@@ -74,16 +78,44 @@ impl CallSite {
         receipt
     }
 
-    /// Whether other Python code, such as a handler, is running inside the instruction that made the call.
-    fn is_suspended(&self, py: Python<'_>) -> PyResult<bool> {
-        let Some(mut frame) = running_frame(py) else { return Ok(false) };
-        if frame.as_ptr().addr() == self.instruction.frame {
+    /// The code of the hook that is running inside the instruction that made the call. Any other code that runs there, such as
+    /// the source of a `map`, shows that the result has been taken.
+    fn running_hook(&self, py: Python<'_>) -> PyResult<Option<usize>> {
+        let Some(mut frame) = running_frame(py) else { return Ok(None) };
+        while !frame.is_none() && frame.as_ptr().addr() != self.instruction.frame {
+            let caller = frame.getattr(intern!(py, "f_back"))?;
+            if caller.as_ptr().addr() == self.instruction.frame
+                && Instruction::of(&caller)? == self.instruction
+                && self.is_hook(&frame)?
+            {
+                return code_of(&frame).map(Some);
+            }
+            frame = caller;
+        }
+        Ok(None)
+    }
+
+    /// A hook is a signal's handler, or a trace or profile function. Python gives each the frame that it interrupts.
+    fn is_hook(&self, frame: &Bound<'_, PyAny>) -> PyResult<bool> {
+        const GENERATOR_FLAG: u32 = 0x20;
+        let py = frame.py();
+        let flags: u32 = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_flags"))?.extract()?;
+        if flags & GENERATOR_FLAG != 0 {
             return Ok(false);
         }
-        while !frame.is_none() && frame.as_ptr().addr() != self.instruction.frame {
-            frame = frame.getattr(intern!(py, "f_back"))?;
+        let is_caller = |value: Bound<'_, PyAny>| value.as_ptr().addr() == self.instruction.frame;
+        for value in
+            frame.getattr(intern!(py, "f_locals"))?.call_method0(intern!(py, "values"))?.try_iter()?
+        {
+            let value = value?;
+            // A function that takes `*args` has it among the last three of those.
+            if value.cast::<PyTuple>().is_ok_and(|it| it.iter().rev().take(3).any(is_caller))
+                || is_caller(value)
+            {
+                return Ok(true);
+            }
         }
-        Ok(!frame.is_none() && Instruction::of(&frame)? == self.instruction)
+        Ok(self.hook == Some(code_of(frame)?))
     }
 
     /// Whether `error` is known to have taken the place of the call's result. In any doubt, the result has arrived.
@@ -100,11 +132,17 @@ impl CallSite {
         }
         let raised_in = traceback.getattr("tb_frame")?;
         if raised_in.is(&frame) {
-            return traceback.getattr("tb_lasti")?.eq(self.instruction.index);
+            // After a hook has returned, the instruction may have run again and failed by itself.
+            let inner = traceback.getattr("tb_next")?;
+            let is_interrupt = match self.hook {
+                None => true,
+                Some(_) if inner.is_none() => error.is_instance_of::<PyKeyboardInterrupt>(py),
+                Some(_) => self.is_hook(&inner.getattr("tb_frame")?)?,
+            };
+            return Ok(is_interrupt && traceback.getattr("tb_lasti")?.eq(self.instruction.index)?);
         }
         // A handler may also raise inside a profile function, while that is being told of the call's return.
-        Ok(self.profiler == Some(raised_in.getattr("f_code")?.as_ptr().addr())
-            && raised_in.getattr("f_back")?.is(&frame))
+        Ok(self.profiler == Some(code_of(&raised_in)?) && raised_in.getattr("f_back")?.is(&frame))
     }
 }
 
@@ -135,11 +173,16 @@ impl Receipt {
 
 fn confirm_arrivals(py: Python<'_>) {
     // Looking at frames can run a garbage collection, and so any Python code. The list isn't borrowed meanwhile.
-    while let Some((receipt, site)) = AWAITED.with_borrow(|all| all.last().map(|it| (it.receipt, it.site)))
-        && !site.is_suspended(py).unwrap_or(false)
-        && let Some(arrived) = AWAITED.with_borrow_mut(|all| all.pop_if(|it| it.receipt == receipt))
-    {
-        (arrived.confirm)();
+    while let Some((receipt, site)) = AWAITED.with_borrow(|all| all.last().map(|it| (it.receipt, it.site))) {
+        let hook = site.running_hook(py).ok().flatten();
+        let Some(mut last) = AWAITED.with_borrow_mut(|all| all.pop_if(|it| it.receipt == receipt)) else {
+            return;
+        };
+        if hook.is_some() {
+            last.site.hook = hook;
+            return AWAITED.with_borrow_mut(|all| all.push(last));
+        }
+        (last.confirm)();
     }
 }
 
@@ -148,6 +191,10 @@ extern "C" fn check_arrivals(_: *mut c_void) -> c_int {
     IS_CHECK_SCHEDULED.set(false);
     Python::try_attach(confirm_arrivals);
     0
+}
+
+fn code_of(frame: &Bound<'_, PyAny>) -> PyResult<usize> {
+    Ok(frame.getattr(intern!(frame.py(), "f_code"))?.as_ptr().addr())
 }
 
 fn is_call(frame: &Bound<'_, PyAny>, index: i64) -> PyResult<bool> {
