@@ -12,9 +12,11 @@ The stream asked about each file by path, and forgot a file that had left the pa
 
 Every question goes by id, and a file in the checkpoint is followed wherever it is moved. A stream of one file fails at a rotation. Following both files would still miss a third that had the path between two triggers.
 
+An independent test of that fix found two gaps. The rotation went unnoticed if the old file had been removed, and a moved file was taken for removed while the loaded path was missing. Both are closed, and a removed file is asked about again each minute.
+
 ## Cost
 
-Three small requests for each file at each trigger, and a few for each removed file at each start. A file that is moved out of the directory stays in the stream until it is removed. A file that enters and leaves a directory between two triggers is still never seen.
+Three small requests for each file at each trigger, and a few for each removed file at each start. A file that is moved out of the directory stays in the stream until it is removed. A file that enters and leaves a directory between two triggers was left to [L240](L240-a-stream-never-saw-a-passing-file.md).
 
 ## Test
 

@@ -116,6 +116,30 @@ def test_a_stream_of_one_file_fails_at_a_rotation_and_goes_on_from_its_directory
         assert batch(reader, first, plan(reader, first)) == expected
 
 
+def test_a_stream_of_one_file_fails_at_a_rotation_that_has_replaced_its_old_file(cluster, fs, path):
+    fill(fs, path, [0])
+    first = plan(stream(cluster, path))
+    for number in [1, 2]:
+        fs.mv(path, f"{path}.1", replace=True)
+        fill(fs, path, [number])
+    with pytest.raises(tallyfs.NotFound, match="has been rotated"):
+        plan(stream(cluster, path), first)
+
+
+def test_a_moved_file_isnt_taken_for_removed_while_the_loaded_path_is_missing(cluster, fs, path, monkeypatch):
+    fill(fs, f"{path}/app", [0])
+    reader = stream(cluster, path)
+    first, listing = plan(reader), reader._at_path
+    fs.mv(f"{path}/app", f"{path}.app")
+    fill(fs, f"{path}.app", [1])
+    reader.prepareForTriggerAvailableNow()
+    with monkeypatch.context() as patch:
+        patch.setattr(reader, "_at_path", lambda offset: (listing(offset), fs.rm(path))[0])
+        second = reader.latestOffset(first, ReadAllAvailable())
+    fs.mkdir(path)
+    assert batch(reader, first, second) == [1]
+
+
 def test_a_first_batch_is_replayed_as_it_was_or_fails(cluster, fs, path):
     fill(fs, path, range(4000), size=1000)
     end = plan(stream(cluster, path, since="1h"))

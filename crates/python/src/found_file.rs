@@ -26,11 +26,24 @@ pub fn find_files(py: Python<'_>, session: &Session, path: &str) -> PyResult<Vec
     session.run(py, async |client| Ok(client.find_files(path).await?.into_iter().map(fields).collect()))
 }
 
+#[pyfunction]
+pub fn chunk_bytes_at(py: Python<'_>, session: &Session, path: &str) -> PyResult<u32> {
+    session.run(py, async |client| Ok(client.chunk_size_at(path).await?.bytes()))
+}
+
 /// Finds a file that has left `path`, and labels it with that path.
 #[pyfunction]
-pub fn find_moved_file(py: Python<'_>, session: &Session, path: String, id: u64) -> PyResult<FileFields> {
+pub fn find_moved_file(
+    py: Python<'_>,
+    session: &Session,
+    path: String,
+    id: u64,
+    chunk_bytes: u32,
+) -> PyResult<FileFields> {
+    let chunk_size =
+        chunk_bytes.try_into().map_err(|_| raise(Error::Invalid("that is not a chunk size".to_owned())))?;
     session.run(py, async |client| {
-        let opened = client.open_for_reading(FileId(id), client.chunk_size_at(&path).await?).await?;
+        let opened = client.open_for_reading(FileId(id), chunk_size).await?;
         Ok(fields(FoundFile { path, opened }))
     })
 }

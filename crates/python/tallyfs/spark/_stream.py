@@ -3,6 +3,7 @@
 Each batch is a range of numbers in each file, so a batch that is replayed from a checkpoint has the same records.
 """
 
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
@@ -21,6 +22,7 @@ from ._options import Options
 
 _T = TypeVar("_T")
 _FILES_AT_ONCE = 32
+_RECHECK_SECONDS = 60
 # A quiet stream makes an empty batch after this many of the cluster's moves, long before the cluster forgets them.
 _UNSAVED_MOVES_MAX = 1000
 
@@ -74,8 +76,10 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         self.fs = options.connect()
         self.final_ends: Places | None = None
         self.final_move: int | None = None
-        self.gone: set[str] = set()
-        """The files that can't be followed any more, and aren't asked about unless they return to the path."""
+        self.chunk_bytes = 0
+        """It is learnt at the first listing, so that following a moved file doesn't depend on the path."""
+        self.gone: dict[str, float] = {}
+        """When to ask again about each file that couldn't be followed, since it may be undeleted."""
 
     def initialOffset(self) -> Json:
         departures = self._departures(Offset())
@@ -154,7 +158,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             known |= {id for id, move in departures.moves.items() if move < next_move}
             after = Offset(departures.cluster, offset.places, next_move=next_move)
         moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
-        is_replaced = moved and len(found) == 1 and found[0].id not in offset.places
+        is_replaced = (moved or offset.places) and len(found) == 1 and found[0].id not in offset.places
         if is_replaced and not self.options.allow_gaps and not self.fs.stat(self.options.path).is_directory:
             raise NotFound(
                 f"{self.options.path} has been rotated, and other files may have had that path since the stream last looked; "
@@ -179,13 +183,15 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
 
     def _at_path(self, offset: Offset) -> list[_File]:
         files = [self._file(offset, fields) for fields in _native.find_files(self.fs._session, self.options.path)]
-        self.gone -= {file.id for file in files}
+        self.chunk_bytes = self.chunk_bytes or _native.chunk_bytes_at(self.fs._session, self.options.path)
+        for file in files:
+            self.gone.pop(file.id, None)
         return files
 
     def _moved(self, offset: Offset, ids: set[str]) -> list[_File]:
         def find(id: str) -> _File | None:
             try:
-                return self._file(offset, _native.find_moved_file(self.fs._session, self.options.path, int(id)))
+                return self._file(offset, _native.find_moved_file(self.fs._session, self.options.path, int(id), self.chunk_bytes))
             except NotFound:
                 pass
             except Denied as error:
@@ -194,11 +200,12 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
                         f"the file with id {id} has left {self.options.path}, and may have unread records ({error}); "
                         "put it back, or set the option allow_gaps to go on without them"
                     ) from None
-            self.gone.add(id)
+            self.gone[id] = time.monotonic() + _RECHECK_SECONDS
             return None
 
+        due = sorted(id for id in ids if self.gone.get(id, 0) <= time.monotonic())
         with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
-            return [file for file in pool.map(find, sorted(ids - self.gone)) if file]
+            return [file for file in pool.map(find, due) if file]
 
     def _file(self, offset: Offset, fields: tuple[str, str, int, str]) -> _File:
         file = _File(self.fs._session, fields)
