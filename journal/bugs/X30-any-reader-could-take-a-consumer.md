@@ -14,6 +14,8 @@ From level 2, every consumer has the rule of Kafka's groups. Only its token or a
 
 Two things are left. Another reader can still be the first to open a consumer whose token has ended, or that an administrator has prepared. And an owner's handmade commit can still pass the end of an open lease, which harms only itself.
 
+An independent test of that fix found that a consumer which no token had made was closed to all of them, and that another token could renew or release a batch by its receipt. Such a consumer now goes to the first token that runs it, an administrator's run takes none over, and renewals are checked.
+
 ## Cost
 
 A pool's workers must share a token, and joining a pool with a token takes a log entry.

@@ -6,7 +6,7 @@ The fix of [X30](X30-any-reader-could-take-a-consumer.md) left it. Another token
 
 ## Cause
 
-A consumer whose token has ended, or that an administrator has prepared, goes to the first token that runs it. Nothing says which token replaces another.
+A consumer whose token has ended, or that an administrator has prepared, or that was made without a token, goes to the first token that runs it. Nothing says which token replaces another.
 
 ## Why it is open
 

@@ -50,6 +50,23 @@ def test_only_its_own_token_runs_a_consumer_until_that_is_revoked(secured, path,
     assert Reader(secured).take_one(path, shared) == [b"c"]
 
 
+def test_a_consumer_that_no_token_has_run_goes_to_the_first(secured, path):
+    secured.run("append", path, input=b"a\n")
+    secured.run("consume", "job", path, "--", "cat")
+    secured.run("append", path, input=b"b\n")
+    assert Reader(secured).take_one(path) == [b"b"]
+
+
+def test_a_receipt_is_no_use_to_another_token(secured, path):
+    secured.run("append", path, input=b"a\n")
+    owner, other = ({"Authorization": f"Bearer {secured.token('read')['token']}"} for _ in range(2))
+    with secured.another_gateway() as gateway:
+        batch = gateway.request("POST", f"/v1/consumers{path}?name=job&shared=true&wait=10", headers=owner)
+        url = f"/v1/batches/{batch.headers['Tallyfs-Receipt']}/"
+        assert [gateway.request("POST", url + it, headers=other).status for it in ["renew", "release", "commit"]] == [403] * 3
+        assert gateway.request("POST", url + "commit", headers=owner).status == 204
+
+
 def test_no_commit_passes_records_that_have_yet_to_be_appended(secured, path):
     secured.run("append", path, input=b"a\nb\n")
     owner = Reader(secured)

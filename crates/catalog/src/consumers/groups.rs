@@ -42,7 +42,7 @@ impl Catalog {
         place.map_or(Ok(()), |place| self.move_group(key, place))
     }
 
-    pub(super) fn check_may_run(&self, key: Key, token: Option<TokenId>) -> Result<(), Refusal> {
+    pub fn check_may_run(&self, key: Key, token: Option<TokenId>) -> Result<(), Refusal> {
         let is_anothers =
             self.consumers.get(key).is_some_and(|it| self.runners(it) != Runners::Any && it.owner != token);
         if is_anothers && !self.administers(token, key.0) {
@@ -59,9 +59,10 @@ impl Catalog {
         Ok(())
     }
 
-    /// Gives a consumer that nobody owns to the token that opens it.
+    /// Gives a consumer that nobody owns to the token that opens it, unless that is an administrator's, which needn't own it.
     pub(super) fn adopt_consumer(&mut self, key: Key) -> Result<(), Refusal> {
-        if self.has(Feature::OwnedConsumers) && self.is_unowned(key) {
+        if self.has(Feature::OwnedConsumers) && self.is_unowned(key) && !self.administers(self.caller, key.0)
+        {
             self.give_to_caller(key)?;
         }
         Ok(())
@@ -77,7 +78,9 @@ impl Catalog {
     fn is_unowned(&self, key: Key) -> bool {
         self.consumers.get(key).is_some_and(|consumer| match self.runners(consumer) {
             Runners::Any => false,
-            Runners::Owner => consumer.owner.is_some_and(|owner| self.check_not_ended(owner).is_err()),
+            Runners::Owner => consumer
+                .owner
+                .map_or(self.has(Feature::OwnedConsumers), |owner| self.check_not_ended(owner).is_err()),
             Runners::FirstComer => true,
         })
     }

@@ -105,8 +105,13 @@ impl Leader {
         Ok((is_repeat || pool.next() < end || !lapsed().is_empty()).then_some(Prospect::Range))
     }
 
-    pub async fn renew_claim(self: Arc<Self>, request: RenewClaim) -> Result<(), Refusal> {
+    pub async fn renew_claim(
+        self: Arc<Self>,
+        request: RenewClaim,
+        token: Option<TokenId>,
+    ) -> Result<(), Refusal> {
         let RenewClaim { consumer, claim, release, .. } = request;
+        self.read(|catalog| catalog.check_may_run((consumer.file, consumer.id), token))?;
         if release {
             self.consumers.deadlines.lock().note_release(claim);
         }
