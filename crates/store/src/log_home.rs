@@ -209,7 +209,12 @@ async fn has_older_stamp(home: &Path, dir: &Path, id: DiskId) -> io::Result<bool
 /// The home has both sessions while the pointer changes. From then on, no earlier image of either matches the other.
 async fn begin_session(dir: &Path, old: Option<&Pointer>, home: &Path) -> io::Result<()> {
     let (session, log) = (runtime::random(), home.join(LOG));
-    disk::open(&log.join(session_name(session)), Mode::Create).await?;
+    let name = log.join(session_name(session));
+    match names_in_log(home).await?.into_iter().find(|name| name.starts_with(SESSION_PREFIX)) {
+        // A link needs no inode, so a full device still opens.
+        Some(earlier) => disk::hard_link(&log.join(earlier), &name).await?,
+        None => drop(disk::open(&name, Mode::Create).await?),
+    }
     disk::sync_dir(&log).await?;
     let path = pointer_path(dir, session);
     match old.filter(|old| old.home == home) {

@@ -89,12 +89,19 @@ impl Disks {
                     disks.admit(nth, store, incarnation, identity, &options.config)?;
                     deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
                 }
-                Err(error @ (OpenError::Io { .. } | OpenError::DamagedIdentity(_))) => {
+                // These say that the wrong process has been started, and not that one disk is in trouble.
+                Err(
+                    error @ (OpenError::Locked(_)
+                    | OpenError::OldFormat { .. }
+                    | OpenError::UnknownFormat { .. }),
+                ) => {
+                    return Err(error.into());
+                }
+                Err(error) => {
                     tracing::error!(%error, "carrying on without this disk");
                     *disks.0[nth].open_failure.lock() = error.to_string();
                     broken = Some(error);
                 }
-                Err(error) => return Err(error.into()),
             }
         }
         drop(outcomes);

@@ -259,7 +259,14 @@ impl File for OpenFile {
             if is_for_speed && rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC {
                 return Ok(());
             }
-            Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, length)?)
+            // XFS wants free space for the whole range, even for the blocks that the file has.
+            let metadata = file.metadata()?;
+            let has_holes = metadata.blocks() * 512 < metadata.len();
+            let start = if has_holes { 0 } else { metadata.len() };
+            if start < length {
+                rustix::fs::fallocate(file, FallocateFlags::empty(), start, length - start)?;
+            }
+            Ok(())
         })
     }
 

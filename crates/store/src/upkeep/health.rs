@@ -192,7 +192,12 @@ pub async fn change_identity(
         let saving = runtime::on_disk_thread(async move {
             saver.check_in_place().await?;
             let mut saved = new.save(&saver.dir).await;
-            // The drain needs the reserve, so it goes whole only if a few small parts of it weren't enough.
+            if let Some(error) = saved.as_ref().err().filter(|error| is_out_of_space(error)) {
+                saver.write_failed(error);
+                saved = new.overwrite(&saver.dir).await;
+            }
+            // A file system that copies on write needs room even for that. The drain needs the reserve, so it goes whole
+            // only if a few small parts of it weren't enough.
             for bytes in IDENTITY_ROOM_BYTES {
                 let Some(error) = saved.as_ref().err().filter(|error| is_out_of_space(error)) else { break };
                 saver.write_failed(error);
@@ -236,8 +241,11 @@ async fn keep_reserve_for_a_drain(disk: &Arc<Disk>) -> u64 {
         let file = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
         let length = file.length().await?;
         let kept_bytes = wanted_bytes.min(length + disk.state().space.free_bytes.saturating_sub(spare_bytes));
-        if kept_bytes < length { file.set_length(kept_bytes) } else { file.allocate(kept_bytes) }.await?;
-        io::Result::Ok(kept_bytes)
+        match if kept_bytes < length { file.set_length(kept_bytes) } else { file.allocate(kept_bytes) }.await
+        {
+            Err(error) if is_out_of_space(&error) && kept_bytes >= length => Ok(length),
+            resized => resized.map(|()| kept_bytes),
+        }
     };
     if !is_wanted_now && let Ok(kept_bytes) = keeping.await {
         return kept_bytes;

@@ -154,3 +154,20 @@ fn a_full_disk_erases_a_removed_replica_from_a_separate_log() {
         .await;
     });
 }
+
+/// A process that stops while it compacts the log leaves an old segment as the reserve.
+#[test]
+#[should_panic(expected = "/disk/reserve")] // Known bug X33
+fn a_restart_erases_the_records_that_are_left_in_the_reserve() {
+    across_a_power_cut(
+        async |_| {
+            let _store = open().await;
+            runtime::disk::replace("/disk/reserve".as_ref(), SECRET.repeat(100).into()).await.unwrap();
+        },
+        async |disk| {
+            let _store = open().await;
+            runtime::sleep(60 * SECOND).await;
+            assert_eq!(files_with_the_secret(&disk), [""; 0]);
+        },
+    );
+}

@@ -325,3 +325,13 @@ fn a_log_whose_device_is_away_is_given_up_only_on_the_operators_word() {
         .await;
     });
 }
+
+#[test]
+fn a_disk_opens_though_its_log_device_can_take_no_new_file() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        write_and_cut_power(&machine, Some(SSD), 0).await;
+        ssd.use_up_inodes();
+        on(&machine, async |_| expect_whole(&open_separate().await, chunk(0)).await).await;
+    });
+}

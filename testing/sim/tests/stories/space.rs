@@ -223,3 +223,50 @@ fn a_drained_disk_is_emptied_into_its_neighbour_and_stays_drained_through_restar
         expect_records(client, 21).await;
     });
 }
+
+/// Each request for the counts has the table scanned, which queues the stuck chunks again.
+#[test]
+fn chunks_that_have_nowhere_to_go_do_not_stop_scrubbing() {
+    let mut settings = settings(3, 4096);
+    settings.coordinator.repair.scrub_bytes_per_second = 100_000;
+    settings.coordinator.repair.scrub_interval = 60 * SECOND;
+    tell(settings, async |cluster, client| {
+        append(cluster, client, PATH, 4400).await;
+        cluster.servers[0].stop(Stop::PowerCut);
+        await_repair(client, |info| !info.stuck.is_empty() && info.replication.in_grace == 0).await;
+        let scrubbed_after = async |time| {
+            let began = now();
+            loop {
+                sleep(SECOND / 10).await;
+                let info = client.call(&GetRepairInfo).await.unwrap();
+                if began.elapsed() > time {
+                    return info.totals.scrubbed_bytes;
+                }
+            }
+        };
+        let before = scrubbed_after(10 * SECOND).await;
+        assert!(scrubbed_after(10 * SECOND).await > before);
+        cluster.servers[0].restart();
+    });
+}
+
+#[test]
+fn a_disk_that_has_lost_its_identity_does_not_keep_its_server_from_starting() {
+    let settings = Settings { disks_by_server: vec![2; 3], ..settings(3, 4096) };
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        sleep(3 * SECOND).await;
+        let server = &cluster.servers[0];
+        server.stop(Stop::PowerCut);
+        let (dir, disk) = &server.disks[0];
+        let identity = dir.join("identity");
+        let moving = async move { runtime::disk::rename(&identity, &identity.with_file_name("other")).await };
+        server.machine.run(moving).await.unwrap();
+        server.machine.crash();
+        server.restart();
+        sleep(10 * SECOND).await;
+        append(cluster, &client, PATH, 1).await;
+        let alarms = client.call(&Status).await.unwrap().alarms.join("\n");
+        assert!(alarms.contains("no identity file"), "{alarms}");
+        disk.wipe();
+    });
+}

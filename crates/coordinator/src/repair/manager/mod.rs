@@ -14,7 +14,7 @@ mod pieces;
 mod replicas;
 mod room;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ const BACKOFF_FACTOR_MAX: u32 = 8;
 pub struct RepairManager {
     pub budget: Budget,
     queues: Queues,
+    /// The priorities of which the last pass found chunks that are stuck, and none that could be copied.
+    stuck_priorities: BTreeSet<Priority>,
     demands: Demands,
     rebalance_reach: Reach,
     running: FxHashSet<Handle>,
@@ -101,6 +103,8 @@ pub struct Context<'a> {
 pub struct Cycle {
     /// The priorities still to be looked at, the next last, each with how many chunks are left once its turn has come.
     remaining: Vec<(Priority, Option<usize>)>,
+    /// The last priority at which a chunk has started a job, or has had to wait for a disk or for budget.
+    busy: Option<Priority>,
 }
 
 impl RepairManager {
@@ -108,6 +112,7 @@ impl RepairManager {
         Self {
             budget: Budget::new(limits),
             queues: Queues::default(),
+            stuck_priorities: BTreeSet::new(),
             demands: Demands::default(),
             rebalance_reach: Reach::default(),
             running: FxHashSet::default(),
@@ -199,7 +204,7 @@ impl RepairManager {
             priorities.swap(Priority::Rebalance as usize, Priority::Convert as usize);
         }
         let priorities = priorities.into_iter().filter(|it| *it < Priority::RackSpread || is_audited);
-        Cycle { remaining: priorities.rev().map(|priority| (priority, None)).collect() }
+        Cycle { remaining: priorities.rev().map(|priority| (priority, None)).collect(), busy: None }
     }
 
     /// Looks at one chunk, so that the caller can release its locks in between. `Pending` means that the chunk starts no job,
@@ -212,7 +217,7 @@ impl RepairManager {
         let left = left.get_or_insert(queued.min(count_max));
         if *left == 0 {
             cycle.remaining.pop();
-            let holds_up_the_rest = queued > 0 && priority < Priority::Rebalance;
+            let holds_up_the_rest = self.is_waiting(priority) && priority < Priority::Rebalance;
             return if holds_up_the_rest { Poll::Ready(None) } else { Poll::Pending };
         }
         *left -= 1;
@@ -224,10 +229,17 @@ impl RepairManager {
             return Poll::Ready(None);
         }
         let handle = self.queues[priority as usize].pop_front().expect("they were counted");
-        match self
-            .plan(context, handle, priority)
-            .and_then(|plan| self.admit(context, handle, priority, plan))
-        {
+        let admitted =
+            self.plan(context, handle, priority).and_then(|plan| self.admit(context, handle, priority, plan));
+        match admitted {
+            Ok(_) | Err(Skip::Wait) => {
+                cycle.busy = Some(priority);
+                self.stuck_priorities.remove(&priority);
+            }
+            Err(Skip::Stuck(_)) if cycle.busy != Some(priority) => _ = self.stuck_priorities.insert(priority),
+            Err(_) => {}
+        }
+        match admitted {
             Ok(job) => return Poll::Ready(Some(job)),
             Err(Skip::Wait) => self.queues[priority as usize].push_back(handle),
             Err(Skip::Reclassify(priority)) => self.queues[priority as usize].push_back(handle),
@@ -258,7 +270,11 @@ impl RepairManager {
 
     /// Whether any chunk that lacks a part is waiting its turn.
     pub fn has_under_replicated(&self) -> bool {
-        self.queues[..Priority::Drain as usize].iter().any(|queue| !queue.is_empty())
+        Priority::ALL.into_iter().any(|priority| priority < Priority::Drain && self.is_waiting(priority))
+    }
+
+    fn is_waiting(&self, priority: Priority) -> bool {
+        !self.queues[priority as usize].is_empty() && !self.stuck_priorities.contains(&priority)
     }
 
     pub fn stuck(&self) -> impl Iterator<Item = (String, u64)> + use<> {
