@@ -2021,3 +2021,7 @@ These await an independent check.
 - `every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic` demanded the `UNKNOWN_PRODUCER_ID` that was H302. It demands `REQUEST_TIMED_OUT`, and still that the batch isn't stored.
 - `a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end` first kills the other gateway, since the one that is cut off would otherwise send its clients there (H350). Its demand is the same.
 - The test of a decompression bomb expects the new `BadPack::TooLarge`.
+
+## The simulator's scan by windows
+
+It stops judging a file that has a trim, a void or a reopening, where a window could repeat a record. Such a window now [stops with `MayRepeat`](bugs/W323-silent-windows.md), which is excused wherever the repeat was.

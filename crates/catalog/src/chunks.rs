@@ -131,7 +131,22 @@ impl Catalog {
         let trimmed_gap =
             file.trimmed_gaps.iter().map(|gap| &gap.offsets).find(|gap| asked_from < gap.end).cloned();
         let amended = file.amended().into();
-        Ok(Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent, amended })
+        let is_asked = |cut: &&std::ops::Range<_>| {
+            asked_from < cut.end && self.chunk_size().index_of(cut.start) <= locate.from
+        };
+        let cuts = Vec::from_iter(file.cuts.iter().filter(is_asked).cloned()).into();
+        Ok(Layout {
+            cluster,
+            version,
+            start,
+            trimmed_to,
+            trimmed_gap,
+            chunks,
+            tail,
+            concurrent,
+            amended,
+            cuts,
+        })
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

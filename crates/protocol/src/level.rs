@@ -160,6 +160,10 @@ pub enum Feature {
     #[error("listing a snapshot's files in its entry")]
     AwaitedSnapshots,
 
+    /// The catalog keeps the offsets that a second seal took back, for readers that resume there (S13).
+    #[error("remembering what a second seal cut")]
+    KnownCuts,
+
     /// The catalog remembers who committed the batches that changed hands, so that it can answer a resent commit (T11, T12).
     #[error("remembering who committed a batch")]
     KnownCommitters,
@@ -245,6 +249,7 @@ impl Feature {
             | Self::ClockVotes
             | Self::DatedRegistrations
             | Self::AwaitedSnapshots
+            | Self::KnownCuts
             | Self::KnownCommitters
             | Self::BatchAliases
             | Self::Departures

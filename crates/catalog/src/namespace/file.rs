@@ -49,6 +49,8 @@ pub struct File {
     /// The longest time for which any of its writers has said that it retries a record.
     pub retry_time: Since<1, Duration>,
     pub has_had_numbered_batches: Since<1, bool>,
+    /// The offsets that second seals have taken back, whose records a reader may have been given (S13).
+    pub cuts: Since<2, Vec<Range<Offset>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,9 @@ use crate::{Client, Error};
 
 impl SourceFile {
     /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start (W7).
-    pub async fn check_offset(&self, offset: Offset) -> Result<(), Error> {
+    ///
+    /// If a second seal took back the offset before it, which may be the last that the caller read, this gives that offset.
+    pub async fn check_offset(&self, offset: Offset) -> Result<Option<Offset>, Error> {
         let index = self.chunk_size.index_of(offset);
         let layout = self.locate(index, 1).await?;
         let is_start = offset == layout.start || offset == Offset(0);
@@ -22,7 +24,11 @@ impl SourceFile {
             runtime::cover("a bare offset is refused");
             return Err(Error::AmbiguousOffset { offset });
         }
-        Ok(())
+        Ok(offset
+            .0
+            .checked_sub(1)
+            .map(Offset)
+            .filter(|last| layout.cuts.iter().any(|cut| cut.contains(last))))
     }
 
     pub fn check_cursor(&self, cursor: &Cursor, path: &str) -> Result<(), Error> {
@@ -45,7 +51,7 @@ impl SourceFile {
 
     pub async fn resolve_stop(&self, stop: &Stop, path: &str) -> Result<Position, Error> {
         match stop {
-            Stop::Offset(offset) => self.check_offset(*offset).await.map(|()| Position::before(*offset)),
+            Stop::Offset(offset) => self.check_offset(*offset).await.map(|_| Position::before(*offset)),
             Stop::Seek(offset) => Ok(Position::before(*offset)),
             Stop::Time(time) => self.position_at_time(*time, super::time::Bound::Stop).await,
             Stop::Number(_) | Stop::Cursor(Cursor { number: Some(_), .. }) => Err(Error::Invalid(

@@ -60,15 +60,22 @@ impl Client {
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
             Start::Offset(offset) => {
-                source.check_offset(offset).await?;
+                let cut = source.check_offset(offset).await?;
                 let place = source.place_at(offset);
                 let origin =
                     Origin { scanned_from: source.boundary_at_or_after(place), delivered_from: Offset(0) };
-                Cursor { origin: options.resumes.then_some(origin), ..cursor_at(Position::new(place)) }
+                let origin = (options.resumes || cut.is_some()).then_some(origin);
+                let mut cursor = Cursor { origin, ..cursor_at(Position::new(place)) };
+                cut.inspect(|last| cursor.provisional_deliveries.handle_committed(*last, *last));
+                cursor
             }
             Start::Number(_) => unreachable!("such a read is numbered"),
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
-            Start::Time(at) => cursor_at(source.position_at_time(at, super::time::Bound::Start).await?),
+            Start::Time(at) => {
+                let position = source.position_at_time(at, super::time::Bound::Start).await?;
+                let origin = Origin { scanned_from: position.head.offset, delivered_from: Offset(0) };
+                Cursor { origin: options.is_window().then_some(origin), ..cursor_at(position) }
+            }
             Start::Beginning => {
                 let layout = source.locate(Default::default(), 1).await?;
                 // A follower of a file with nothing to trim yet is owed every record that comes.

@@ -78,6 +78,13 @@ impl Client {
     }
 }
 
+impl crate::ReadOptions {
+    /// A read between two times may follow another, which delivered all that is before it.
+    pub(super) fn is_window(&self) -> bool {
+        matches!((&self.from, &self.to), (Start::Time(_), Some(Stop::Time(_))))
+    }
+}
+
 /// Refuses a window that ends before it starts.
 pub fn check_window(from: &Start, to: Option<&Stop>) -> Result<(), Error> {
     match (from, to) {

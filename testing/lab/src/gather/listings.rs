@@ -69,6 +69,7 @@ mod tests {
             tail: LayoutTail::End { next: ChunkIndex(next) },
             concurrent: Vec::new(),
             amended: Version(0).into(),
+            cuts: Default::default(),
         }
     }
 

@@ -54,11 +54,15 @@ impl FileReader<'_> {
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
                 opened => opened?,
             };
-            while reader.peek().await?.is_some() && !should_stop() && !self.may_repeat_between_windows() {
-                self.advance(read, &mut reader).await?;
-            }
-            if should_stop() || self.may_repeat_between_windows() {
-                return Ok(());
+            loop {
+                let has_record = reader.peek().await.map(|record| record.is_some());
+                let is_excused = should_stop() || self.may_repeat_between_windows();
+                match has_record {
+                    Ok(_) | Err(Error::MayRepeat { .. }) if is_excused => return Ok(()),
+                    Ok(true) => _ = self.advance(read, &mut reader).await?,
+                    Ok(false) => break,
+                    Err(error) => return Err(error),
+                }
             }
             match until {
                 Some(time) => from = Start::Time(time),
@@ -71,7 +75,7 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// A window delivers a resent record if its first copy is gone, or was put back.
+    /// A window delivers a resent record, or stops at it, if its first copy is gone, or was put back.
     fn may_repeat_between_windows(&self) -> bool {
         let mut wire_state = self.cluster.wire_state.borrow_mut();
         let file = wire_state.file(self.file.id);

@@ -255,3 +255,38 @@ fn a_follower_that_is_behind_in_one_lease_reads_it_faster_than_one_connection_co
         });
     }
 }
+
+#[test]
+fn a_reader_that_resumes_after_a_record_which_a_second_seal_cut_is_told_of_the_repeat() {
+    use crate::hidden_losses::story::{self, PATH};
+
+    story::usual().tell(async |cluster, client| {
+        let (_, [primary, secondaries @ ..]) = story::append(cluster, &client, "a").await;
+        let others = Vec::from_iter(cluster.servers.iter().filter(|it| it.addr != primary.addr).cloned());
+        let patient = client::AppendOptions { give_up_after: 300 * story::SECOND, ..Default::default() };
+        let appender = client.appender_with(PATH, patient).await.unwrap();
+        cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
+        secondaries.iter().for_each(|node| node.machine.pause());
+        let writing = async { cluster.append(&appender, "c".into()).await.unwrap().await.unwrap() };
+        let reading = async {
+            runtime::sleep(story::SECOND / 10).await;
+            others.iter().for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
+            runtime::sleep(5 * story::SECOND).await;
+            let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+            let mut last = None;
+            for _ in 0..3 {
+                last = reader.next().await.unwrap();
+            }
+            story::while_down(std::slice::from_ref(&primary), || primary.disks[0].1.wipe());
+            others.iter().for_each(|node| node.restart());
+            last.unwrap().offset
+        };
+        let (resent, last) = tokio::join!(writing, reading);
+        assert!(last < resent);
+        runtime::sleep(60 * story::SECOND).await;
+        let from = |offset| ReadOptions { from: Start::Offset(offset), ..ReadOptions::default() };
+        let told = (String::new(), Some(Error::MayRepeat { offset: resent }));
+        assert_eq!(story::read_with(&client, from(last + 1)).await, told);
+        assert_eq!(story::read_with(&client, from(last)).await, ("c".to_owned(), None));
+    });
+}

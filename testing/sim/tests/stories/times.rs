@@ -273,3 +273,45 @@ fn a_window_keeps_its_records_when_every_machines_clock_steps_back() {
         assert_eq!(read_window(&client, times[0], times[1]).await, "abcde", "the window has changed");
     });
 }
+
+#[test]
+fn a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_the_window_before() {
+    usual().tell(async |cluster, client| {
+        let began = wall_time();
+        let (_, [primary, ..]) = append(cluster, &client, "a").await;
+        let others = || cluster.servers.iter().filter(|node| node.addr != primary.addr);
+        others().for_each(|node| node.machine.pause());
+        let pausing = async {
+            sleep(6 * SECOND).await;
+            others().for_each(|node| node.machine.resume());
+            wall_time() - 3 * SECOND
+        };
+        let (middle, _) = tokio::join!(pausing, append(cluster, &client, "b"));
+        sleep(20 * SECOND).await;
+        assert_eq!(read_window(&client, began, middle).await, "ab");
+        assert_eq!(read_window(&client, middle, wall_time()).await, "");
+        trim_the_first_chunk(&client).await;
+        for number_order in [false, true] {
+            let options = ReadOptions { number_order, ..window(middle, wall_time()) };
+            let read = read_with(&client, options.clone()).await;
+            assert!(matches!(read, (_, Some(Error::MayRepeat { .. }))), "{read:?}");
+            assert_eq!(read_with(&client, ReadOptions { to: None, ..options }).await, ("b".to_owned(), None));
+        }
+    });
+}
+
+async fn trim_the_first_chunk(client: &Client) {
+    let until = Stop::Seek(protocol::Offset(CHUNK_BYTES.into()));
+    client.change(&client.prepare_trim(PATH, &until).await.unwrap()).await.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "left out in silence")] // Known bug W323
+fn a_window_is_told_of_its_trimmed_records() {
+    usual().tell(async |cluster, client| {
+        let times = append_across_steps(cluster, &client, &[(0, "abcdef")]).await;
+        trim_the_first_chunk(&client).await;
+        let (_, error) = read_with(&client, window(times[0], times[1])).await;
+        assert!(error.is_some(), "trimmed records were left out in silence");
+    });
+}

@@ -92,6 +92,7 @@ impl SourceFile {
             self.check_cursor(cursor, path)?;
             cursor.number.ok_or_else(|| not_by_number("use the cursor of a read in another order"))
         };
+        let is_window = options.is_window();
         let to = match &options.to {
             None => RecordNumber(u64::MAX),
             Some(Stop::Number(number)) => *number,
@@ -124,7 +125,7 @@ impl SourceFile {
             Start::Time(time) => {
                 let number = self.number_at_time(*time).await?;
                 options.skip_trimmed_below = self.file_numbers().await?.trimmed_below;
-                self.cursor_at_number(number)
+                Cursor { origin: is_window.then_some(Origin::at(Offset(0))), ..self.cursor_at_number(number) }
             }
             Start::Offset(_) | Start::Seek(_) => return Err(not_by_number("start at an offset")),
         };

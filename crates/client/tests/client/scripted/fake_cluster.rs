@@ -57,6 +57,7 @@ impl FakeCluster {
         let layout = Layout {
             cluster: CLUSTER,
             amended: Default::default(),
+            cuts: Default::default(),
             version: Version(1),
             start: Offset(0),
             trimmed_to: Offset(0),

@@ -271,6 +271,7 @@ impl WideFile {
         Layout {
             cluster: CLUSTER,
             amended: Default::default(),
+            cuts: Default::default(),
             version: self.version,
             start,
             trimmed_to: start,
