@@ -105,6 +105,7 @@ impl Catalog {
             disks,
             stage: Stage::Active,
             is_closed: false,
+            was_abandoned_open: false.into(),
             commit: self.chunk_size().start_of(first),
             open_chunk: ChunkDigest::default(),
             predecessors: predecessors.to_vec(),

@@ -48,6 +48,8 @@ pub struct Grant {
     pub succession: Succession,
     /// The other disks that its chunks were copied to while it couldn't be sealed, longest first.
     pub copies: Vec<LeaseCopy>,
+    /// It was still open where history was lost, so whatever it took after its commit mark is part of the accepted loss (S19).
+    pub was_abandoned_open: protocol::level::Since<2, bool>,
 }
 
 impl Grant {

@@ -75,6 +75,10 @@ impl Catalog {
         self.head.lost_history.abandoned_through.0
     }
 
+    pub fn has_lost_history(&self) -> bool {
+        self.head.lost_history.abandoned_through > LogIndex(0)
+    }
+
     pub fn is_restored(&self) -> bool {
         self.head.lost_history.is_restored
     }
@@ -178,6 +182,7 @@ impl Catalog {
             replica.incarnation = placeholder;
         }
         grant.lease.limit = limit.unwrap_or(grant.lease.limit);
+        *grant.was_abandoned_open |= grant.stage.is_open() && self.has(Feature::EmptyRestoredLeases);
         grant.stage = Stage::Skipped;
         self.leases.insert(grant);
         self.index_leases_of(id.file);

@@ -243,9 +243,10 @@ impl Catalog {
         });
         self.servers.down_since.remove(&number);
         self.head.refused_clones.remove(&addr);
+        let (mode, draining) = self.drains_after_registering(number, &disks);
         let before = self.take_server(number);
         self.revise(Setting::Registration(number));
-        if before.is_none() {
+        if before.as_ref().is_none_or(|before| before.mode != mode) {
             // A late change may have been meant for an earlier server at this address.
             self.revise(Setting::Mode(number));
         }
@@ -275,7 +276,7 @@ impl Catalog {
             self.end_leases_on(before.incarnation, Reason::Restarted);
         }
         disks.iter().for_each(|disk| self.note_given_to(self.disk(*disk).id, incarnation));
-        let mode = before.map(|before| before.mode).unwrap_or_default();
+        draining.into_iter().for_each(|disk| self.servers.set_draining(disk, true));
         self.put_server(
             number,
             Server { addr, rack: rack.into(), incarnation, disks, expected_disk_count, mode },

@@ -216,9 +216,13 @@ pub enum Feature {
     #[error("retention rules that inherit a limit")]
     InheritedLimits,
 
-    /// A chunk that lacks nothing takes no new holder on a disk that is being drained.
+    /// A chunk that can be read takes no new holder on a disk that is being drained, and a drain follows its disks.
     #[error("refusing copies onto draining disks")]
     ClosedDrains,
+
+    /// A lease that was open in a backup can be sealed without its disks if no record of it is known (S19).
+    #[error("sealing restored leases that are empty")]
+    EmptyRestoredLeases,
 
     /// Retention waits until a seal is final (W8).
     #[error("holding back retention for provisional seals")]
@@ -263,6 +267,7 @@ impl Feature {
             | Self::TakenBackPieces
             | Self::GuardedTrims
             | Self::InheritedLimits
+            | Self::EmptyRestoredLeases
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
         }

@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use protocol::coding::DATA_PIECES;
 use protocol::level::Feature;
 use protocol::messages::admin::Reason;
 use protocol::messages::housekeeping::{DrainDisk, Mode};
@@ -60,13 +61,57 @@ impl Catalog {
             || self.server(self.disk(disk).server).is_some_and(|server| server.mode == Mode::Draining)
     }
 
-    /// Refuses a copy that ends on a disk which is being drained, since the operator may have been told that the disk is empty.
+    /// The mode of a server that registers with these disks, and those of its disks that go on draining by themselves.
     ///
-    /// A chunk that lacks a holder takes any, as that may be its last copy. A drain already waits for a provisional seal's disks.
+    /// A drain follows its disks to another address, and passes to no other server's disks.
+    pub(crate) fn drains_after_registering(
+        &self,
+        number: ServerNumber,
+        ids: &[DiskId],
+    ) -> (Mode, Vec<DiskNumber>) {
+        let before = self.server(number);
+        let mut mode = before.map(|server| server.mode).unwrap_or_default();
+        if !self.has(Feature::ClosedDrains) {
+            return (mode, Vec::new());
+        }
+        let known =
+            || ids.iter().filter_map(|id| self.disk_number(*id)).filter(|disk| !self.is_destroyed(*disk));
+        let homes = Vec::from_iter(known().map(|disk| self.disk(disk).server));
+        if !homes.is_empty() && !homes.contains(&number) {
+            let was_draining =
+                homes.iter().all(|home| self.server(*home).is_some_and(|it| it.mode == Mode::Draining));
+            if was_draining && before.is_none() {
+                mode = Mode::Draining;
+            } else if !was_draining && mode == Mode::Draining {
+                mode = Mode::InService;
+            }
+        }
+        let disks = known().chain(before.into_iter().flat_map(|server| server.disks.iter().copied()));
+        (
+            mode,
+            disks
+                .filter(|disk| {
+                    *self.disk(*disk).is_draining || mode != Mode::Draining && self.is_draining(*disk)
+                })
+                .collect(),
+        )
+    }
+
+    /// Whether a disk may be listed for a new replica or piece of a chunk.
+    ///
+    /// The operator may have been told that a draining disk is empty, and other parts are discarded on the strength of those that
+    /// are listed. So it takes only what may be a last copy, or what a provisional seal needs, for which a drain already waits.
+    pub fn may_gain(&self, disk: DiskNumber, handle: Handle) -> bool {
+        let Some(row) = self.row_of(handle).filter(|_| self.is_draining(disk)) else { return true };
+        if self.is_provisional(handle) {
+            return !self.is_complete(handle, row) || self.own_disks(handle.lease).contains(&disk);
+        }
+        let pieces = self.pieces_of(handle).unwrap_or_default();
+        self.count_present(row.holders.iter()) == 0 && self.count_present(pieces.disks()) < DATA_PIECES
+    }
+
     pub(super) fn check_may_gain(&self, disk: DiskNumber, handle: Handle) -> Result<(), Refusal> {
-        let is_complete = self.row_of(handle).is_some_and(|row| self.is_complete(handle, row));
-        let is_awaited = || self.is_provisional(handle) && self.own_disks(handle.lease).contains(&disk);
-        if self.has(Feature::ClosedDrains) && self.is_draining(disk) && is_complete && !is_awaited() {
+        if self.has(Feature::ClosedDrains) && !self.may_gain(disk, handle) {
             return Err(super::stale_command("the disk is being drained"));
         }
         Ok(())

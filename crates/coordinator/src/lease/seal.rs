@@ -80,6 +80,19 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
     })
 }
 
+/// The end of a restored lease whose disks are all destroyed, once a search of the others has found none of it (S19). `None` if
+/// its commit mark shows that it had records.
+pub fn choose_empty_end(input: &SealInput) -> Option<SealDecision> {
+    let end = input.end_of(&[]);
+    (input.are_all_destroyed() && longest(input).is_empty() && end >= input.commit).then(|| SealDecision {
+        end,
+        commit: input.commit,
+        chunks: Vec::new(),
+        keeps_range: true,
+        lacks_a_disk: false.into(),
+    })
+}
+
 /// What the replicas that have replied have verified between them, for readers of a lease whose seal is overdue.
 pub fn verified(input: &SealInput) -> Vec<SealedChunk> {
     input.sealed_chunks(longest(&SealInput { merged: Vec::new(), ..input.clone() }), Offset(0))

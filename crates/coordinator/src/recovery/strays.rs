@@ -52,6 +52,15 @@ impl Strays {
         }
     }
 
+    /// Whether anything has been found of this chunk, or of a later one of its lease.
+    pub fn has_any_from(&self, first: Handle) -> bool {
+        let next = [
+            self.found.range(first..).next().map(|it| it.0),
+            self.coded.range(first..).next().map(|it| it.0),
+        ];
+        next.into_iter().flatten().any(|handle| handle.lease == first.lease)
+    }
+
     /// The disks on which the chunk has been found, but for those that are destroyed.
     pub fn disks_with(&self, catalog: &Catalog, handle: Handle) -> Vec<DiskNumber> {
         let disks = self.found.get(&handle).into_iter().flatten().copied();

@@ -63,13 +63,18 @@ pub async fn discard_loop(leader: Arc<Leader>) {
     }
 }
 
-/// How many of a disk's unlisted parts are of chunks that couldn't be read from the holders which audits have verified.
+/// How many of a disk's unlisted parts are of chunks that couldn't be read from the holders which audits have verified, or
+/// that a restored lease has yet to be sealed from (S19).
 pub fn count_needed_orphans(leader: &Leader, disk: DiskNumber, orphans: &[Item]) -> usize {
     let catalog = leader.read(Catalog::clone);
     let is_verified =
         |disk: &DiskNumber| leader.repair.audits.lock().is_verified(*disk, catalog.incarnation_of(*disk));
     let is_needed = |item: &&Item| {
-        let ReplicaState::Excess(row) = classify(&catalog, disk, item) else { return false };
+        let row = match classify(&catalog, disk, item) {
+            ReplicaState::Excess(row) => row,
+            ReplicaState::Undecided => return catalog.is_abandoned(item.handle.lease),
+            _ => return false,
+        };
         let pieces = catalog.pieces_of(item.handle).unwrap_or_default();
         !row.holders.iter().any(|disk| is_verified(&disk))
             && pieces.disks().filter(is_verified).count() < protocol::coding::DATA_PIECES

@@ -20,9 +20,10 @@ use crate::service::Leader;
 const DRAIN_REASONS_MAX: usize = 3;
 
 pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Result<Vec<ServerInfo>, Refusal> {
+    // A part that is listed after this look at the audits is then in the catalog.
+    let mut unlisted = describe_unlisted_parts(&leader).await;
     let catalog = leader.read(Catalog::clone);
     let holdings = catalog.holdings();
-    let mut unlisted = describe_unlisted_parts(&leader);
     let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
         let (report, usage) = (registry.disk_report(*disk), holdings.replicas_on(*disk));
@@ -62,15 +63,21 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
 
 /// For each draining server that may have a chunk's last copy unknown to the table, as after a restore (S19), a sentence that
 /// says so.
-fn describe_unlisted_parts(leader: &Leader) -> BTreeMap<ServerNumber, String> {
+async fn describe_unlisted_parts(leader: &Leader) -> BTreeMap<ServerNumber, String> {
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
+    let disks = catalog.servers().flat_map(|(_, server)| &server.disks).copied();
+    let draining = Vec::from_iter(disks.filter(|disk| catalog.is_draining(*disk)));
+    let is_down = |disk| matches!(status_table.status(disk).liveness, Liveness::InGrace | Liveness::Lost);
+    let is_searching = draining.iter().copied().any(is_down) && may_lack_moved_chunks(leader, &catalog).await;
     let audits = leader.repair.audits.lock();
     let describe = |disk| {
-        let liveness = status_table.status(disk).liveness;
         let reason = match audits.unlisted_parts(disk) {
-            None if liveness.is_up() || liveness == Liveness::Unknown => {
-                "an audit of what it holds".to_owned()
-            }
+            None if !is_down(disk) => "an audit of what it holds".to_owned(),
+            None if is_searching => format!(
+                "disk {}, which is down and may have chunks that have been missing since a restore; bring it back, or `server \
+                 forget` it only if it is destroyed",
+                catalog.disk(disk).id
+            ),
             None | Some(0) => return None,
             Some(count) => format!(
                 "repair to save {count} replicas or pieces that an audit found there, which may be their chunks' last; if \
@@ -79,12 +86,18 @@ fn describe_unlisted_parts(leader: &Leader) -> BTreeMap<ServerNumber, String> {
         };
         Some((catalog.disk(disk).server, reason))
     };
-    catalog
-        .disks()
-        .map(|(disk, _)| disk)
-        .filter(|disk| catalog.is_draining(*disk))
-        .filter_map(describe)
-        .collect()
+    draining.into_iter().filter_map(describe).collect()
+}
+
+/// Whether a lost history may have moved chunks that have yet to be found, so that any disk could have their last copies (S19).
+async fn may_lack_moved_chunks(leader: &Leader, catalog: &Catalog) -> bool {
+    if !catalog.has_lost_history() {
+        return false;
+    }
+    let is_unsettled = leader.repair.audits.lock().has_first_pass_pending()
+        || catalog.unsealed_leases().any(|grant| catalog.is_abandoned(grant.lease.id))
+        || catalog.provisional_seals().any(|(lease, _)| catalog.is_abandoned(lease));
+    is_unsettled || replication_stats(leader).await.unavailable > 0
 }
 
 /// What keeps a draining server's replicas where they are, other than the copying of recorded chunks.
@@ -135,6 +148,15 @@ pub async fn set_mode(
 async fn check_mode(leader: &Leader, SetMode { addr, mode }: SetMode) -> Result<Command, Refusal> {
     let catalog = leader.read(Catalog::clone);
     let number = catalog.find_server(&addr)?;
+    // A maintenance ends by putting its server in service.
+    if matches!(mode, Mode::Maintenance { .. })
+        && catalog.server(number).is_some_and(|it| it.mode == Mode::Draining)
+    {
+        return Err(Refusal::Invalid(format!(
+            "{addr} is being drained, and can be stopped once `server drain {addr}` ends; to maintain it instead, first call \
+             the drain off with `server resume {addr}`"
+        )));
+    }
     let is_working = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
     let others = catalog.servers().filter(|(other, it)| *other != number && it.mode == Mode::InService);
     let working = others.filter(|(_, server)| server.disks.iter().any(is_working)).count();

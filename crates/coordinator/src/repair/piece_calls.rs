@@ -177,6 +177,12 @@ pub async fn verify(
 }
 
 pub async fn commit(leader: &Arc<Leader>, change: PieceChange) -> Result<(), Refusal> {
+    // The catalog checks this itself only from level 2.
+    if let PieceChange::Code { chunk, receipts } = &change
+        && !leader.read(|catalog| receipts.iter().all(|it| catalog.may_gain(it.disk, chunk.handle)))
+    {
+        return Err(Refusal::Unavailable("a piece's disk is being drained".to_owned()));
+    }
     propose(leader, Housekeeping::ChangePieces(Added, vec![change])).await.map(drop)
 }
 

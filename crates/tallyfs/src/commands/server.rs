@@ -120,8 +120,14 @@ fn forget_warning(server: &ServerInfo, disk: Option<DiskId>) -> String {
         0 => String::new(),
         count => format!(", and its disks have the records of {} unsealed leases", show_count(count)),
     };
+    let unfinished = match server.drain_waits_for.is_empty() {
+        true => "",
+        false => {
+            " Its drain hasn't ended, so it may have last copies that aren't counted here; `server drain` says why."
+        }
+    };
     format!(
-        "{} has {} replicas there{leases}. Any record that is on no other disk will be given up for good.",
+        "{} has {} replicas there{leases}.{unfinished} Any record that is on no other disk will be given up for good.",
         server.addr,
         show_count(replicas)
     )
@@ -146,7 +152,10 @@ fn list(servers: &[ServerInfo], as_json: bool) -> Result<()> {
             server.disks.iter().filter(|disk| server.silent_for.is_none() && health(disk) != "healthy");
         state.extend(unwell.map(|disk| format!(", disk {} {}", disk.disk, health(disk))));
         state.extend(
-            server.disks.iter().filter_map(|it| Some(format!(", disk {} {}", it.disk, drain_state(it)?))),
+            server
+                .disks
+                .iter()
+                .filter_map(|it| Some(format!(", disk {} {}", it.disk, drain_state(server, it)?))),
         );
         [
             server.addr.to_string(),
@@ -170,14 +179,20 @@ fn state(server: &ServerInfo) -> &'static str {
     match server.mode {
         Mode::InService if server.silent_for.is_some() => "down",
         Mode::InService => "up",
-        Mode::Draining if sum(server, |it| it.replicas) + server.leases == 0 => "drained",
+        Mode::Draining
+            if sum(server, |it| it.replicas) + server.leases == 0 && server.drain_waits_for.is_empty() =>
+        {
+            "drained"
+        }
         Mode::Draining => "draining",
         Mode::Maintenance { .. } => "maintenance",
     }
 }
 
-fn drain_state(disk: &DiskInfo) -> Option<&'static str> {
-    disk.leases_to_drain.map(|leases| if leases + disk.replicas == 0 { "drained" } else { "draining" })
+fn drain_state(server: &ServerInfo, disk: &DiskInfo) -> Option<&'static str> {
+    disk.leases_to_drain.map(|leases| {
+        if leases + disk.replicas == 0 && server.drain_waits_for.is_empty() { "drained" } else { "draining" }
+    })
 }
 
 fn health(disk: &DiskInfo) -> &'static str {
@@ -195,7 +210,7 @@ fn to_json(server: &ServerInfo) -> Value {
             "id": disk.disk.to_string(), "health": health(disk), "replicas": disk.replicas,
             "replica_bytes": disk.replica_bytes, "free_bytes": disk.free_bytes, "total_bytes": disk.total_bytes,
             "load_bytes_per_second": disk.load_bytes_per_second, "slowness": f64::from(disk.slowness_percent) / 100.0,
-            "delay_ms": disk.delay.map(|delay| delay.as_secs_f64() * 1e3), "drain": drain_state(disk),
+            "delay_ms": disk.delay.map(|delay| delay.as_secs_f64() * 1e3), "drain": drain_state(server, disk),
         })
     };
     json!({

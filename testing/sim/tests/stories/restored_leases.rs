@@ -7,7 +7,7 @@ use client::{Client, Error, ReadOptions, Start};
 use protocol::Nonce;
 use protocol::level::Added;
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{Forget, Mode, SetMode};
+use protocol::messages::housekeeping::{Forget, ListServers, Mode, SetMode};
 use protocol::messages::recovery::{BeginBackup, ForgetUnknown};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
@@ -119,6 +119,89 @@ fn the_seal_waits_with_an_alarm_for_the_servers_that_may_have_them() {
             (alarms(client).await, format!("`tallyfs server forget {} --disk ", others[0].addr));
         assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
         others.iter().for_each(|server| server.restart());
+    });
+}
+
+#[test]
+fn a_drain_waits_for_chunks_that_only_audits_know_of_even_if_their_server_stops() {
+    restore_after_a_drain(async |cluster, client, drained, others| {
+        drained.iter().for_each(|server| server.stop(Stop::PowerCut));
+        accept_loss(client).await;
+        let lease = cluster.lease(cluster.files()[0].id).unwrap();
+        let holder =
+            others.iter().find(|it| it.stored_replica(lease.id.handle(lease.first)).is_some()).unwrap();
+        client.change(&SetMode { addr: holder.addr.clone(), mode: Mode::Draining }).await.unwrap();
+        let is_drained = async || {
+            sleep(60 * SECOND).await;
+            let servers = client.call(&ListServers).await.unwrap();
+            let info = servers.iter().find(|it| it.addr == holder.addr).unwrap();
+            info.leases + info.disks[0].replicas == 0 && info.drain_waits_for.is_empty()
+        };
+        assert!(!is_drained().await, "it has a chunk of the unsealed lease");
+        holder.stop(Stop::PowerCut);
+        assert!(!is_drained().await, "its silence shows nothing");
+        holder.restart();
+        for server in drained {
+            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        }
+        assert!(is_drained().await);
+    });
+}
+
+/// Restores a backup with a lease of which it knows no record, and whose three servers have since been destroyed. If
+/// `is_cut_off`, they were out of touch during the backup. `check` gets what is read after one more append, and the alarms.
+fn restore_an_empty_lease(is_cut_off: bool, check: fn(Result<String, Error>, Vec<String>)) {
+    Story::on(Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) }).run(async move |cluster| {
+        let client = cluster.client();
+        let append =
+            async |record| client.appender(PATH).await.unwrap().append(record).await.unwrap().await.unwrap();
+        let replicas = || cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let drain = async |server: &Node| {
+            client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap()
+        };
+        append("first").await;
+        // The hand-over makes a successor, which nobody writes to.
+        drain(&replicas()[0]).await;
+        sleep(5 * SECOND).await;
+        let retired = replicas();
+        if is_cut_off {
+            let coordinators = Vec::from_iter(cluster.coordinators.iter().map(|it| it.machine.clone()));
+            cluster
+                .world
+                .network()
+                .partition(&retired.each_ref().map(|it| it.machine.clone()), &coordinators);
+        }
+        client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
+        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        cluster.world.network().heal();
+        for server in &retired {
+            drain(server).await;
+        }
+        sleep(120 * SECOND).await;
+        retired.iter().for_each(|server| server.stop(Stop::PowerCut));
+        cluster.restore_coordinators(&backup);
+        sleep(10 * SECOND).await;
+        accept_loss(&client).await;
+        for server in &retired {
+            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        }
+        append("later").await;
+        sleep(60 * SECOND).await;
+        check(read(&client).await, alarms(&client).await);
+    });
+}
+
+#[test]
+fn an_open_lease_that_took_no_record_is_sealed_though_its_servers_are_gone() {
+    restore_an_empty_lease(false, |read, alarms| {
+        assert_eq!((read, alarms), (Ok("fl".to_owned()), Vec::new()))
+    });
+}
+
+#[test]
+fn a_lease_that_the_backup_could_not_ask_stays_lost_with_its_servers() {
+    restore_an_empty_lease(true, |read, alarms| {
+        assert!(read.is_err() && alarms.iter().any(|it| it.contains("is lost")), "{read:?} {alarms:?}");
     });
 }
 

@@ -41,6 +41,11 @@ pub async fn merge_chunks(
         };
         input.merged.push(merged);
     }
+    // A later chunk, or too few pieces to decode, shows that the lease wasn't empty.
+    let unmerged = lease.handle(input.index(input.merged.len()));
+    if !input.rests_on_disks() && leader.repair.strays.lock().has_any_from(unmerged) {
+        return None;
+    }
     let whole = input.merged.iter().take_while(|chunk| chunk.padded).count();
     let handle = lease.handle(input.index(whole));
     let end = input.merged.get(whole).copied().unwrap_or_default();

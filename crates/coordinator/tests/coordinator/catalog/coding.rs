@@ -188,3 +188,33 @@ fn a_job_that_ends_after_its_target_was_drained_is_refused() {
         assert_eq!(jobs.clone().map(|job| log.change_pieces(job).is_ok()), [is_taken; 2]);
     }
 }
+
+#[test]
+fn a_chunk_that_is_short_but_readable_gains_nothing_on_a_drained_disk() {
+    let (mut log, handle) = with_chunks();
+    let coded = handle.lease.handle(ChunkIndex(1));
+    log.code(coded);
+    log.apply_housekeeping(Housekeeping::Forget(vec![DiskId(2)])).unwrap();
+    let drain = Housekeeping::SetMode { addr: "server11:1".to_owned().into(), mode: Mode::Draining };
+    log.apply_housekeeping(drain).unwrap();
+    let jobs = [log.to_code(handle, [3, 4, 5, 6, 7, 8, 9, 10, 11]), log.to_put(coded, 11)];
+    assert_eq!(jobs.clone().map(|job| log.change_pieces(job).is_ok()), [false; 2]);
+    assert_eq!([handle, coded].map(|it| log.add_holder(it, log.adopt_receipt(11), 0).is_ok()), [false; 2]);
+
+    log.remove_holder(handle, 0);
+    log.remove_holder(handle, 1);
+    log.change_pieces(jobs[0].clone()).expect("the pieces are all that is left");
+}
+
+#[test]
+fn a_chunk_whose_holders_are_all_silent_takes_one_replica_on_a_draining_disk() {
+    let (mut log, handle) = with_chunks();
+    for addr in ["server10:1", "server11:1"] {
+        log.apply_housekeeping(Housekeeping::SetMode { addr: addr.into(), mode: Mode::Draining }).unwrap();
+    }
+    let silent = [0, 1, 2].map(|disk| (log.disk(log.number(disk)).server, Some(log.uptime())));
+    log.apply(Command::SetDownSince(silent.to_vec())).unwrap();
+    let taken =
+        [(10, 0), (11, 1)].map(|(disk, old)| log.add_holder(handle, log.adopt_receipt(disk), old).is_ok());
+    assert_eq!(taken, [true, false]);
+}

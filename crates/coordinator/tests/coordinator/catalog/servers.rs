@@ -1,6 +1,8 @@
 use protocol::LogPosition;
 use protocol::Version;
+use protocol::messages::housekeeping::Mode;
 use tallyfs_coordinator::catalog::DiskState::{self, Absent, Destroyed, Present};
+use tallyfs_coordinator::catalog::Housekeeping;
 
 use super::*;
 
@@ -135,4 +137,21 @@ fn only_so_many_moves_and_clones_are_remembered() {
     assert_eq!(registrations.iter().filter(|it| log.cloned_disk(it).is_some()).count(), 1024);
     let owed = (0..5000).filter(|process| log.was_taken_from(DiskId(0), Incarnation(*process)));
     assert!(owed.eq(4999 - 4096..4999));
+}
+
+#[test]
+fn a_drain_follows_its_disks_to_other_addresses() {
+    // A new address, a swap of addresses in either order, and a move from server to server.
+    let histories: [&[(u64, &[u64])]; 4] =
+        [&[(9, &[0])], &[(1, &[0]), (0, &[1])], &[(0, &[1]), (1, &[0])], &[(1, &[1, 0]), (2, &[2, 0])]];
+    for history in histories {
+        let mut log = Log::new(5, 1);
+        let drain = Housekeeping::SetMode { addr: "server0:1".into(), mode: Mode::Draining };
+        log.apply_housekeeping(drain).unwrap();
+        for (server, disks) in history {
+            register(&mut log, *server, 100 + server, disks);
+        }
+        let draining = [0, 1, 2].map(|disk| log.is_draining(log.number(disk)));
+        assert_eq!(draining, [true, false, false], "{history:?}");
+    }
 }
