@@ -14,6 +14,13 @@ const CODED_BYTES_MIN: u32 = 6 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CodingGoal(Option<CodingRule>);
 
+impl CodingGoal {
+    /// No rule reaches a file in the trash, or a purged one that a snapshot keeps.
+    pub fn is_beyond_rules(self) -> bool {
+        self.0.is_none()
+    }
+}
+
 /// How a chunk should be stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Form {

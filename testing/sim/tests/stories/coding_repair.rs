@@ -276,3 +276,17 @@ fn a_chunk_whose_pieces_would_crowd_a_rack_goes_back_to_replicas() {
         });
     }
 }
+
+#[test]
+fn a_drain_to_eight_servers_turns_the_pieces_of_a_removed_file_into_replicas() {
+    tell(settings(12, 4096), async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        code(cluster, client).await;
+        client.remove(PATH, false).await.unwrap();
+        for server in &cluster.servers[..4] {
+            client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+        }
+        await_repair(client, |info| is_settled(info) && piece_counts(cluster) == [0; 12]).await;
+        assert_eq!(stored_counts(cluster), (3 * CHUNKS, 0));
+    });
+}

@@ -232,3 +232,19 @@ fn one_wipe_of_three_is_not_fatal_however_long_another_has_been_away() {
         cluster.converge().await;
     });
 }
+
+#[test]
+#[should_panic(expected = "three of five have no leader")] // Known bug H373
+fn three_of_five_elect_a_leader_though_one_of_them_was_cut_off_for_long() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        let [leader, second, _, _, away] = cluster.roles().await;
+        cluster.isolate(&away);
+        runtime::sleep(seconds(60)).await;
+        leader.machine.cut_power();
+        second.machine.cut_power();
+        world.network().heal();
+        runtime::sleep(seconds(90)).await;
+        assert_eq!(cluster.leaders().count(), 1, "three of five have no leader");
+    });
+}
