@@ -255,7 +255,10 @@ impl FileSender {
 
     /// Nothing would resend the lease's outstanding records, or time them out.
     fn handle_cancelled_supervisor(&self, version: Version) {
-        if self.inspect(version, |lease| Some(lease.queue.has_outstanding_records())) == Some(true) {
+        // Another lease's supervisor may have been cancelled first, and have removed them all.
+        let is_busy =
+            self.state.lock().leases.get(&version).is_some_and(|it| it.queue.has_outstanding_records());
+        if is_busy {
             self.handle_panic();
         }
     }
