@@ -5,8 +5,8 @@ use std::io;
 use std::marker::PhantomData;
 use std::mem;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -51,6 +51,7 @@ struct Shared {
     callee_level: KnownLevel,
     /// The connection begins with a `GetLevel`.
     asks_level: bool,
+    has_named_level: Once,
     calls: Mutex<Calls>,
     /// Set under the lock of `calls`, so that no call starts to wait after the others were failed.
     closed: SetOnce<CallError>,
@@ -91,6 +92,7 @@ impl Connection {
             addr,
             callee_level: KnownLevel::new(Level::OLDEST),
             asks_level: identity.level() < Level::NEWEST,
+            has_named_level: Once::new(),
             identity,
             outbox: Outbox::default(),
             calls: Mutex::default(),
@@ -137,6 +139,18 @@ impl Connection {
         self.shared.identity.level().max(self.shared.callee_level.get())
     }
 
+    /// A request that is sent at an older level doesn't show which level its sender supports, so a client says that first.
+    fn begin_request(&self) -> Level {
+        let level = self.level();
+        if level < Level::NEWEST && !self.shared.identity.is_node {
+            let supports = Supports { level: Level::NEWEST };
+            self.shared
+                .has_named_level
+                .call_once(|| self.shared.outbox.push_without_call(Supports::METHOD, &supports));
+        }
+        level
+    }
+
     /// Whether the request would be refused unsent, for needing a level that the cluster isn't known to have reached.
     pub fn is_too_new(&self, request: &impl Request) -> bool {
         self.level() < Level::NEWEST && encode_at(self.level(), request).is_err()
@@ -157,7 +171,14 @@ impl Connection {
             drop(calls);
             let write = |out: &mut Payload| payload.iter().for_each(|piece| out.share(piece));
             let payload_bytes = payload.iter().map(Bytes::len).sum();
-            match self.shared.outbox.push(self.level(), call, R::METHOD, &message, payload_bytes, write) {
+            match self.shared.outbox.push(
+                self.begin_request(),
+                call,
+                R::METHOD,
+                &message,
+                payload_bytes,
+                write,
+            ) {
                 Ok(()) => self.shared.outbox.send(is_alone),
                 Err(too_new) => {
                     if let Some(Waiter::Pending(answer)) = self.shared.withdraw(call, R::METHOD) {
@@ -194,7 +215,7 @@ impl Connection {
         let is_alone = calls.waiting.len() == 1;
         drop(calls);
         if let Err(too_new) =
-            self.shared.outbox.push(self.level(), call, R::METHOD, &message, payload_bytes, write)
+            self.shared.outbox.push(self.begin_request(), call, R::METHOD, &message, payload_bytes, write)
         {
             // If the connection has closed meanwhile, that has run the callback.
             return self
@@ -371,11 +392,6 @@ impl Shared {
         let level = answer.unwrap_or(Level(0));
         self.callee_level.raise(level);
         self.identity.handle_callee_level(level);
-        // A request that is sent at an older level doesn't show which level its sender supports.
-        if level < Level::NEWEST && !self.identity.is_node {
-            self.outbox.push_without_call(Supports::METHOD, &Supports { level: Level::NEWEST });
-            self.outbox.send(false);
-        }
         let _ = self.opened.set(());
     }
 
