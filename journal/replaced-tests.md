@@ -1987,6 +1987,8 @@ Level 2 changed the simulator's random draws, and two stories failed with no fau
   The simulator shortens some writes at random, so the entry could pass in two parts. The log showed no error of replication, so no alarm was due. The entry now has about 3,000 bytes. The limit, the waits and the demands are the same.
 - `a_drain_moves_pieces_and_one_that_would_leave_under_nine_servers_waits_until_coding_is_off` drained the first three of twelve servers, and demanded that nothing be left to code.
   If one of them has the open lease, the drain closes a thirteenth chunk, which nine servers rightly can't code. It now drains servers outside the lease, as it did by chance before. Its demands are the same.
+
+**An independent check** read both, without running them, and found each **as strict** in its demands. The second never drains a lease's server, and may still depend on how its seed spreads the drained servers over the racks.
 ## The checker `commit_once`, for a first copy that no secondary answered
 
 It excuses a pool's dropped resend if a trim took the first copy and the pool was told. It now finds that copy among the bytes that servers have served, too. [W317](bugs/W317-a-pool-seemed-to-miss-a-record.md) has the trace.

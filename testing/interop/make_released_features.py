@@ -25,7 +25,7 @@ def packs(maker: "Maker") -> list[str]:
 def consumers(maker: "Maker") -> list[str]:
     """A consumer and a pool, each with a batch that it failed. Returns the records that they haven't committed."""
     cluster, path = maker.cluster, "/features/consumed"
-    runs = [["single", path], ["pool", path, "--shared", "--batch", 7]]
+    runs = [["single", path], ["pool", path, "--shared", "--batch", "7"]]
     for command, code in [("cat", 0), ("false", 1)]:
         lines = maker.new_lines(20, 40)
         cluster.run("append", path, input="\n".join(lines))
@@ -43,7 +43,7 @@ def kafka(maker: "Maker") -> list[str]:
     assert producer.flush(TIMEOUT) == 0
     consumer = Consumer(settings | {"group.id": "group", "auto.offset.reset": "earliest", "enable.auto.commit": False})
     consumer.subscribe(["topic"])
-    consumer.commit(consumer.consume(30, TIMEOUT)[29], asynchronous=False)
+    consumer.commit(message=consumer.consume(30, TIMEOUT)[29], asynchronous=False)
     consumer.close()
     return lines
 

@@ -76,7 +76,8 @@ def check_tokens(cluster, expected):
 def undelete_trash(cluster, expected):
     assert [[it["path"], it["removed"]] for it in cluster.json("trash", "list")] == expected["trash"]
     for path, _ in expected["trash"]:
-        cluster.run("undelete", path)
+        # Earlier releases didn't record the rules that a file had, and its directory has a limit.
+        cluster.run("undelete", path, "--yes")
 
 
 def check_retried_batches(cluster, expected):

@@ -23,6 +23,7 @@ use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::kafka_batches::FindBatches;
+use protocol::messages::kafka_rosters::{GetRoster, PAGE_BYTES, SaveRoster};
 use protocol::messages::layout::{
     AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, DeclareRetryTime, FindResendHorizon, ListLeases,
     Locate, TailViaLeader, Watch,
@@ -194,6 +195,12 @@ pub fn all() -> Result<Vec<Flood>> {
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
         ClaimBatch => it.call(new_claim(it)).await;
         GetUptime => it.call(GetUptime(Default::default())).await;
+        GetRoster => it.call(GetRoster { added: Added, group: protocol::Fingerprint::of(b"group") }).await;
+        SaveRoster => {
+            let version = nonce();
+            let group = protocol::Fingerprint::of(&version.0.to_le_bytes());
+            it.call(SaveRoster { added: Added, group, seen: None, version, is_first: true, page: vec![1; PAGE_BYTES].into() }).await
+        };
         RegisterProducer => {
             let nonce = protocol::Nonce(runtime::random());
             it.call(RegisterProducer { added: Default::default(), asked: None.into(), nonce, name: protocol::Fingerprint::of(&nonce.0.to_le_bytes()) }).await
