@@ -85,8 +85,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W240](W240-a-replaced-topic-and-a-new-connection.md) | Fixed | A Kafka consumer that reconnects as its topic is replaced skips records |
 | [W260](W260-copies-of-two-running-replicas.md) | Fixed | Copies of two running replicas let a lease be skipped before it had run out |
 | [W270](W270-a-file-that-joins-a-waiting-snapshot.md) | Fixed | A file that was moved in or undeleted while a snapshot waited lacked acknowledged records |
-| [W271](W271-a-forgotten-producers-retry.md) | Fixed | A resumed reader repeated a Kafka batch that its cursor listed as delivered |
-| [W272](W272-a-cut-kafka-batch-out-of-order.md) | Fixed | A Kafka batch that a second seal had cut came after a later one |
+| [W271](W271-a-forgotten-producers-retry.md) | Open | A resumed reader repeated a Kafka batch that its cursor listed as delivered |
+| [W272](W272-a-cut-kafka-batch-out-of-order.md) | Open | A Kafka batch that a second seal had cut came after a later one |
 | [W11](W11-zeros-for-hidden-frames.md) | Fixed | A bad sector gave zeros and not an error |
 | [W12](W12-a-frame-in-a-payload.md) | Fixed | `cat --at` gave a record that nobody appended |
 | [W13](W13-planted-frames.md) | Fixed | A torn write could give a replica a frame that a client planted |

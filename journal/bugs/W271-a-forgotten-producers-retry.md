@@ -22,3 +22,11 @@ The filter checks the cursor's recent writers too. That is a search of a short l
 
 The batch is still stored twice, which is a [stated limit](../../docs/guide/kafka.md#limits). A Kafka consumer can get both copies, and so can a reader whose cursor no longer lists the producer.
 The simulator excuses no native reader's repeat, so a seed that meets that case will fail.
+
+## Not forgetting
+
+An independent reading of the journal found three ways to be forgotten while a retry is still due.
+
+- **A crowd.** A holder's list forgot producers beyond 16,384 in a chunk. A primary now pads its chunk at that count, so every list is whole. Scanning the chunk for each forgotten producer would have cost thousands of scans after a failover. The cost is shorter chunks under such a crowd. `a_chunk_takes_no_more_kafka_producers_than_a_holder_can_list` fails without it.
+- **A trim of a chunk that isn't folded** now [waits](L221-each-trim-had-its-own-guards.md), from level 2.
+- **A trim of a lease that can't be sealed** is open. It needs the same wait in `droppable_skipped_lease`, with a way for an operator to override it. `a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` is marked.

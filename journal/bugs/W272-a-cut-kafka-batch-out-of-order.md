@@ -22,3 +22,5 @@ The check is one lookup in memory, and changes no format.
 
 A cursor remembers the provisional deliveries of at least 512 writers (K3), and the check misses a producer that has been evicted from those.
 It also misses a forgotten producer's second copy (K4), if the first was before the reader's start and the later records weren't provisional.
+
+The first of those is open, and `a_kafka_batch_that_was_cut_never_follows_a_later_one_among_a_crowd_of_writers` is marked. A fix must have Kafka's batches start a look-back for the evicted runs' last offsets, as resent records do.

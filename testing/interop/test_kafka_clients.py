@@ -6,7 +6,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pyarrow
 import pytest
+import tallyfs
 import wire
 from confluent_kafka import KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
@@ -222,3 +224,21 @@ def test_a_headers_name_may_be_any_bytes(cluster):
     output_of([*kcat, "-P", "-H", os.fsdecode(b"caf\xe9=1")], b"value\n")
     assert output_of([*kcat, "-C", "-e", "-f", "%h %s"]) == b"caf\xe9=1 value"
     assert cluster.lines("/queues/latin") == [b"value"]
+
+
+def test_nulls_and_timestamps_reach_native_readers_and_survive_a_copy_in_json(cluster):
+    sent = [
+        {"key": b"k", "value": b"kept", "timestamp": 1_700_000_000_000, "headers": [("null", None), ("empty", b"")]},
+        {"key": b"k", "value": None, "timestamp": 1_600_000_000_000, "headers": None},
+        {"key": None, "value": b"", "timestamp": 1_700_000_000_001, "headers": None},
+    ] * 50
+    produce(cluster.settings, "tombstones", sent)
+    cluster.run("append", "/queues/tombstones", input=b"native\n")
+    cluster.run("append", "--format", "json", "/queues/copy", input=cluster.run("cat", "--format", "json", "/queues/tombstones"))
+    with consumer(cluster.settings, "copy", "copy") as member:
+        *copied, native = take(member, len(sent) + 1)
+    assert [{"key": it.key(), "value": it.value(), "timestamp": it.timestamp()[1], "headers": it.headers()} for it in copied] == sent
+    assert native.value() == b"native"
+    fs = tallyfs.connect(cluster.addrs)
+    assert [it.is_null for it in fs.read("/queues/copy")][:3] == [False, True, False]
+    assert pyarrow.table(fs.scan("/queues/copy"))["data"].to_pylist()[:3] == [b"kept", None, b""]

@@ -170,25 +170,25 @@ impl Client {
         locations
     }
 
-    /// Finds the length of a full chunk that isn't recorded yet, by reading its end. A chunk is padded because a
-    /// record didn't fit, so it ends within one record of the chunk size (S7).
+    /// Finds the length of a full chunk that isn't recorded yet, by reading its end. A chunk is nearly always padded
+    /// because a record didn't fit, and then ends within one record of the chunk size (S7).
     async fn measure_finished(&self, lease: &Lease, index: ChunkIndex, chunk_size: ChunkSize) -> Option<u32> {
         let length = chunk_size.bytes().min((MAX_PAYLOAD_BYTES + 2 * HEADER_BYTES) as u32);
-        let (replica, position) = (lease.primary(), chunk_size.bytes() - length);
-        let read = Read {
-            disk: replica.disk,
-            handle: lease.id.handle(index),
-            version: lease.id.version,
-            position,
-            length,
-        };
-        let ((), bytes) = self
-            .shared
-            .reads
-            .get(&replica.addr)
-            .transfer(&read, &[], self.config().ping_interval)
-            .await
-            .ok()?;
-        Some(position + bytes.len() as u32)
+        let (replica, mut position) = (lease.primary(), chunk_size.bytes());
+        loop {
+            position = position.saturating_sub(length);
+            let read = Read {
+                disk: replica.disk,
+                handle: lease.id.handle(index),
+                version: lease.id.version,
+                position,
+                length,
+            };
+            let connection = self.shared.reads.get(&replica.addr);
+            let ((), bytes) = connection.transfer(&read, &[], self.config().ping_interval).await.ok()?;
+            if position == 0 || !bytes.is_empty() {
+                return Some(position + bytes.len() as u32);
+            }
+        }
     }
 }

@@ -19,7 +19,7 @@ const COLUMNS: [(&str, bool, Build); 10] = [
     ("offset", false, |records, _| integers(records, |it| it.offset.0)),
     ("writer", false, |records, _| integers(records, |it| it.writer.0)),
     ("seq", false, |records, _| integers(records, |it| it.sequence.0)),
-    ("data", false, |records, _| data(records)),
+    ("data", true, |records, _| data(records)),
     ("number", true, |records, _| {
         Arc::new(UInt64Array::from_iter(records.iter().map(|it| Some(it.number?.0))))
     }),
@@ -64,7 +64,7 @@ fn integers(records: &[Record], field: impl Fn(&Record) -> u64) -> ArrayRef {
 
 fn data(records: &[Record]) -> ArrayRef {
     let mut data = BinaryBuilder::with_capacity(records.len(), records.iter().map(|it| it.data.len()).sum());
-    records.iter().for_each(|record| data.append_value(&record.data));
+    records.iter().for_each(|record| data.append_option((!record.is_null).then_some(&record.data)));
     Arc::new(data.finish())
 }
 
@@ -79,9 +79,9 @@ fn headers(records: &[Record]) -> ArrayRef {
     let mut lists = ListBuilder::new(StructBuilder::from_fields(fields, 0));
     for record in records {
         let pairs = lists.values();
-        for (name, value) in record.headers.iter() {
+        for (name, value) in record.headers.iter_with_nulls() {
             pairs.field_builder::<StringBuilder>(0).expect("a name is text").append_value(name);
-            pairs.field_builder::<BinaryBuilder>(1).expect("a value is bytes").append_value(value);
+            pairs.field_builder::<BinaryBuilder>(1).expect("a value is bytes").append_option(value);
             pairs.append(true);
         }
         lists.append(true);

@@ -157,6 +157,8 @@ pub struct Record {
     key: Option<Py<PyBytes>>,
     #[pyo3(get)]
     headers: Headers,
+    #[pyo3(get)]
+    is_null: bool,
     /// The reader that gave it to the main thread.
     origin: Option<(Receipt, Weak<SharedState>)>,
 }
@@ -174,8 +176,18 @@ impl Drop for Record {
 }
 
 type Headers = Vec<(String, Vec<u8>)>;
-type Fields<'a> =
-    (u64, u64, u64, &'a Py<PyBytes>, &'a str, Option<u64>, Option<f64>, &'a Option<Py<PyBytes>>, &'a Headers);
+type Fields<'a> = (
+    u64,
+    u64,
+    u64,
+    &'a Py<PyBytes>,
+    &'a str,
+    Option<u64>,
+    Option<f64>,
+    &'a Option<Py<PyBytes>>,
+    &'a Headers,
+    bool,
+);
 
 impl Record {
     pub fn of(py: Python<'_>, record: &client::Record) -> Self {
@@ -190,6 +202,7 @@ impl Record {
             time: since_1970.map(|time| time.as_secs_f64()),
             key: record.key.as_ref().map(|key| PyBytes::new(py, key).unbind()),
             headers: record.headers.iter().map(|(name, value)| (name.to_owned(), value.to_vec())).collect(),
+            is_null: record.is_null,
             origin: None,
         }
     }
@@ -198,7 +211,7 @@ impl Record {
 #[pymethods]
 impl Record {
     #[new]
-    #[pyo3(signature = (offset, writer, seq, data, kind, number=None, time=None, key=None, headers=Vec::new()))]
+    #[pyo3(signature = (offset, writer, seq, data, kind, number=None, time=None, key=None, headers=Vec::new(), is_null=false))]
     #[expect(clippy::too_many_arguments, reason = "pickle passes every field")]
     fn new(
         offset: u64,
@@ -210,8 +223,21 @@ impl Record {
         time: Option<f64>,
         key: Option<Py<PyBytes>>,
         headers: Headers,
+        is_null: bool,
     ) -> Self {
-        Self { offset, writer, seq, data, kind: kind.into(), number, time, key, headers, origin: None }
+        Self {
+            offset,
+            writer,
+            seq,
+            data,
+            kind: kind.into(),
+            number,
+            time,
+            key,
+            headers,
+            is_null,
+            origin: None,
+        }
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyType>, Fields<'_>) {

@@ -27,6 +27,7 @@ class Record:
     def __new__(
         cls, offset: int, writer: int, seq: int, data: bytes, kind: str,
         number: int | None = None, time: float | None = None, key: bytes | None = None, headers: list[tuple[str, bytes]] = ...,
+        is_null: bool = False,
     ) -> Record: ...
     @property
     def offset(self) -> int: ...
@@ -46,6 +47,8 @@ class Record:
     def key(self) -> bytes | None: ...
     @property
     def headers(self) -> list[tuple[str, bytes]]: ...
+    @property
+    def is_null(self) -> bool: ...
 
 @final
 class Reader:

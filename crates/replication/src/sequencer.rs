@@ -1,10 +1,11 @@
 //! The primary's one decision: where each record goes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::BytesMut;
 use protocol::frame::{FrameKey, HEADER_BYTES, Header, Kind};
-use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, TimeOfDay};
+use protocol::messages::kafka_batches::CHUNK_WRITERS_MAX;
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, TimeOfDay, WriterId};
 
 use crate::Config;
 use crate::frames::{Batch, Records};
@@ -46,6 +47,8 @@ pub struct Sequencer {
     /// The open chunk.
     index: ChunkIndex,
     chunk: ChunkDigest,
+    /// The Kafka producers that have written to it.
+    kafka_writers: BTreeSet<WriterId>,
     /// The positions of the open chunk's frames that some replica has yet to sync.
     uncommitted: VecDeque<u32>,
     unsent: VecDeque<Batch>,
@@ -65,6 +68,7 @@ impl Sequencer {
             stamp: TimeOfDay(0),
             index: lease.first,
             chunk: ChunkDigest::default(),
+            kafka_writers: BTreeSet::new(),
             uncommitted: VecDeque::new(),
             unsent: VecDeque::new(),
         }
@@ -115,8 +119,13 @@ impl Sequencer {
         let (mut offsets, mut ordinals) =
             self.writers.repeats(oldest_outstanding, &headers).map_err(Rejection::Refused)?;
         let (repeated, fresh) = headers.split_at(offsets.len());
-        if self.last_chunk_needed_by(fresh) >= self.limit {
+        let is_crowded = self.kafka_writers.len() >= CHUNK_WRITERS_MAX
+            && fresh.first().is_some_and(|first| !self.kafka_writers.contains(&first.writer));
+        if self.last_chunk_needed_by(fresh, is_crowded) >= self.limit {
             return Err(Rejection::LimitReached);
+        }
+        if is_crowded {
+            self.pad();
         }
         if !repeated.is_empty() {
             // The store caches the fresh frames, and a slice would keep the repeats in memory too.
@@ -127,6 +136,7 @@ impl Sequencer {
             if !self.fits(self.chunk.length, record) {
                 self.pad();
             }
+            self.kafka_writers.extend(record.pack.filter(|pack| pack.is_kafka).map(|_| record.writer));
             offsets.push(self.end());
             ordinals.push(self.records);
             self.records += u64::from(record.records());
@@ -153,6 +163,7 @@ impl Sequencer {
             self.push(Header::PAD, BytesMut::zeroed(HEADER_BYTES));
             self.index = self.index + 1;
             self.chunk = ChunkDigest::default();
+            self.kafka_writers.clear();
             self.uncommitted.clear();
         }
     }
@@ -186,8 +197,9 @@ impl Sequencer {
         length as usize + record.frame_bytes() + HEADER_BYTES <= self.chunk_size.bytes() as usize
     }
 
-    fn last_chunk_needed_by(&self, records: &[Header]) -> ChunkIndex {
-        let (mut index, mut length) = (self.index, self.chunk.length);
+    fn last_chunk_needed_by(&self, records: &[Header], pads_first: bool) -> ChunkIndex {
+        let (mut index, mut length) =
+            if pads_first { (self.index + 1, 0) } else { (self.index, self.chunk.length) };
         for record in records {
             if !self.fits(length, record) {
                 (index, length) = (index + 1, 0);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::kafka_batches::{
-    BatchList, FOUND_BATCHES_MAX, LATEST_BATCHES, ListBatches, StoredBatch, keep_latest,
+    BatchList, CHUNK_WRITERS_MAX, FOUND_BATCHES_MAX, LATEST_BATCHES, ListBatches, StoredBatch, keep_latest,
 };
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{ChunkDigest, ChunkIndex, Handle, WriterId};
@@ -18,8 +18,6 @@ use rpc::WeakMap;
 
 /// A list keeps this many of its chunk's last batches, whoever wrote them. So it can leave out those beyond a commit mark or a seal.
 const RECENT_BATCHES: usize = 4096;
-/// A list with more writers than this forgets the quarter that wrote longest ago.
-const WRITERS_MAX: usize = 16 << 10;
 /// What one disk's lists may weigh in all. A unit of weight is about 50 bytes.
 const WEIGHT_MAX: usize = 256 << 10;
 
@@ -62,10 +60,11 @@ impl List {
             batches.remove(0);
         }
         batches.push(batch);
-        if self.earlier.len() > WRITERS_MAX {
+        // Only a primary of 0.2.0 lets this many in. The quarter that wrote longest ago are forgotten.
+        if self.earlier.len() > CHUNK_WRITERS_MAX {
             let last_place = |batches: &Vec<StoredBatch>| batches.last().map(|batch| batch.place);
             let mut places = Vec::from_iter(self.earlier.values().map(last_place));
-            let oldest_kept = *places.select_nth_unstable(WRITERS_MAX / 4).1;
+            let oldest_kept = *places.select_nth_unstable(CHUNK_WRITERS_MAX / 4).1;
             self.earlier.retain(|_, batches| last_place(batches) >= oldest_kept);
             self.is_partial = true;
         }
@@ -249,11 +248,11 @@ mod tests {
 
     #[test]
     fn too_many_writers_or_lists_are_forgotten_and_never_in_silence() {
-        let (lists, frames) = (BatchLists::default(), (WRITERS_MAX + RECENT_BATCHES + 1) as u32);
+        let (lists, frames) = (BatchLists::default(), (CHUNK_WRITERS_MAX + RECENT_BATCHES + 1) as u32);
         (0..4).for_each(|chunk| _ = append(&lists, chunk, 1..=frames.into()));
         let list = lists.answer(Origin::Appending, &request(3, frames, None)).unwrap();
         assert!(list.is_partial);
-        assert_eq!(list.writers[0].0, WriterId(WRITERS_MAX as u64 / 4 + 1));
+        assert_eq!(list.writers[0].0, WriterId(CHUNK_WRITERS_MAX as u64 / 4 + 1));
         assert_eq!(lists.answer(Origin::Appending, &request(0, frames, None)), None);
     }
 }

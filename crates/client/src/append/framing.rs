@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use protocol::ChunkSize;
 use protocol::frame::{HEADER_BYTES, Pack, crc};
-use protocol::pack::{Compression, NewRecord, PackBuilder, may_compress};
+use protocol::pack::{Compression, KafkaFields, NewRecord, PackBuilder, may_compress};
 
 /// A record of this size that won't compress is left out of packs, where it would only cost a copy.
 const LARGE_RECORD_BYTES: usize = 8 << 10;
@@ -70,7 +70,12 @@ impl Framing {
         let mut records = records.iter().peekable();
         let frames = std::iter::from_fn(|| {
             let first = records.next()?;
-            let mut open = OpenFrame::new(self, &NewRecord { value: first, ..like }, Some(first));
+            let mut open = OpenFrame::new(
+                self,
+                &NewRecord { value: first, ..like },
+                KafkaFields::default(),
+                Some(first),
+            );
             while records.next_if(|value| open.try_push(&NewRecord { value, ..like })).is_some() {}
             Some(open.finish())
         });
@@ -98,13 +103,18 @@ pub struct OpenFrame {
 
 impl OpenFrame {
     /// If the caller has the record's value as `Bytes`, passing it as `shared` saves a copy.
-    pub fn new(framing: Framing, first: &NewRecord<'_>, shared: Option<&Bytes>) -> Self {
+    pub fn new(
+        framing: Framing,
+        first: &NewRecord<'_>,
+        fields: KafkaFields<'_>,
+        shared: Option<&Bytes>,
+    ) -> Self {
         let is_full = first.appended_bytes() >= framing.pack_bytes || framing.stands_alone(first);
         let mut open = Self { framing, lone: None, pack: PackBuilder::default(), is_full };
-        if first.is_plain() {
+        if first.is_plain() && fields.time_ms.is_none() && !first.value.is_empty() {
             open.lone = Some(shared.cloned().unwrap_or_else(|| Bytes::copy_from_slice(first.value)));
         } else {
-            open.pack.push(first);
+            open.pack.push_with(first, fields);
         }
         open
     }
@@ -116,15 +126,25 @@ impl OpenFrame {
     /// Adds a record, unless it belongs in the next frame.
     #[inline]
     pub fn try_push(&mut self, record: &NewRecord<'_>) -> bool {
+        self.try_push_with(record, KafkaFields::default())
+    }
+
+    #[inline]
+    pub fn try_push_with(&mut self, record: &NewRecord<'_>, fields: KafkaFields<'_>) -> bool {
         let lone_bytes = self.lone.as_ref().map_or(0, |lone| NewRecord::of(lone).packed_bytes_max());
-        let fits = self.pack.bytes() + lone_bytes + record.packed_bytes_max() <= self.framing.pack_bytes_max;
-        if self.is_full || !fits || self.framing.stands_alone(record) {
+        let fits = self.pack.bytes() + lone_bytes + record.packed_bytes_max() + fields.packed_bytes_max()
+            <= self.framing.pack_bytes_max;
+        if self.is_full
+            || !fits
+            || self.pack.has_times() != fields.time_ms.is_some()
+            || self.framing.stands_alone(record)
+        {
             return false;
         }
         if let Some(lone) = self.lone.take() {
             self.pack.push(&NewRecord::of(&lone));
         }
-        self.pack.push(record);
+        self.pack.push_with(record, fields);
         self.is_full = self.pack.bytes() >= self.framing.pack_bytes;
         true
     }

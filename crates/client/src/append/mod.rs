@@ -38,7 +38,7 @@ use protocol::level::{Feature, Level};
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::Opened;
 use protocol::messages::tokens::GetWriterId;
-use protocol::pack::{Compression, NewRecord};
+use protocol::pack::{Compression, KafkaFields, NewRecord};
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -212,6 +212,17 @@ impl Appender {
         self.submit(self.reserve(record).await?, record, None, None)
     }
 
+    /// Like [`append_record`](Self::append_record), for a copy of what a Kafka producer sent, whose value may be empty.
+    #[doc(hidden)]
+    pub async fn append_copy(&self, record: NewRecord<'_>, fields: KafkaFields<'_>) -> Result<Ack, Error> {
+        let reservation = self.reserve(record.stand_in_for_copy()).await?;
+        Error::check_record(
+            1 + record.packed_bytes_max() + fields.packed_bytes_max(),
+            self.chunk_size().max_payload_bytes(),
+        )?;
+        self.submit_with(reservation, record, fields, None, None)
+    }
+
     /// The first half of [`append`](Self::append), which checks the record and waits for room.
     #[doc(hidden)]
     pub async fn reserve(&self, record: NewRecord<'_>) -> Result<Reservation, Error> {
@@ -278,14 +289,26 @@ impl Appender {
     #[doc(hidden)]
     pub fn submit(
         &self,
+        reservation: Reservation,
+        record: NewRecord<'_>,
+        shared_value: Option<&Bytes>,
+        deadline: Option<runtime::Instant>,
+    ) -> Result<Ack, Error> {
+        self.submit_with(reservation, record, KafkaFields::default(), shared_value, deadline)
+    }
+
+    fn submit_with(
+        &self,
         Reservation(permit): Reservation,
         record: NewRecord<'_>,
+        fields: KafkaFields<'_>,
         shared_value: Option<&Bytes>,
         deadline: Option<runtime::Instant>,
     ) -> Result<Ack, Error> {
         assert!(Arc::ptr_eq(permit.semaphore(), &self.packer.room), "the reservation is another appender's");
         let ack = self.packer.push(Admitted {
             record,
+            fields,
             shared_value,
             room: permit.num_permits() as u32,
             deadline,

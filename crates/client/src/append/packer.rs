@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use protocol::level::Feature;
-use protocol::pack::NewRecord;
+use protocol::pack::{KafkaFields, NewRecord};
 use protocol::{Sequence, WriterId};
 use runtime::Instant;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
@@ -74,6 +74,7 @@ struct OpenPack {
 /// A checked record that has room in the queue.
 pub struct Admitted<'a> {
     pub record: NewRecord<'a>,
+    pub fields: KafkaFields<'a>,
     pub shared_value: Option<&'a Bytes>,
     pub room: u32,
     pub deadline: Option<Instant>,
@@ -115,7 +116,7 @@ impl Packer {
         }
         let sequence = Sequence(state.next_sequence);
         let ack = if let Some(open) = &mut state.open
-            && open.frame.try_push(&admitted.record)
+            && open.frame.try_push_with(&admitted.record, admitted.fields)
         {
             open.ack.room += admitted.room;
             open.deadline = open.deadline.into_iter().chain(admitted.deadline).min();
@@ -170,8 +171,8 @@ impl Packer {
         first: Sequence,
         admitted: Admitted<'_>,
     ) -> Result<Ack, Error> {
-        let Admitted { record, shared_value, room, deadline } = admitted;
-        let frame = OpenFrame::new(self.framing(), &record, shared_value);
+        let Admitted { record, fields, shared_value, room, deadline } = admitted;
+        let frame = OpenFrame::new(self.framing(), &record, fields, shared_value);
         let (sender, receiver) = oneshot::channel();
         let ack = AckSender { outcome: sender, room };
         if frame.is_full() {

@@ -1,6 +1,7 @@
 //! A record as a line of JSON. The command line and the gateway both use this, so that they give the same text.
 
 use std::io::Write;
+use std::time::UNIX_EPOCH;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
@@ -10,7 +11,20 @@ impl Record {
     /// Adds the record to `out` as `tallyfs cat --format json` prints it, with its newline. A field that the record lacks is
     /// left out, and so is its kind unless `shows_kind` is set.
     pub fn write_json(&self, shows_kind: bool, out: &mut Vec<u8>) {
-        let Self { offset, writer, sequence, data, kind, number, stamp: _, time, key, headers } = self;
+        let Self {
+            offset,
+            writer,
+            sequence,
+            data,
+            kind,
+            number,
+            stamp: _,
+            time,
+            key,
+            headers,
+            is_null,
+            has_own_time,
+        } = self;
         _ = write!(out, r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"#);
         if shows_kind {
             _ = write!(out, r#""kind":"{}","#, kind.name());
@@ -21,10 +35,13 @@ impl Record {
         if let Some(time) = time {
             _ = write!(out, r#""time":"{}","#, humantime::format_rfc3339_micros(*time));
         }
-        if let Some(key) = key {
-            write_base64(r#""key":"#, key, ",", out);
+        if *has_own_time && let Some(Ok(since_1970)) = time.map(|time| time.duration_since(UNIX_EPOCH)) {
+            _ = write!(out, r#""timestamp_ms":{},"#, since_1970.as_millis());
         }
-        for (nth, (name, value)) in headers.iter().enumerate() {
+        if let Some(key) = key {
+            write_base64(r#""key":"#, Some(key), ",", out);
+        }
+        for (nth, (name, value)) in headers.iter_with_nulls().enumerate() {
             out.extend_from_slice(if nth == 0 { br#""headers":[["# } else { b",[" });
             write_string(name, out);
             write_base64(",", value, "]", out);
@@ -32,7 +49,7 @@ impl Record {
         if !headers.is_empty() {
             out.extend_from_slice(b"],");
         }
-        write_base64(r#""data":"#, data, "}\n", out);
+        write_base64(r#""data":"#, (!is_null).then_some(data), "}\n", out);
     }
 }
 
@@ -49,8 +66,12 @@ fn write_string(text: &str, out: &mut Vec<u8>) {
     out.push(b'"');
 }
 
-fn write_base64(before: &str, bytes: &[u8], after: &str, out: &mut Vec<u8>) {
+fn write_base64(before: &str, bytes: Option<&[u8]>, after: &str, out: &mut Vec<u8>) {
     out.extend_from_slice(before.as_bytes());
+    let Some(bytes) = bytes else {
+        _ = write!(out, "null{after}");
+        return;
+    };
     let start = out.len() + 1;
     // The first and the last of these stay, as the string's quotes.
     out.resize(start + bytes.len().div_ceil(3) * 4 + 1, b'"');

@@ -19,6 +19,8 @@ pub struct Record {
     /// The bytes that were appended. They are a slice of a larger buffer, so copy them to keep only a few records for
     /// long.
     pub data: Bytes,
+    /// It is a Kafka producer's tombstone, whose empty [`data`](Self::data) stands for null.
+    pub is_null: bool,
     /// Always [`RecordKind::Record`], unless [`ReadOptions::frames`](crate::ReadOptions::frames) is set.
     pub kind: RecordKind,
     /// Its number in the file. Only a read in the order of numbers gives it.
@@ -28,6 +30,8 @@ pub struct Record {
     pub stamp: Option<SystemTime>,
     /// The time that its producer gave it, as Kafka's do, or else its [`stamp`](Self::stamp).
     pub time: Option<SystemTime>,
+    /// Its [`time`](Self::time) is its producer's.
+    pub has_own_time: bool,
     /// The key that it was appended with.
     pub key: Option<Bytes>,
     /// The headers that it was appended with.
@@ -80,8 +84,12 @@ impl Headers {
 
     /// The names and values.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[u8])> {
-        let encoded = pack::Headers::from_bytes(self.0.as_deref().unwrap_or_default());
-        encoded.iter().map(|(name, value)| (name, value.unwrap_or_default()))
+        self.iter_with_nulls().map(|(name, value)| (name, value.unwrap_or_default()))
+    }
+
+    /// Like [`iter`](Self::iter), but a Kafka producer's null is `None` and not empty.
+    pub fn iter_with_nulls(&self) -> impl Iterator<Item = (&str, Option<&[u8]>)> {
+        pack::Headers::from_bytes(self.0.as_deref().unwrap_or_default()).iter()
     }
 }
 

@@ -97,6 +97,8 @@ impl Unpacker {
             number: frame.number,
             stamp,
             time: stamp,
+            has_own_time: false,
+            is_null: false,
             key: None,
             headers: Headers::default(),
         };
@@ -114,9 +116,11 @@ impl Unpacker {
         let packed = unpacked.next_record(bookmark).expect("the count was checked");
         let slice = |part| unpacked.bytes().slice_ref(part);
         record.data = slice(packed.value.unwrap_or_default());
+        record.is_null = packed.value.is_none();
         record.key = packed.key.map(slice);
         record.headers = Headers((!packed.headers.is_empty()).then(|| slice(packed.headers.as_bytes())));
         if let Some(time_ms) = packed.time_ms.and_then(|time| u64::try_from(time).ok()) {
+            record.has_own_time = true;
             record.time = Some(time_at(time_ms.saturating_mul(1000)));
         }
         Ok(record)

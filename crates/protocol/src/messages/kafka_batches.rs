@@ -18,6 +18,9 @@ const FIND_WAIT: std::time::Duration = LONG_POLL.saturating_mul(2);
 /// How many of each writer's latest batches are always remembered. An idempotent producer has no more in flight.
 pub const LATEST_BATCHES: usize = 5;
 
+/// The most Kafka producers that a primary lets into one chunk (S7), and that a holder's list of it has.
+pub const CHUNK_WRITERS_MAX: usize = 16 << 10;
+
 /// The most batches of one writer that an answer has.
 pub const FOUND_BATCHES_MAX: usize = 512;
 

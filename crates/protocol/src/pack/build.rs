@@ -45,6 +45,13 @@ impl<'a> NewRecord<'a> {
         Self { key: None, headers: &[], value }
     }
 
+    /// What a record with [`KafkaFields`] is checked as: it needs a pack, and may have no value.
+    #[doc(hidden)]
+    pub fn stand_in_for_copy(self) -> Self {
+        let value = if self.value.is_empty() { &[0] } else { self.value };
+        Self { value, key: self.key.or(Some(&[])), ..self }
+    }
+
     /// Whether a frame can hold the record without a pack.
     #[inline]
     pub fn is_plain(&self) -> bool {
@@ -75,6 +82,25 @@ impl<'a> NewRecord<'a> {
     }
 }
 
+/// What only a Kafka producer can give a record, and a copy of that record must keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KafkaFields<'a> {
+    /// Its producer's timestamp, in milliseconds since 1970.
+    pub time_ms: Option<u64>,
+    /// Its empty value stands for null.
+    pub is_null: bool,
+    /// The positions of the headers whose empty values stand for null, in order.
+    pub null_headers: &'a [usize],
+}
+
+impl KafkaFields<'_> {
+    /// The most that they add to a pack.
+    #[inline]
+    pub fn packed_bytes_max(&self) -> usize {
+        self.time_ms.map_or(0, |_| size_of::<Times>() + zigzag_bytes(u64::MAX))
+    }
+}
+
 const NO_ATTRIBUTES_OR_TIME: [u8; 2] = [0, 0];
 /// The length -1, as a zigzag varint.
 const NULL: u8 = 1;
@@ -86,6 +112,7 @@ pub struct PackBuilder {
     payload: Vec<u8>,
     records: u32,
     appended_bytes: usize,
+    times: Option<Times>,
 }
 
 impl PackBuilder {
@@ -105,25 +132,46 @@ impl PackBuilder {
 
     #[inline]
     pub fn push(&mut self, record: &NewRecord<'_>) {
+        self.push_with(record, KafkaFields::default());
+    }
+
+    pub fn has_times(&self) -> bool {
+        self.times.is_some()
+    }
+
+    #[inline]
+    pub fn push_with(&mut self, record: &NewRecord<'_>, fields: KafkaFields<'_>) {
+        assert!(
+            self.records == 0 || self.has_times() == fields.time_ms.is_some(),
+            "all of a pack's records have times, or none"
+        );
+        let time_delta = zigzag(fields.time_ms.map_or(0, |time_ms| {
+            let time_ms = time_ms.try_into().unwrap_or(i64::MAX);
+            let times = self.times.get_or_insert(Times { base_ms: time_ms, max_ms: time_ms });
+            times.max_ms = times.max_ms.max(time_ms);
+            time_ms - times.base_ms
+        }));
         assert!(self.records < MAX_PACK_RECORDS, "a pack is closed before it overflows");
-        let (out, body_bytes) = (&mut self.payload, record.body_bytes(self.records));
+        let (out, body_bytes) =
+            (&mut self.payload, record.body_bytes(self.records) + zigzag_bytes(time_delta) - 1);
         out.reserve(1 + field_bytes(body_bytes));
         if out.is_empty() {
             out.push(WITHOUT_TIMES);
         }
         put_varint(out, body_bytes);
-        out.extend_from_slice(&NO_ATTRIBUTES_OR_TIME);
+        out.push(0); // The attributes.
+        put_zigzag(out, time_delta);
         put_varint(out, self.records as usize);
         match record.key {
             Some(key) => put_field(out, key),
             None => out.push(NULL),
         }
-        put_field(out, record.value);
+        put_value(out, record.value, fields.is_null);
         put_varint(out, record.headers.len());
-        for (name, value) in record.headers {
+        for (nth, (name, value)) in record.headers.iter().enumerate() {
             assert!(!name.is_empty(), "a record is checked before it is packed");
             put_field(out, name.as_bytes());
-            put_field(out, value);
+            put_value(out, value, fields.null_headers.binary_search(&nth).is_ok());
         }
         self.records += 1;
         self.appended_bytes += record.appended_bytes();
@@ -131,15 +179,18 @@ impl PackBuilder {
 
     /// The pack's part of its frame's header, and the frame's payload. The same records always give the same bytes (S23).
     pub fn finish(self, compression: Compression) -> (Pack, Bytes) {
-        let Self { payload, records, appended_bytes } = self;
+        let Self { payload, records, appended_bytes, times } = self;
         assert!(records > 0, "a pack holds a record");
         let pack = |codec| Pack { codec, records, appended_bytes: appended_bytes as u32, is_kafka: false };
         if compression == Compression::Zstd
-            && let Some(smaller) = compression::compress(&payload[1..], |it| payload_of(records, None, it))
+            && let Some(smaller) = compression::compress(&payload[1..], |it| payload_of(records, times, it))
         {
             return (pack(Codec::Zstd), smaller);
         }
-        (pack(Codec::None), payload.into())
+        (
+            pack(Codec::None),
+            if times.is_some() { payload_of(records, times, &payload[1..]) } else { payload.into() },
+        )
     }
 }
 
@@ -164,7 +215,17 @@ pub fn payload_of(records: u32, times: Option<Times>, encoded: &[u8]) -> Bytes {
 
 #[inline]
 fn varint_bytes(number: usize) -> usize {
-    (number << 1 | 1).ilog2() as usize / 7 + 1
+    zigzag_bytes((number as u64) << 1)
+}
+
+#[inline]
+fn zigzag(number: i64) -> u64 {
+    (number << 1 ^ number >> 63) as u64
+}
+
+#[inline]
+fn zigzag_bytes(zigzag: u64) -> usize {
+    (zigzag | 1).ilog2() as usize / 7 + 1
 }
 
 #[inline]
@@ -174,7 +235,11 @@ fn field_bytes(length: usize) -> usize {
 
 #[inline]
 fn put_varint(out: &mut Vec<u8>, number: usize) {
-    let mut zigzag = number << 1;
+    put_zigzag(out, (number as u64) << 1);
+}
+
+#[inline]
+fn put_zigzag(out: &mut Vec<u8>, mut zigzag: u64) {
     while zigzag >= 0x80 {
         out.push(zigzag as u8 | 0x80);
         zigzag >>= 7;
@@ -186,4 +251,9 @@ fn put_varint(out: &mut Vec<u8>, number: usize) {
 fn put_field(out: &mut Vec<u8>, field: &[u8]) {
     put_varint(out, field.len());
     out.extend_from_slice(field);
+}
+
+#[inline]
+fn put_value(out: &mut Vec<u8>, value: &[u8], is_null: bool) {
+    if is_null && value.is_empty() { out.push(NULL) } else { put_field(out, value) }
 }

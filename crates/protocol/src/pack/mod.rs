@@ -7,7 +7,7 @@ mod build;
 mod compression;
 mod decode;
 
-pub use build::{Compression, NewRecord, PackBuilder, payload_of};
+pub use build::{Compression, KafkaFields, NewRecord, PackBuilder, payload_of};
 pub use compression::may_compress;
 pub use decode::{
     BadPack, Bookmark, Contents, Headers, PackedRecord, Unpacked, examine, split_payload, unpack,

@@ -199,3 +199,26 @@ fn ordinals_count_on_across_chunks_and_a_repeat_gets_the_one_that_it_had() {
     assert_eq!(ordinals(2, 0, &[400]), [2]);
     assert_eq!(ordinals(1, 1, &[400, 400]), [1, 3]);
 }
+
+#[test]
+fn a_chunk_takes_no_more_kafka_producers_than_a_holder_can_list() {
+    let (size, most) =
+        (protocol::ChunkSize::DEFAULT, protocol::messages::kafka_batches::CHUNK_WRITERS_MAX as u64);
+    let config = Config { own_writer_table_entries: 1 << 18, ..Config::default() };
+    let mut sequencer =
+        Sequencer::new(&lease(1), size, FrameKey::derive(&protocol::Secret::draw(|| 0)), config);
+    let send = |sequencer: &mut Sequencer, writer, sequence| {
+        let request =
+            Append { lease: LEASE, writer: WriterId(writer), oldest_outstanding: Sequence(sequence) };
+        let pack = frame::Pack { codec: frame::Codec::None, records: 1, appended_bytes: 1, is_kafka: true };
+        let frame =
+            [&Header::of(request.writer, Sequence(sequence), Some(pack), b"x").encode()[..], b"x"].concat();
+        let records = Records::verify(&request, request.writer, frame[..].into(), size).unwrap();
+        sequencer.place(records, |_| None).map(|placed| size.index_of(placed.offsets[0]).0)
+    };
+    assert!((0..most).all(|writer| send(&mut sequencer, writer, 0) == Ok(0)));
+    assert_eq!(send(&mut sequencer, 0, 1), Ok(0));
+    assert_eq!(send(&mut sequencer, most, 0), Err(Rejection::LimitReached));
+    sequencer.raise_limit(ChunkIndex(2));
+    assert_eq!([most, most + 1].map(|writer| send(&mut sequencer, writer, 0)), [Ok(1), Ok(1)]);
+}

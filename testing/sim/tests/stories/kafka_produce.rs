@@ -278,6 +278,14 @@ fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed()
     });
 }
 
+/// Cuts the power of the lease's three servers, appends X, and trims the lease away.
+async fn trim_unsealed_lease(cluster: &Cluster, client: &Client) {
+    let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
+    replicas(cluster).iter().for_each(|replica| replica.stop(Stop::PowerCut));
+    crate::kafka_topics::write_each(client, PATH, "X").await;
+    client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
+}
+
 #[test]
 fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
     tell(async |cluster, client, [mut one, mut other]| {
@@ -285,10 +293,7 @@ fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_un
         other.send(batch("a")).await;
         drop(other);
         assert_eq!(one.produce(batch("a")).await, at(0));
-        let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
-        replicas(cluster).iter().for_each(|replica| replica.stop(Stop::PowerCut));
-        crate::kafka_topics::write_each(&client, PATH, "X").await;
-        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
+        trim_unsealed_lease(cluster, &client).await;
         cluster.clients[1].machine.resume();
         sleep(10 * SECOND).await;
         assert_eq!(read(&client).await, ("X".to_owned(), None));
@@ -536,5 +541,16 @@ fn a_client_that_has_dropped_a_batch_in_doubt_is_told_of_the_gap() {
         for error in [RequestTimedOut, OutOfOrderSequenceNumber] {
             assert_eq!(gateway.produce(batch("d")).await, Err(error));
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the retry was stored again")] // Known bug W271
+fn a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        trim_unsealed_lease(cluster, &client).await;
+        _ = other.produce(batch("a")).await;
+        assert_eq!(read(&client).await, ("X".to_owned(), None), "the retry was stored again");
     });
 }

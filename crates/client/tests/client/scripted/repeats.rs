@@ -554,3 +554,17 @@ fn a_kafka_batch_that_was_cut_before_the_readers_start_never_follows_a_later_one
     assert_eq!(filter.classify(Offset(1100), &batch(1)), Classification::Duplicate);
     assert_eq!(filter.classify(Offset(1200), &batch(2)), Classification::First);
 }
+
+#[test]
+#[should_panic(expected = "it came out of order")] // Known bug W272
+fn a_kafka_batch_that_was_cut_never_follows_a_later_one_among_a_crowd_of_writers() {
+    use protocol::frame::{Codec, Pack};
+    let pack = Some(Pack { codec: Codec::None, records: 1, appended_bytes: 1, is_kafka: true });
+    let batch = |writer, sequence| Header::of(WriterId(writer), Sequence(sequence), pack, b"x");
+    let mut filter = DuplicateFilter::new(Offset(100), 1000);
+    for writer in 1..2000 {
+        filter.classify(Offset(100 * writer), &batch(writer, 1));
+        filter.handle_delivery(Offset(100 * writer), &batch(writer, 1), true, protocol::ChunkSize::DEFAULT);
+    }
+    assert_ne!(filter.classify(Offset(1 << 30), &batch(1, 0)), Classification::First, "it came out of order");
+}

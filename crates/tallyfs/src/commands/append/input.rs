@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use client::{Error, Line, LineSplitter};
 use protocol::frame::MAX_RECORD_BYTES;
+use protocol::pack::KafkaFields;
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::sync::mpsc;
@@ -30,6 +31,21 @@ pub enum Item {
 pub struct Attributes {
     pub key: Option<Bytes>,
     pub headers: Vec<(String, Bytes)>,
+    timestamp_ms: Option<u64>,
+    is_null: bool,
+    null_headers: Vec<usize>,
+}
+
+impl Attributes {
+    /// `None` unless the record is a copy of a Kafka producer's.
+    pub fn kafka_fields(&self) -> Option<KafkaFields<'_>> {
+        let fields = KafkaFields {
+            time_ms: self.timestamp_ms,
+            is_null: self.is_null,
+            null_headers: &self.null_headers,
+        };
+        (fields != KafkaFields::default()).then_some(fields)
+    }
 }
 
 /// Each list has at least one item.
@@ -90,27 +106,37 @@ fn read_lines(line_bytes_max: usize, decode: impl Fn(Bytes) -> Item, lists: &mps
 fn decode_json(text: &[u8]) -> Result<Item> {
     #[derive(Deserialize)]
     struct Object {
-        data: String,
+        /// It may be null, but not missing.
+        #[serde(deserialize_with = "Option::deserialize")]
+        data: Option<String>,
+        timestamp_ms: Option<u64>,
         key: Option<String>,
         headers: Option<Value>,
     }
     ensure!(text.len() <= MAX_JSON_LINE_BYTES, TOO_LARGE);
     let object: Object = serde_json::from_slice(text).context(r#"expected {"data": BASE64}"#)?;
-    let data = check_record(decode_base64("data", &object.data)?)?;
+    let is_null = object.data.is_none();
+    let data = decode_base64("data", &object.data.unwrap_or_default())?;
     let key = object.key.map(|key| decode_base64("key", &key)).transpose()?;
     let headers = object.headers.map(decode_headers).transpose()?.unwrap_or_default();
-    let has_attributes = key.is_some() || !headers.is_empty();
-    Ok(Item::Record(data, has_attributes.then(|| Box::new(Attributes { key, headers }))))
+    let null_headers = (0..headers.len()).filter(|nth| headers[*nth].1.is_none()).collect();
+    let headers = headers.into_iter().map(|(name, value)| (name, value.unwrap_or_default())).collect();
+    let attributes = Attributes { key, headers, timestamp_ms: object.timestamp_ms, is_null, null_headers };
+    if attributes.kafka_fields().is_some() {
+        return Ok(Item::Record(data, Some(Box::new(attributes))));
+    }
+    let has_attributes = attributes.key.is_some() || !attributes.headers.is_empty();
+    Ok(Item::Record(check_record(data)?, has_attributes.then(|| Box::new(attributes))))
 }
 
-fn decode_headers(headers: Value) -> Result<Vec<(String, Bytes)>> {
+fn decode_headers(headers: Value) -> Result<Vec<(String, Option<Bytes>)>> {
     let pairs: Vec<(String, Value)> = match headers {
         Value::Object(by_name) => by_name.into_iter().collect(),
         list => serde_json::from_value(list).context(BAD_HEADERS)?,
     };
     let decode = |(name, value): (String, Value)| match value {
-        Value::String(text) => Ok((name.clone(), decode_base64(&name, &text)?)),
-        Value::Null => Ok((name, Bytes::new())),
+        Value::String(text) => Ok((name.clone(), Some(decode_base64(&name, &text)?))),
+        Value::Null => Ok((name, None)),
         _ => bail!(BAD_HEADERS),
     };
     pairs.into_iter().map(decode).collect()

@@ -30,6 +30,7 @@ const CREATION_DELAY: Duration = Duration::from_secs(1);
 /// With --format json or raw, a record that is empty, too large or malformed stops the command.
 ///
 /// With --format json, each line is {"data": BASE64}, and may also have "key": BASE64 and "headers": {NAME: BASE64}.
+/// A Kafka producer's record keeps its "timestamp_ms" and its nulls, and its "data" may be empty.
 ///
 /// Exits 0 only if every record was acknowledged and none left out, and 5 if any may or may not have been stored.
 ///
@@ -142,7 +143,9 @@ fn check_first_record(
         Some(Item::Record(value, attributes))
             if format != Format::Lines || value.len() <= limits.bytes_max() =>
         {
-            Ok(limits.check(new_record(value, attributes.as_deref(), key))?)
+            let record = new_record(value, attributes.as_deref(), key);
+            let is_copy = attributes.as_deref().and_then(Attributes::kafka_fields).is_some();
+            Ok(limits.check(if is_copy { record.stand_in_for_copy() } else { record })?)
         }
         _ => Ok(()),
     }
@@ -226,8 +229,11 @@ impl Feeder<'_> {
                 say!("tallyfs: line {} is too long for a record, and is left out", self.position);
             }
             Item::Record(value, attributes) => {
-                let ack =
-                    self.appender.append_record(new_record(&value, attributes.as_deref(), self.key)).await?;
+                let record = new_record(&value, attributes.as_deref(), self.key);
+                let ack = match attributes.as_deref().and_then(Attributes::kafka_fields) {
+                    Some(fields) => self.appender.append_copy(record, fields).await?,
+                    None => self.appender.append_record(record).await?,
+                };
                 self.add_run(Run { index, records: 1, ack }).await;
             }
         }
