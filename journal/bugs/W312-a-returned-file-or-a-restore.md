@@ -8,7 +8,7 @@
 
 **Fix.** From level 2, the catalog remembers a file's offsets under its last eight names. An offset in its earlier range still names its record, and one in a file that had the name meanwhile stands for the start (K5).
 A member's id ends with a number that rises at each accepted loss. Once a client presents an older one, its group gets a partition's start in place of "no offset".
-A client that has dropped its id by then, because it was restarted or its session expired, still looks like a new group's.
+A client that has dropped its id by then, because it was restarted or its session expired, still looks like a new group's. That is open, and `a_young_group_whose_members_are_restarted_during_a_restore_skips_nothing` is marked. Giving every group the start would stop each truly new one at the loss.
 
 **Cost.** After a restore, such a group reads its partitions again from their start, and then stops at the loss.
 

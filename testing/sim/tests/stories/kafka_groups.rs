@@ -9,6 +9,7 @@ use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
+use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::{
     GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest, OffsetFetchRequest,
     SyncGroupRequest, TopicName,
@@ -68,7 +69,14 @@ impl<'a> Member<'a> {
         let joined = member.call(join.with_member_id(member.id.clone())).await;
         assert_eq!((joined.error_code, joined.members.len()), (0, 1));
         member.generation = joined.generation_id;
-        let sync = SyncGroupRequest::default().with_group_id(group()).with_generation_id(member.generation);
+        // The roster then takes several pages.
+        let share = SyncGroupRequestAssignment::default()
+            .with_member_id(member.id.clone())
+            .with_assignment(vec![1; 40_000].into());
+        let sync = SyncGroupRequest::default()
+            .with_assignments(vec![share])
+            .with_group_id(group())
+            .with_generation_id(member.generation);
         assert_eq!(member.call(sync.with_member_id(member.id.clone())).await.error_code, 0);
         Some(member)
     }
@@ -291,9 +299,8 @@ fn a_negative_commit_stands_for_the_start_or_for_no_offset() {
     });
 }
 
-#[test]
-fn a_group_that_is_younger_than_the_restored_backup_skips_nothing() {
-    tell(async |cluster, client, _| {
+fn expect_young_group_to_outlive_a_restore(keeps_its_id: bool) {
+    tell(async move |cluster, client, _| {
         write_each(&client, PATH, "abc").await;
         sleep(5 * SECOND).await;
         let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
@@ -304,11 +311,30 @@ fn a_group_that_is_younger_than_the_restored_backup_skips_nothing() {
         sleep(10 * SECOND).await;
         crate::rolled_back_coordinators::accept_loss(&client).await;
         sleep(10 * SECOND).await;
-        assert_eq!(member.heartbeat().await, Some(UnknownMemberId));
+        if keeps_its_id {
+            assert_eq!(member.heartbeat().await, Some(UnknownMemberId));
+        }
         let from = RecordNumber(
-            Member::join(cluster).await.committed().await.unwrap().try_into().expect("it has an offset"),
+            Member::join(cluster)
+                .await
+                .committed()
+                .await
+                .unwrap()
+                .try_into()
+                .expect("the group has no offset"),
         );
         let records = member.connection.fetch(from, from + 3).await.unwrap();
         assert_eq!(Vec::from_iter(records.into_iter().map(|(_, value)| value)), ["a", "b", "c"]);
     });
+}
+
+#[test]
+fn a_group_that_is_younger_than_the_restored_backup_skips_nothing() {
+    expect_young_group_to_outlive_a_restore(true);
+}
+
+#[test]
+#[should_panic(expected = "the group has no offset")] // Known bug W312
+fn a_young_group_whose_members_are_restarted_during_a_restore_skips_nothing() {
+    expect_young_group_to_outlive_a_restore(false);
 }
