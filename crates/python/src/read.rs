@@ -253,6 +253,7 @@ impl Record {
                 self.time,
                 &self.key,
                 &self.headers,
+                self.is_null,
             ),
         )
     }
