@@ -11,6 +11,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
 - [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence until an operator says otherwise.
 - [Knowing an old image](knowing-an-old-image.md): each disk keeps raising a stamp, and the catalog is its witness.
+- [Waiting for every disk](waiting-for-every-disk.md): why no timer ends a seal by default, and how a kill is told from a clone.
 - [Sealing without the third disk](sealing-without-the-third-disk.md): what a site's power cut needs, and what the model said about that disk's return.
 - [Reopening a seal](reopening-a-seal.md): a late disk's frames go back in place, whether or not they prove a commit, and readers catch up.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.

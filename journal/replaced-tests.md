@@ -2027,3 +2027,10 @@ These await an independent check.
 ## The simulator's scan by windows
 
 It stops judging a file that has a trim, a void or a reopening, where a window could repeat a record. Such a window now [stops with `MayRepeat`](bugs/W323-silent-windows.md), which is excused wherever the repeat was.
+## Tests that relied on a seal's timer
+
+Seals now [wait for every disk](waiting-for-every-disk.md). About 70 stories needed the old rule, and are now told twice by `Story::twins`: unchanged under `third_disk_timeout`, and on the defaults with an operator who runs only the `server forget` that an alarm prints.
+On the defaults, the time limits of seven allow for the lease's 11.25 s, and one asks for its snapshot again. Two run only under the timeout: `the_third_disk_has_fifteen_seconds…`, and `the_scrubber_leaves_a_disk_to_its_seals`, whose disk is otherwise idle while the lease runs out.
+The lab's two scenarios with a dead server, the probe `site_power_cut`, the model and the coordinator's tests of the timer have both forms too. A quarter of the seeds have a timeout and no operator, and the rest have the operator.
+
+`a_batch_that_only_the_primary_has_is_not_taken_for_stored` expected the number 1 after a seal without a forgotten disk. Numbers now leap there, so it demands that the acknowledged number is the one that readers see, and the file's last.

@@ -2,6 +2,8 @@
 
 Two restarted disks, neither of them [a known old image](knowing-an-old-image.md), seal a lease once the third has stayed down for 15 s more ([S10](../docs/recovery.md#which-disks-must-answer)).
 
+Since 0.3.0 that takes `--third-disk-timeout`, and [the default is to wait](waiting-for-every-disk.md).
+
 ## The problem
 
 S10 waited for all three disks whenever no replica was live. After a power cut with two of 16 servers gone, `cat` failed on 25 files of 100 until an operator ran `server forget`.

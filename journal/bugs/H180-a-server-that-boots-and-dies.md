@@ -27,6 +27,13 @@ That seal never ends below a commit mark, or below the end of a finalized seal t
 
     cargo test --workspace --test stories unsteady_servers
 
+## A primary that seals alone
+
+A seal that a live replica made keeps no range, so 0.2.0 still waited for its one holder. But a fenced primary's commit mark is final: nothing beyond it was acknowledged. At level 2 the seal records that.
+The other two disks then seal again after 15 s, provided that they reach the mark, which no old image can fake. Only unacknowledged records are cut, and they never come back.
+`a_primary_that_seals_alone_and_dies_needs_no_operator` failed before this, and `a_second_seal_without_the_primary_never_ends_below_its_last_commit_mark` guards it.
+
 ## What is left
 
-The chunk can't be read during those 15 s. A seal that a live replica made keeps no range, so it still waits for its one holder. The story `a_primary_that_seals_alone_and_dies_needs_no_operator` is marked as expected to fail. By reading, so does any seal whose one holder's disk fails while its server stays up.
+The chunk can't be read during those 15 s. If the primary never answered, two shorter disks may be fresh images, so the seal [waits for the third](../waiting-for-every-disk.md), and an alarm prints its `server forget`.
+That covers a secondary that seals alone, and on the defaults it covers the three histories above too.

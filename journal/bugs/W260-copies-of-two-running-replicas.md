@@ -34,3 +34,5 @@ The copies seal the lease at once, and what the originals acknowledge afterwards
     cargo test --workspace --test stories replaced_machines
 
 The two stories with two copies failed in the checker `one_primary` before the fix. One has an election between the cut and the copies' registration. The third story shows the limit, and that the records come back.
+
+[W301](W301-a-clone-beside-blank-machines.md) has since narrowed that limit to three copies, and ended the second lease.

@@ -41,6 +41,7 @@ impl Log {
                 disks,
                 failed,
                 details,
+                listener: None.into(),
                 log_position: None,
             }));
         }

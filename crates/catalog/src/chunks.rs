@@ -23,6 +23,8 @@ pub struct Provisional {
     pub first: ChunkIndex,
     pub version: Version,
     pub commit: Offset,
+    /// Nothing beyond `commit` was acknowledged, so any replica that reaches it has every acknowledged record.
+    pub is_commit_final: protocol::level::Since<2, bool>,
 }
 
 impl Catalog {

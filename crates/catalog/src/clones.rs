@@ -2,9 +2,9 @@
 
 use protocol::level::Feature;
 use protocol::messages::heartbeat::Register;
-use protocol::{Addr, DiskId, Incarnation};
+use protocol::{Addr, DiskId, Incarnation, ReplicaSlot};
 
-use super::Catalog;
+use super::{Catalog, DiskNumber};
 
 /// How many refused clones are remembered. One that is forgotten is refused again, if its original is running then.
 const REFUSED_CLONES_MAX: usize = 1024;
@@ -21,6 +21,17 @@ impl Catalog {
     /// Whether the disk was taken to have moved while this process, which ran it, was silent.
     pub fn was_taken_from(&self, disk: DiskId, process: Incarnation) -> bool {
         self.head.displaced.contains(&(disk, process))
+    }
+
+    /// Whether a later process has had this replica's port on the same boot of the same machine, which no clone can.
+    pub fn has_certainly_stopped(&self, replica: &ReplicaSlot) -> bool {
+        let server = self.server_at(&replica.addr).and_then(|number| self.server(number));
+        server.is_some_and(|server| server.stopped.contains(&replica.incarnation))
+    }
+
+    /// Whether the disk counts as destroyed only because another machine, or another boot, has shown a new one at its address.
+    pub fn is_only_presumed_destroyed(&self, disk: DiskNumber) -> bool {
+        self.is_destroyed(disk) && *self.disk(disk).may_run_elsewhere
     }
 
     pub(super) fn refuse_clone(&mut self, addr: Addr, process: Incarnation, disk: DiskId) {

@@ -192,6 +192,7 @@ impl Catalog {
             first: before.map_or(end.index, |seal| seal.first.min(end.index)),
             version,
             commit: if late.was_committed { old_end + 1 } else { before.map_or(old_end, |seal| seal.commit) },
+            is_commit_final: false.into(),
         }
     }
 }

@@ -11,6 +11,7 @@
 
 use std::sync::Arc;
 
+use protocol::level::Feature;
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Progress;
 use protocol::messages::width::MAX_SUCCESSORS;
@@ -287,8 +288,10 @@ impl Catalog {
             self.set_row(id.file, index, Some(row));
         }
         if let Some(nth) = decision.chunks.iter().position(|chunk| !chunk.finished) {
+            let first = from + nth as u32;
+            let is_commit_final = (*decision.is_commit_final && self.has(Feature::ProvedStops)).into();
             self.provisional
-                .insert(id, Provisional { disks, copies, first: from + nth as u32, version: sealed, commit });
+                .insert(id, Provisional { disks, copies, first, version: sealed, commit, is_commit_final });
             self.changes.push(Change::Sealed(id));
         }
         self.remove_lease(id, if decision.keeps_range { limit } else { until }, next);

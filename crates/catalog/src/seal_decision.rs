@@ -13,8 +13,10 @@ pub struct SealDecision {
     pub chunks: Vec<SealedChunk>,
     /// No live replica vouches for the end, so the rest of the lease's range is never given out again (S12).
     pub keeps_range: bool,
-    /// One of the disks that the end rests on is away, and may come back with more (T5).
+    /// One of the disks that the end rests on is away or counts as destroyed, and may come back with more (T5).
     pub lacks_a_disk: protocol::level::Hint<1, bool>,
+    /// The fenced primary itself gave `commit`, so nothing beyond that was acknowledged (S13).
+    pub is_commit_final: protocol::level::Hint<2, bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
+use protocol::level::{Feature, Since};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{DiskHealth, Heartbeat, Register};
 use protocol::messages::housekeeping::Mode;
@@ -51,6 +52,10 @@ pub struct Server {
     /// disks count as replaced once it has as many again, and all its directories have opened.
     pub expected_disk_count: usize,
     pub mode: Mode,
+    /// See [`Register::listener`].
+    pub listener: Since<2, Option<u64>>,
+    /// Those of its earlier processes that have certainly stopped, and may still have unsealed leases.
+    pub stopped: Since<2, Vec<Incarnation>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +65,10 @@ pub struct Disk {
     pub server: ServerNumber,
     pub state: DiskState,
     /// It is to be emptied, whatever the mode of its server.
-    pub is_draining: protocol::level::Since<1, bool>,
+    pub is_draining: Since<1, bool>,
+    /// It went missing when another machine, or another boot, took its server's address. So it may still be running
+    /// behind a partition (S10).
+    pub may_run_elsewhere: Since<2, bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +103,7 @@ impl Servers {
 
     pub fn mark_destroyed(&mut self, disk: DiskNumber) {
         self.disks[&disk].state = DiskState::Destroyed;
+        *self.disks[&disk].may_run_elsewhere = false;
     }
 
     pub fn set_draining(&mut self, disk: DiskNumber, is_draining: bool) {
@@ -236,7 +245,8 @@ impl Catalog {
         self.validate_registration(&register)?;
         self.recognise_unknown_server(&register);
         self.check_stamps(&register);
-        let Register { addr, rack, incarnation, disks, details, .. } = register;
+        let Register { addr, rack, incarnation, disks, details, listener, .. } = register;
+        let listener = listener.filter(|_| self.has(Feature::ProvedStops));
         let number = self.server_at(&addr).unwrap_or_else(|| {
             self.head.last_server.0 += 1;
             self.head.last_server
@@ -266,7 +276,13 @@ impl Catalog {
         let replaced = disks.len() == expected_disk_count;
         // Silence isn't loss: a directory that hasn't opened may hold any of them (S10).
         let replaced = replaced && !has_unopened_disk;
+        let is_same_machine = before.as_ref().is_some_and(|before| {
+            before.incarnation == incarnation || (listener.is_some() && *before.listener == listener)
+        });
         for disk in missing {
+            if self.disk(disk).state == DiskState::Present && self.has(Feature::ProvedStops) {
+                *self.servers.disks[&disk].may_run_elsewhere = !is_same_machine;
+            }
             let replaced = replaced && !self.is_unmounted(disk, &details);
             self.servers.disks[&disk].state = if replaced { DiskState::Destroyed } else { DiskState::Absent };
             disks.extend((!replaced).then_some(disk));
@@ -277,9 +293,21 @@ impl Catalog {
         }
         disks.iter().for_each(|disk| self.note_given_to(self.disk(*disk).id, incarnation));
         draining.into_iter().for_each(|disk| self.servers.set_draining(disk, true));
+        let mut stopped = before.as_ref().map(|before| before.stopped.clone()).unwrap_or_default();
+        stopped.extend(before.as_ref().filter(|_| is_same_machine).map(|before| before.incarnation));
+        stopped.retain(|process| *process != incarnation && self.lease_count_on(*process) > 0);
         self.put_server(
             number,
-            Server { addr, rack: rack.into(), incarnation, disks, expected_disk_count, mode },
+            Server {
+                addr,
+                rack: rack.into(),
+                incarnation,
+                disks,
+                expected_disk_count,
+                mode,
+                listener: listener.into(),
+                stopped,
+            },
         );
         Ok(())
     }
@@ -316,8 +344,9 @@ impl Catalog {
         });
         let stays = self.servers.disks.get(&number).filter(|disk| disk.server == server);
         let is_draining = stays.map(|disk| disk.is_draining).unwrap_or_default();
-        let before =
-            self.servers.disks.insert(number, Disk { id, server, state: DiskState::Present, is_draining });
+        let disk =
+            Disk { id, server, state: DiskState::Present, is_draining, may_run_elsewhere: false.into() };
+        let before = self.servers.disks.insert(number, disk);
         if let Some(before) = before.filter(|before| before.state != DiskState::Destroyed) {
             self.detach_disk(number, before);
         }

@@ -40,6 +40,7 @@ impl Catalog {
                 disks,
                 failed: Vec::new(),
                 details: Default::default(),
+                listener: None.into(),
                 log_position: None,
             }));
         }

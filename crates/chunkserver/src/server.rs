@@ -48,6 +48,8 @@ pub(crate) struct Server {
     pub addr: Addr,
     pub rack: String,
     pub incarnation: Incarnation,
+    /// See [`runtime::net::Listener::id`].
+    pub listener: Option<u64>,
     pub identity: Identity,
     pub config: Config,
     pub disks: Disks,
@@ -76,6 +78,7 @@ impl Server {
     pub fn new(
         options: StartOptions,
         addr: Addr,
+        listener: Option<u64>,
         incarnation: Incarnation,
         identity: Identity,
         disks: Disks,
@@ -84,6 +87,7 @@ impl Server {
             addr,
             rack: options.rack.unwrap_or_else(|| "default".to_owned()),
             incarnation,
+            listener,
             coordinators: CoordinatorClient::new(options.coordinators, identity.clone()),
             checked_disks: CheckedDisks::default(),
             authorizer: Arc::default(),

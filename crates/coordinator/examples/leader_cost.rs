@@ -47,6 +47,7 @@ fn registration(server: u64) -> Register {
         failed: Vec::new(),
         log_position: None,
         details: Default::default(),
+        listener: None.into(),
     }
 }
 

@@ -28,8 +28,11 @@ pub struct Config {
     pub early_close_delay_max: Duration,
     /// How long a seal waits for the other replicas' reports, once the first has come (S10).
     pub seal_delay_max: Duration,
-    /// How long two restarted replicas wait for a third disk that is down, before they seal without it (S10).
-    pub third_disk_timeout: Duration,
+    /// If set, restarted replicas are taken at their word (S10): two seal a lease once its third disk has been down for
+    /// this long, and a seal from disks needn't wait for the lease to run out. Reads then resume with no operator after a
+    /// power cut that kills a server. It is off because fresh images and clones look like restarts, and can then hide
+    /// acknowledged records. Set it only where disks are never imaged or cloned. See `journal/waiting-for-every-disk.md`.
+    pub third_disk_timeout: Option<Duration>,
 
     /// The first back-off for a server that fails a lease. Each next one doubles.
     pub backoff_min: Duration,
@@ -64,7 +67,7 @@ impl Default for Config {
             hand_over_timeout: Duration::from_secs(5),
             early_close_delay_max: Duration::from_millis(50),
             seal_delay_max: Duration::from_millis(100),
-            third_disk_timeout: Duration::from_secs(15),
+            third_disk_timeout: None,
             backoff_min: Duration::from_secs(1),
             backoff_max: Duration::from_secs(60),
             reserve_bytes: 2 << 30,
@@ -81,6 +84,11 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Whether the operator vouches that a new process with a replica's disk is a restart, and never a clone.
+    pub(crate) fn trusts_restarts(&self) -> bool {
+        self.third_disk_timeout.is_some()
+    }
+
     /// The chunk allowance, in chunks. Skipping a lease uses up this many of a file's four billion indices (S12),
     /// hence the cap.
     pub(crate) fn chunk_allowance(&self, chunk_size: ChunkSize) -> u32 {

@@ -144,6 +144,10 @@ pub enum Feature {
     #[error("holding back trims")]
     HeldTrims,
 
+    /// The catalog knows which of a lease's processes have certainly stopped, and whether its primary gave a last commit mark (S10, S13).
+    #[error("telling restarts from clones")]
+    ProvedStops,
+
     /// A consumer can be run only by the token that it belongs to (T11).
     #[error("consumers that belong to a token")]
     OwnedConsumers,
@@ -268,6 +272,7 @@ impl Feature {
             | Self::GuardedTrims
             | Self::InheritedLimits
             | Self::EmptyRestoredLeases
+            | Self::ProvedStops
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
         }

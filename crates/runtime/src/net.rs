@@ -21,6 +21,10 @@ pub trait Listener: Send {
     /// The `host:port` that is bound, with the real port if 0 was asked for.
     fn addr(&self) -> String;
 
+    /// Names this address in this network namespace of this boot, unless that can't be found out. Only one process at a time
+    /// can listen there, so whichever had the same id before has stopped.
+    fn id(&self) -> Option<u64>;
+
     /// Leaves each [`probe`] to the kernel, so that it takes no place in the accept queue. Any other connection is then
     /// accepted with its first bytes, or after a second without any.
     fn ignore_probes(&self) -> io::Result<()>;

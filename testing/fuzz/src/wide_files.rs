@@ -75,6 +75,7 @@ impl LeaseStep {
                     chunks: vec![kept; count as usize],
                     keeps_range: false,
                     lacks_a_disk: false.into(),
+                    is_commit_final: false.into(),
                 };
                 Command::Seal { lease, decision, next }
             }

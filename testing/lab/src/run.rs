@@ -36,6 +36,7 @@ const ELECTION_TIMEOUT_S: f64 = 5.0;
 const STRANDED_LEAD_S: f64 = 1.0;
 /// A lease that is open this long before the end of `settle_s` isn't late if it is unsealed at the end.
 const HAND_OVER_LEAD_S: f64 = 1.0;
+const OPERATOR_INTERVAL: Duration = Duration::from_secs(1);
 const EDGE_LEAD_S: f64 = 0.05;
 const REPLICATION_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -187,6 +188,14 @@ impl Run<'_> {
             let rule_steps = scope.spawn(|| {
                 let client = &replication.inspector.client;
                 self.tokio.block_on(set_rules::take_steps(replication.sets, client, clock, scenario.end_s()))
+            });
+            scope.spawn(|| {
+                while scenario.cluster.operator && clock.now() < scenario.end_s() {
+                    self.tokio.block_on(
+                        replication.injector.forget_as_the_alarms_say(&replication.inspector.client),
+                    );
+                    std::thread::sleep(OPERATOR_INTERVAL);
+                }
             });
             let lacking = scope.spawn(|| self.follow_repair(clock));
             let lease_ends = scope.spawn(|| self.tokio.block_on(self.count_lease_ends(clock)));

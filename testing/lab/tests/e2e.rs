@@ -134,6 +134,20 @@ scenarios! {
     wide_failovers wide_partitions wide_power_loss wide_leader_loss wide_by_load
 }
 
+/// Runs a scenario with `--third-disk-timeout 15s` in place of its operator.
+fn is_safe_with_no_operator(name: &str, flags: &[&str]) {
+    let text = std::fs::read_to_string(scenario(name)).unwrap();
+    assert!(text.contains("operator = true"));
+    let twin = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
+    std::fs::write(&twin, text.replace("operator = true", "third_disk_timeout_s = 15")).unwrap();
+    is_safe_with(twin.path(), flags);
+}
+
+#[test]
+fn power_cut_one_server_gone_with_no_operator() {
+    is_safe_with_no_operator("power-cut-one-server-gone", &["--scale", "0.25"]);
+}
+
 /// Its last old image comes a second before the load ends, and only the scrubber is sure to find the rot in it.
 #[test]
 fn coding_and_back() {

@@ -108,8 +108,8 @@ def returning_unacknowledged(p):
     p.expect(8, agree, f"{case}. A new reader gets {rc, got}, and one that had the first ten gets {resumed}")
 
 
-def two_images(p, age):
-    c = Cluster(p, 6, 1)
+def two_images(p, age, timeout=()):
+    c = Cluster(p, 6, 1, coordinator_args=timeout)
     appender, (*imaged, third), images = stop_with_unreported_records(c, age)
     for node in imaged:
         node.restore(images[node])
@@ -117,7 +117,7 @@ def two_images(p, age):
     until(lambda: read(c, "/f")[0] == 0, 50, 1)
     rc, got = read(c, "/f")
     case = f"two disks go back to images that are {age} s old while the third is away"
-    (p.expect if age else p.limit)(26, rc in LOUD, f"{case}. cat exits {rc} with {len(got)} of 20 acknowledged records")
+    (p.limit if timeout and not age else p.expect)(26, rc in LOUD, f"{case}. cat exits {rc} with {len(got)} of 20 acknowledged records")
     p.expect(2, got == TWENTY[:10], f"{case}. Of the ten records that they have, cat gives {got}")
     if rc == 0:
         return expect_late_records(p, c, f"{case}, and then it returns with ten more records", appender, c.start)
@@ -128,8 +128,15 @@ def two_images(p, age):
 
 @probe
 def two_new_images(p):
-    """If two disks go back to images from their last seconds while the third is away, records are missing until it returns."""
+    """If two disks go back to images from their last seconds while the third is away, readers get an error until it returns."""
     two_images(p, 0)
+
+
+@probe
+def two_images_with_timeout(p):
+    """With `--third-disk-timeout`, fresh images hide records until the third disk returns. Older ones still don't."""
+    for age in (0, KNOWN_AFTER):
+        two_images(p, age, ["--third-disk-timeout", "15s"])
 
 
 @probe

@@ -1,4 +1,5 @@
-"""Machines that stay away, or that appear twice. None of this may need an operator, or cost a record."""
+"""Machines that stay away, or that appear twice. None of this may cost a record, or need more than the command that an alarm prints."""
+import re
 import time
 
 from cluster import Cluster, Node, now, sh, spawn, until
@@ -22,9 +23,20 @@ def is_complete(got, writers):
 
 @probe
 def site_power_cut(p):
+    """With `--third-disk-timeout`, it needs no operator."""
+    cut_the_sites_power(p, ["--third-disk-timeout", "15s"])
+
+
+@probe
+def site_power_cut_on_defaults(p):
+    """Appends need no operator, and the one command that the alarms print makes every file whole."""
+    cut_the_sites_power(p, [])
+
+
+def cut_the_sites_power(p, timeout):
     """Every node and half of the writers stop in mid-append, and the servers lose what they hadn't synced.
     The leader and one server stay dead. Later that server returns."""
-    c = Cluster(p, 6, 5, disk="1g", ext4=True)
+    c = Cluster(p, 6, 5, disk="1g", ext4=True, coordinator_args=timeout)
     files = {f"/f{n}": [one_by_one(c, f"/f{n}", 1) for _ in range(2)] for n in range(8)}
     followers, stop = {path: Follower(c, path) for path in files}, []
 
@@ -46,6 +58,13 @@ def site_power_cut(p):
         writers.append(Appender(c, path).send())
     appended = until(lambda: all(writers[-1].acked for writers in files.values()), 60)
     p.expect(13, appended, f"{case}. Some file has taken no append after {now() - t0:.0f} s")
+    if not timeout:
+        rc, got = records(c, "/f0")
+        p.expect(26, rc == 3 and got, f"{case}. Before that server is forgotten, cat exits {rc} with {len(got)} records")
+        printed = re.findall(r"`tallyfs (server forget [^`]*)`", str(c.json("status").get("alarms")))
+        p.expect(70, printed == [f"server forget {server.addr}"], f"{case}. It is {server.addr}, and the alarms print {printed}")
+        for command in printed:
+            c.must(*command.split(), "--yes")
     readable = until(lambda: all(records(c, path)[0] == 0 for path in files), t0 + 60 - now(), 1)
     p.expect(12, readable, f"{case}. Some file can't be read after {now() - t0:.0f} s")
     for thread in threads:
@@ -149,13 +168,14 @@ def clone_a_lease(p, count):
         time.sleep(0.2)
     stranded.process.kill()
     assert other.close() == 0 and len(stranded.acked) > 1, "one side had nothing acknowledged"
-    case, judge = f"{count} of a lease's running servers are cloned across a partition", p.limit if count == 3 else p.expect
+    case = f"{count} of a lease's running servers are cloned across a partition"
     late = sum(1 for _, _, t0, t1, _ in stranded.sent if t1 and t0 > other.sent[0][3])
-    judge(23, not late, f"{case}. The old lease acknowledges {late} records that were sent after the new one's first")
+    p.expect(23, not late, f"{case}. The old lease acknowledges {late} records that were sent after the new one's first")
     until(lambda: records(c, "/f")[0] == 0, 40, 1)
     rc, got = records(c, "/f")
     what = f"{len(stranded.acked) + 1} records were acknowledged"
-    p.limit(26, rc == 3 or is_complete(got, [stranded, other]), f"{case}. {what}, and cat exits {rc} with {len(got)}")
+    judge = p.limit if count == 3 else p.expect  # Three clones send just what three rebooted servers would.
+    judge(26, rc == 3 or is_complete(got, [stranded, other]), f"{case}. {what}, and cat exits {rc} with {len(got)}")
 
     def is_beyond_clones():
         chunk, = (chunk for chunk in c.json("locate", "/f")["chunks"] if chunk["index"] == other.sent[0][4] // c.chunk_size)

@@ -10,6 +10,7 @@ mod catalogs;
 mod cluster;
 mod damage;
 mod durable_state;
+mod forgetting;
 mod history;
 mod hostile;
 mod kafka_client;
@@ -34,6 +35,7 @@ use protocol::level::{Feature, Level};
 
 pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::damage::{Place, StoredPiece, StoredReplica};
+pub use crate::forgetting::printed_forgets;
 pub use crate::hostile::Attack;
 pub use crate::kafka_client::{KafkaClaim, KafkaConnection, Produced};
 pub use crate::nemesis::{FIRST_CODED_SEED, Fault, Victim};

@@ -55,8 +55,9 @@ impl Cluster {
         self.operator
             .run(async move {
                 let phase = LivenessPhase { cluster: &cluster, client: cluster.operator_client() };
-                futures::future::select(Box::pin(phase.run()), Box::pin(phase.give_up_on_bad_sectors()))
-                    .await;
+                let alarms =
+                    futures::future::join(phase.give_up_on_bad_sectors(), cluster.forget_what_is_gone());
+                futures::future::select(Box::pin(phase.run()), Box::pin(alarms)).await;
             })
             .await;
     }

@@ -82,10 +82,10 @@ impl LossBudget {
         tolerated
     }
 
-    /// Whether a server may go back to an image of any age. Two fresh images are beyond the promise while the third disk is
-    /// away, so a run whose seals soon do without that disk gets only one.
+    /// Whether a server may go back to an image of any age. Two fresh images are beyond what `third_disk_timeout` promises,
+    /// so a run whose seals soon do without a third disk gets only one.
     pub fn allows_image(&mut self, addr: &Addr, settings: &Settings) -> bool {
-        settings.coordinator.third_disk_timeout == coordinator::Config::default().third_disk_timeout
+        settings.coordinator.third_disk_timeout.is_none()
             || self.first_image.get_or_insert_with(|| addr.clone()) == addr
     }
 

@@ -179,7 +179,7 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.early_close_delay_max, 1, 1000);
         self.vary_ms(&mut config.seal_delay_max, 1, 500);
         if self.0.one_in(4) {
-            config.third_disk_timeout = self.time_ms(100, 3000);
+            config.third_disk_timeout = Some(self.time_ms(100, 3000));
         }
         self.vary_ms(&mut config.backoff_min, 100, 1000);
         self.vary(&mut config.reserve_bytes, 1, 4096);

@@ -16,12 +16,13 @@ pub struct Story {
     seed: u64,
     delay: Option<Duration>,
     judges_losses: bool,
+    forgets: bool,
     client: fn(&Cluster) -> Client,
 }
 
 impl Story {
     pub fn on(settings: Settings) -> Self {
-        Self { settings, seed: 0, delay: None, judges_losses: false, client: Cluster::client }
+        Self { settings, seed: 0, delay: None, judges_losses: false, forgets: false, client: Cluster::client }
     }
 
     pub fn seed(self, seed: u64) -> Self {
@@ -49,8 +50,42 @@ impl Story {
         self.judging_losses()
     }
 
+    /// The coordinators have `--third-disk-timeout 15s`, and so take restarted servers at their word (S10).
+    pub fn trusting_restarts(mut self) -> Self {
+        self.settings.coordinator.third_disk_timeout = Some(Duration::from_secs(15));
+        self
+    }
+
+    /// An operator runs each `server forget` that an alarm prints, for a disk that no server has, or after
+    /// [`Cluster::take_for_dead`].
+    pub fn forgetting_what_is_gone(self) -> Self {
+        Self { forgets: true, ..self }
+    }
+
+    /// The story with no operator on a cluster that trusts restarts, and its twin on the defaults, where one obeys the alarms.
+    pub fn twins(self) -> [Self; 2] {
+        [self.clone().trusting_restarts(), self.forgetting_what_is_gone()]
+    }
+
+    /// Tells a story as each of its [twins](Self::twins).
+    pub fn tell_twins(self, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Clone + 'static) {
+        self.twins().into_iter().for_each(|twin| twin.tell(story.clone()));
+    }
+
+    /// Tells each of the [twins](Self::twins) on each seed.
+    pub fn tell_twins_each(
+        self,
+        seeds: Range<u64>,
+        story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static,
+    ) {
+        self.twins().into_iter().for_each(|twin| twin.tell_each(seeds.clone(), story));
+    }
+
     /// Runs a story that makes its own clients.
     pub fn run<T: 'static>(self, story: impl AsyncFnOnce(Rc<Cluster>) -> T + 'static) -> T {
+        if self.forgets {
+            eprintln!("the story is told on the defaults, with an operator");
+        }
         sim_runtime::run(self.seed, move |world| async move {
             let cluster = Cluster::start(&world, self.settings).await;
             if let Some(delay) = self.delay {
@@ -58,6 +93,10 @@ impl Story {
             }
             if self.judges_losses {
                 cluster.release(&cluster.files()[0], Offset(u64::MAX));
+            }
+            if self.forgets {
+                let on_call = cluster.clone();
+                drop(cluster.operator.spawn(async move { on_call.forget_what_is_gone().await }));
             }
             cluster.operator.clone().run(async move { story(cluster).await }).await
         })

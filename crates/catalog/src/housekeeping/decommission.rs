@@ -126,9 +126,12 @@ impl Catalog {
 
     /// Marks a disk as destroyed. Rows go on naming it, but it doesn't count as a holder unless it turns up again.
     pub(super) fn forget(&mut self, id: DiskId) {
-        let known = self.disk_number(id).filter(|disk| self.disk(*disk).state != DiskState::Destroyed);
-        let Some(disk) = known else { return };
+        let Some(disk) = self.disk_number(id) else { return };
+        let was_destroyed = self.is_destroyed(disk);
         self.servers.mark_destroyed(disk);
+        if was_destroyed {
+            return;
+        }
         let number = self.disk(disk).server;
         let Some(mut server) = self.take_server(number) else { return };
         let on_disk = self.leases_on(server.incarnation).filter(|grant| grant.disks.contains(&disk));

@@ -45,16 +45,25 @@ impl Catalog {
         self.lease(lease).map(|grant| grant.commit).or_else(|| Some(self.provisional(lease)?.commit))
     }
 
-    /// Whether the other two disks may seal a lease again while this one is away, as they may the first time (S10). That
-    /// takes a seal that can be reopened, so that whatever is cut comes back with the disk.
+    /// Whether a provisional seal has its primary's last commit mark. A second seal never ends below that, and so has every
+    /// acknowledged record, whichever disks it does without.
+    pub fn is_commit_final(&self, lease: LeaseId) -> bool {
+        self.provisional(lease).is_some_and(|seal| *seal.is_commit_final) && !self.is_abandoned(lease)
+    }
+
+    /// Whether the other two disks may seal a lease again while this one is away. Without a final commit mark, that takes a
+    /// seal that can be reopened, so that whatever is cut comes back with the disk.
     pub fn can_reseal_without(&self, lease: LeaseId, away: DiskNumber) -> bool {
         let (own, copies) = (self.own_disks(lease), self.lease_copies(lease));
+        if !own.contains(&away) {
+            return false;
+        }
         let others = own.iter().filter(|it| **it != away && !self.is_destroyed(**it) && !copies.contains(it));
-        own.contains(&away)
-            && self.reopenable_end(lease).is_some()
+        let can_be_mended = self.reopenable_end(lease).is_some()
             && self.disk_seal(lease).is_some_and(|seal| seal.witnesses >= 2)
             && !self.is_abandoned(lease)
-            && denials::can_do_without_third(others.map(|disk| self.source(lease, *disk)))
+            && denials::can_do_without_third(others.map(|disk| self.source(lease, *disk)));
+        self.is_commit_final(lease) || can_be_mended
     }
 
     /// What the chunk would be cut to, by the rule for a seal with no live replica (S10).
@@ -96,6 +105,7 @@ impl Catalog {
         let (handle, lease) = (reseal.handle, reseal.handle.lease);
         let digest = self.choose_new_end(reseal)?;
         let before = self.row_at_version(handle, reseal.version)?;
+        let may_be_short = !self.is_commit_final(lease);
         if digest != before.digest() && !digest.padded {
             let (rows, size) = (self.provisional_rows(lease), self.chunk_size());
             let until = size.start_of(rows.last().map_or(handle.index, |row| row.index) + 1);
@@ -103,7 +113,10 @@ impl Catalog {
             self.note_cut(lease.file, size.end_of(handle.index, &digest)..old_end.unwrap_or_default());
             self.note_cut_batches(lease.file, size.end_of(handle.index, &digest)..until);
             let mut asked = self.own_disks(lease).into_iter().zip(reseal.verified);
-            if asked.any(|(disk, verified)| verified.is_none() && !self.is_destroyed(disk)) {
+            let may_return = |disk| {
+                !self.is_destroyed(disk) || (self.has(Feature::ProvedStops) && self.seal_end(lease).is_some())
+            };
+            if may_be_short && asked.any(|(disk, verified)| verified.is_none() && may_return(disk)) {
                 self.tally_seal_without_a_disk(lease);
             }
             // The later chunks would leave a hole in their writers' order.
@@ -115,7 +128,7 @@ impl Catalog {
             true => end,
             false => end.after(handle.index, &[digest]),
         });
-        if digest.length < before.digest().length || end.is_some() {
+        if (may_be_short && digest.length < before.digest().length) || end.is_some() {
             self.note_disk_seal(lease, reseal.verified.iter().flatten().count(), end);
         }
         let version = self.raise_version(lease.file);

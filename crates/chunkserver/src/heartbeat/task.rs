@@ -90,6 +90,7 @@ async fn register(server: &Server, has_registered: bool) -> Result<ChunkSize, Ca
         failed,
         log_position: server.newest_log_position(),
         details: Vec::from_iter(server.disks.iter().map(Store::details)).into(),
+        listener: server.listener.into(),
     };
     let disks = request.disks.clone();
     let registered = send_registration(server, request.clone()).await;

@@ -11,7 +11,7 @@ use crate::recovery::denials::{self, Source};
 pub enum ReplicaReport {
     /// No reply to the fence yet. However long that lasts, silence isn't loss.
     Silent,
-    /// Silent, and down for so long that the seal may be made without it. It may still return with more.
+    /// Silent, and down for the whole of `third_disk_timeout`, if that is set. It may still return with more.
     Away,
     /// Its server has shown a new disk, or an operator has declared it destroyed.
     Destroyed,
@@ -76,7 +76,9 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
         commit,
         chunks: input.sealed_chunks(chunks, commit),
         keeps_range,
-        lacks_a_disk: (keeps_range && reports.contains(&ReplicaReport::Away)).into(),
+        lacks_a_disk: (keeps_range && input.sources_heard().filter(|it| *it != Source::Copy).count() < 3)
+            .into(),
+        is_commit_final: reports[0].live().is_some().into(),
     })
 }
 
@@ -90,6 +92,7 @@ pub fn choose_empty_end(input: &SealInput) -> Option<SealDecision> {
         chunks: Vec::new(),
         keeps_range: true,
         lacks_a_disk: false.into(),
+        is_commit_final: false.into(),
     })
 }
 

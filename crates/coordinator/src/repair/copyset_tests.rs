@@ -67,6 +67,7 @@ impl Fleet {
                 disks: vec![DiskId(server)],
                 failed: Vec::new(),
                 details: Default::default(),
+                listener: None.into(),
                 log_position: None,
             }));
             let report = DiskReport {

@@ -33,6 +33,8 @@ pub const STARTING_SEALS_MAX: usize = 64;
 /// They first let a backlog of failovers clear, since writers are waiting for those. They do so for this long, and this often.
 const GIVE_WAY_MAX: Duration = Duration::from_secs(1);
 const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a second seal that can lose nothing waits for a holder, whose unacknowledged records readers may have seen.
+const LONE_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
@@ -490,7 +492,7 @@ impl ChunkRecovery {
         Ok(())
     }
 
-    /// A disk of the lease that has stayed down for as long as the other two wait for a third (S10).
+    /// A disk of the lease that has stayed down for as long as the other two wait for a third (S13).
     fn away_disk(&mut self, leader: &Leader) -> Option<DiskNumber> {
         let down =
             Vec::from_iter(self.lease_disks.into_iter().filter(|it| !leader.registry.read().is_up(*it)));
@@ -498,7 +500,9 @@ impl ChunkRecovery {
         let [disk] = down[..] else { return None };
         let (_, since) =
             *self.down.insert(earlier.filter(|it| it.0 == disk).unwrap_or((disk, runtime::now())));
-        (since.elapsed() >= leader.config.third_disk_timeout).then_some(disk)
+        let is_safe = leader.read(|catalog| catalog.is_commit_final(self.handle.lease));
+        let timeout = leader.config.third_disk_timeout.or(is_safe.then_some(LONE_HOLDER_TIMEOUT))?;
+        (since.elapsed() >= timeout).then_some(disk)
     }
 
     /// Seals the chunk again from its stale replicas, if all its holders are destroyed or away. Either way finalizing has to

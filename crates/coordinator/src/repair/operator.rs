@@ -193,6 +193,12 @@ async fn check_forget(
     Forget { addr, disk }: Forget,
 ) -> Result<Command, Refusal> {
     let catalog = leader.read(Catalog::clone);
+    // No server lists such a disk. If it registers meanwhile, the catalog refuses the change.
+    let is_replaced =
+        |id: &_| catalog.disk_number(*id).is_some_and(|it| catalog.is_only_presumed_destroyed(it));
+    if let Some(id) = disk.filter(is_replaced) {
+        return Ok(Command::Housekeeping(Housekeeping::Forget(vec![id])));
+    }
     let server = catalog.server(catalog.find_server(&addr)?).expect("it was just found");
     let is_named = |number: &DiskNumber| disk.is_none_or(|id| catalog.disk(*number).id == id);
     let disks: Vec<_> = server.disks.iter().copied().filter(is_named).collect();

@@ -109,6 +109,8 @@ impl Leader {
         alarms.add_unreadable_frames(&self.repair.unreadable_frames.lock().list(catalog));
         alarms.add_seals_on_failed_disks(catalog, registry);
         alarms.add_search_for_strays(catalog, || self.repair.strays.lock().awaited_disks(catalog, registry));
+        let awaited = super::awaited_disks::alarms(catalog, registry, self.config.trusts_restarts());
+        alarms.outages.extend(first_few(awaited, "servers and disks that seals wait for"));
         alarms.add_leases(catalog, registry, |grant| {
             let fenced = self.leases.manager().fenced_at(grant.lease.id);
             grant.stage == Stage::Skipped

@@ -1,5 +1,6 @@
 //! Real sockets.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -78,6 +79,12 @@ impl Listener for TcpListener {
 
     fn addr(&self) -> String {
         self.local_addr().expect("a listener is bound").to_string()
+    }
+
+    fn id(&self) -> Option<u64> {
+        let boot = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        let namespace = std::fs::read_link("/proc/self/ns/net").ok()?;
+        Some(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, namespace, self.addr())))
     }
 
     #[allow(unsafe_code)]

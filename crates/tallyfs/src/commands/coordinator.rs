@@ -32,6 +32,11 @@ pub struct Coordinator {
     /// or six in overload [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     hand_over_timeout: Option<Duration>,
+    /// Let two restarted servers seal a chunk once the third has been down for this long, such as 15s, and don't wait for
+    /// their lease to run out. Set it only if disks are never imaged or cloned, since those can then hide acknowledged
+    /// records [default: wait until the third is back or forgotten]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    third_disk_timeout: Option<Duration>,
     /// A lease that keeps up is never split below this many bytes a second [default: 8MB]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit)]
     split_rate_min: Option<u64>,
@@ -61,6 +66,7 @@ impl Coordinator {
         balance.narrow_delay = self.narrow_delay.unwrap_or(balance.narrow_delay);
         config.notify_timeout = self.notify_timeout.unwrap_or(config.notify_timeout);
         config.hand_over_timeout = self.hand_over_timeout.unwrap_or(config.hand_over_timeout);
+        config.third_disk_timeout = self.third_disk_timeout;
         let options = coordinator::StartOptions {
             advertise: self.callers.advertise(&self.listen)?,
             credentials: self

@@ -84,7 +84,14 @@ impl Server {
             }
             Self::Forget { addr: Some(addr), disk, consent, .. } => {
                 let seen = client.revision(None).await?;
-                consent.ask(&forget_warning(&find(&client, &addr).await?, disk))?;
+                let holdings = match find(&client, &addr).await {
+                    // A disk that has been replaced can outlast its server.
+                    Err(error) if disk.is_some() && !error.is::<client::Error>() => String::new(),
+                    server => describe_holdings(&server?, disk),
+                };
+                consent.ask(&format!(
+                    "{holdings}Any record that is on no other disk will be given up for good."
+                ))?;
                 Ok(client.change_over(seen, Forget { addr, disk }).await?)
             }
         }
@@ -114,7 +121,7 @@ async fn follow_maintenance(client: &Client, addr: &Addr, until: SystemTime) -> 
     }
 }
 
-fn forget_warning(server: &ServerInfo, disk: Option<DiskId>) -> String {
+fn describe_holdings(server: &ServerInfo, disk: Option<DiskId>) -> String {
     let replicas = sum(server, |it| if disk.is_none_or(|disk| disk == it.disk) { it.replicas } else { 0 });
     let leases = match server.leases {
         0 => String::new(),
@@ -126,11 +133,7 @@ fn forget_warning(server: &ServerInfo, disk: Option<DiskId>) -> String {
             " Its drain hasn't ended, so it may have last copies that aren't counted here; `server drain` says why."
         }
     };
-    format!(
-        "{} has {} replicas there{leases}.{unfinished} Any record that is on no other disk will be given up for good.",
-        server.addr,
-        show_count(replicas)
-    )
+    format!("{} has {} replicas there{leases}.{unfinished} ", server.addr, show_count(replicas))
 }
 
 fn list(servers: &[ServerInfo], as_json: bool) -> Result<()> {

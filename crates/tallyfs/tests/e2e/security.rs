@@ -283,6 +283,7 @@ fn nobody_can_act_above_their_role() {
         disks: Vec::new(),
         failed: Vec::new(),
         details: Default::default(),
+        listener: None.into(),
         log_position: None,
     };
     let (order, confirm) = (NotifyLease { lease }, Confirm { lease, commit: Offset(0) });

@@ -108,6 +108,7 @@ impl Log {
                 disks,
                 failed: Vec::new(),
                 details: Default::default(),
+                listener: None.into(),
                 log_position: None,
             }));
         }
@@ -132,6 +133,7 @@ impl Log {
                 chunks,
                 keeps_range: false,
                 lacks_a_disk: false.into(),
+                is_commit_final: false.into(),
             };
             match name {
                 "/a/b" => log.apply(Command::Seal { lease, decision, next: Vec::new() }),
@@ -363,6 +365,7 @@ pub fn known_in(catalog: &Catalog) -> KnownValues {
                 chunks: kept.collect(),
                 keeps_range: false,
                 lacks_a_disk: false.into(),
+                is_commit_final: false.into(),
             }]);
             known.add([Progress { lease, commit: end, first, chunks }]);
         }

@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::Forget;
+
 use super::injector::{FaultInjector, stops_serving};
 use crate::check::ServerState;
 use crate::rig::NodeId;
@@ -33,6 +36,21 @@ impl FaultInjector<'_> {
             None => has(FaultKind::HangDisk),
         };
         if is_overdue && self.copy_targets().nth(2).is_some() { ServerState::Gone } else { ServerState::Here }
+    }
+
+    /// Forgets each server that is gone for good, if an alarm prints the command for that.
+    pub async fn forget_as_the_alarms_say(&self, client: &client::Client) {
+        let Ok(status) = client.call(&Status).await else { return };
+        for server in self.rig.servers.clone() {
+            let addr = self.rig.nodes[server].addr.clone().expect("a server has an address");
+            let command = format!("`tallyfs server forget {addr}`");
+            if status.alarms.iter().any(|alarm| alarm.contains(&command))
+                && self.faults_of(server).iter().any(|fault| fault.forever && stops_serving(fault))
+            {
+                // The alarm outlasts a failure, so the next look tries again.
+                _ = client.change(&Forget { addr, disk: None }).await;
+            }
+        }
     }
 
     /// Ends the client processes that are paused or cut off for good. Nothing can be acknowledged to them, so they

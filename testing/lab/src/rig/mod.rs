@@ -149,6 +149,11 @@ impl Rig {
         let delays = scenario.faults.iter().any(|fault| fault.delay_ms.is_some());
         let network = requirements.namespaces.then(|| Network::new(delays)).transpose()?;
         let mut plan = Plan::new(binary, &space.data.join("cluster"), shape)?;
+        for coordinator in &mut plan.nodes[..given.coordinators] {
+            coordinator
+                .flags
+                .extend(given.third_disk_timeout_s.map(|s| format!("--third-disk-timeout={s}s")));
+        }
         for server in &mut plan.nodes[given.coordinators..] {
             if given.log_on_flash {
                 let flash = plan.dir.join("flash").display().to_string();

@@ -90,6 +90,9 @@ pub struct Cluster {
     pub coordinators: usize,
     pub chunk_mib: f64,
     pub repair_delay_s: Option<f64>,
+    pub third_disk_timeout_s: Option<u32>,
+    /// An operator runs the `server forget` that an alarm prints for a server that is gone for good.
+    pub operator: bool,
     pub repair_throttle: bool,
     pub secure: bool,
     pub ballast_chunks: u64,
@@ -116,6 +119,8 @@ impl Default for Cluster {
             coordinators: 5,
             chunk_mib: 64.0,
             repair_delay_s: None,
+            third_disk_timeout_s: None,
+            operator: false,
             repair_throttle: true,
             secure: false,
             ballast_chunks: 0,

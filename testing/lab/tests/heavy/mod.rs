@@ -52,6 +52,14 @@ heavy_scenarios! {
     by_open_load: "wide/by-open-load" at "1",
 }
 
+#[test]
+fn alone_site_power_cut_with_no_operator() {
+    if !is_on_large_machine() {
+        return say_skipped(&format!("large/site-power-cut needs {CORES_MIN} cores"));
+    }
+    super::is_safe_with_no_operator("large/site-power-cut", &[&["--scale", "1"], AWAIT_REPAIR].concat());
+}
+
 /// The scenarios that a promise cites and the suite doesn't run, each with the reason.
 const NOT_RUN: &[(&str, &str)] = &[
     ("large/12000-clients", "its clients' handshakes alone need all 32 cores"),

@@ -1,4 +1,4 @@
-//! A model of a seal that is made while one of its disks is away, and of that disk's return (S10, S11).
+//! A model of a seal from disks, of doing without one that is away, and of that disk's return (S10, S11).
 //!
 //! It begins when a lease's three servers have lost power, with any frames on their disks. Up to two disks are then harmed,
 //! and the servers boot in any order, or never. The seal is the real [`choose_end`]. A disk that returns with more lengthens
@@ -21,6 +21,8 @@ const LOG: Log = Log { records: 3, records_per_chunk: 3 };
 
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
+    /// Two disks may seal without the third, as under `third_disk_timeout`.
+    pub has_timeout: bool,
     pub writer: Writer,
     pub reader: Kind,
     pub shortcut: Option<Shortcut>,
@@ -114,7 +116,7 @@ pub enum Step {
 impl Scope {
     pub fn explore(self) -> Findings {
         let checker = self.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        Findings::new(&checker, &promises(), &coverage_properties())
+        Findings::new(&checker, &promises(), &coverage_properties(self.has_timeout))
     }
 
     fn takes(&self, shortcut: Shortcut) -> bool {
@@ -148,7 +150,8 @@ impl Scope {
         state.file.is_none().then_some(())?;
         let report = |disk: Disk| match disk.harm {
             _ if !disk.is_up && self.takes(Shortcut::SealFromOneDisk) => ReplicaReport::Destroyed,
-            _ if !disk.is_up => ReplicaReport::Away,
+            _ if !disk.is_up && self.has_timeout => ReplicaReport::Away,
+            _ if !disk.is_up => ReplicaReport::Silent,
             Some(Harm::Wipe) => ReplicaReport::Destroyed,
             _ => ReplicaReport::Replied(FenceReply::Restarted {
                 chunks: LOG.digests(LOG.prefix(disk.frames), 0),
@@ -235,12 +238,19 @@ impl Model for Scope {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        promises().into_iter().chain(coverage_properties()).collect()
+        promises().into_iter().chain(coverage_properties(self.has_timeout)).collect()
     }
 }
 
 fn promises() -> Vec<Property<Scope>> {
     vec![
+        Property::always(
+            "with no timeout, no seal is short or is lengthened",
+            |scope: &Scope, state: &State| {
+                let has_grown = state.file.as_ref().is_some_and(|file| file.length > file.sealed);
+                scope.has_timeout || !(state.is_sealed_short() || has_grown)
+            },
+        ),
         Property::always(
             "a seal is short only if two fresh images made it without the third disk",
             |_, state: &State| {
@@ -280,7 +290,13 @@ fn promises() -> Vec<Property<Scope>> {
     ]
 }
 
-fn coverage_properties() -> Vec<Property<Scope>> {
+fn coverage_properties(has_timeout: bool) -> Vec<Property<Scope>> {
+    if !has_timeout {
+        return vec![Property::sometimes("one disk gives a seal what two have lost", |_, state: &State| {
+            state.file.is_some()
+                && state.disks.iter().filter(|it| it.frames < state.acknowledged).count() == 2
+        })];
+    }
     vec![
         Property::sometimes("a seal is short until the third disk returns", |_, state: &State| {
             state.is_sealed_short() && state.is_whole()

@@ -3,6 +3,7 @@
 mod socket;
 mod tcp;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -184,7 +185,8 @@ impl Network {
 
     pub(crate) fn listen(&self, machine: MachineId, addr: &str) -> io::Result<Box<dyn Listener>> {
         let (binding, addr) = self.tcp().bind(machine, split(addr)?.1)?;
-        Ok(Box::new(Port { network: self.clone(), binding, addr }))
+        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((&addr, self.tcp().boots(machine)));
+        Ok(Box::new(Port { network: self.clone(), binding, addr, id }))
     }
 
     pub(crate) async fn connect(

@@ -76,6 +76,7 @@ pub(super) struct Port {
     pub network: Network,
     pub binding: BindingId,
     pub addr: String,
+    pub id: u64,
 }
 
 impl Listener for Port {
@@ -89,6 +90,10 @@ impl Listener for Port {
 
     fn addr(&self) -> String {
         self.addr.clone()
+    }
+
+    fn id(&self) -> Option<u64> {
+        Some(self.id)
     }
 
     fn ignore_probes(&self) -> io::Result<()> {

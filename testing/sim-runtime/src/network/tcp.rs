@@ -43,6 +43,7 @@ pub(super) struct TcpState {
 pub(super) struct Interface {
     name: Arc<str>,
     powered: bool,
+    boots: u32,
     pub delay: Duration,
     pub accept_queue_max: usize,
     /// The machine that this one's name wrongly resolves to.
@@ -147,6 +148,7 @@ impl TcpState {
         self.interfaces.push(Interface {
             name: name.into(),
             powered: true,
+            boots: 1,
             delay: Duration::ZERO,
             accept_queue_max: usize::MAX,
             stale_name: None,
@@ -253,7 +255,12 @@ impl TcpState {
         }
     }
 
+    pub fn boots(&self, machine: MachineId) -> u32 {
+        self.interfaces[machine.0].boots
+    }
+
     pub fn boot(&mut self, machine: MachineId) {
+        self.interfaces[machine.0].boots += 1;
         self.interfaces[machine.0].powered = true;
         self.retransmit();
     }

@@ -40,7 +40,7 @@ pub(crate) fn on_read(
     if let Some(chunk) = cluster.wire_state.borrow_mut().chunks.get_mut(&handle) {
         chunk.note_read(position as usize, &exchange.reply.payload);
     }
-    let server = cluster.node(&exchange.callee).expect("a read goes to a server");
+    let server = cluster.node_or_twin(&exchange.callee).expect("a read goes to a server");
     if server.with_replica(handle, version, |_| ()).is_some() {
         return;
     }

@@ -22,9 +22,17 @@ pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send +
 }
 
 fn tell_at(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+    tell_as(with_two_clients(level), story);
+}
+
+fn with_two_clients(level: Level) -> Story {
     let mut settings = Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) };
     settings.cluster.level = level.into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+    Story::on(settings).damaging_disks()
+}
+
+fn tell_as(start: Story, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+    start.tell(async |cluster, client| {
         cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
         sleep(2 * SECOND).await;
         story(cluster, client, [Gateway::open(cluster, 0).await, Gateway::open(cluster, 1).await]).await;
@@ -179,8 +187,14 @@ fn a_batch_that_only_the_primary_has_is_not_taken_for_stored() {
         primary.stop(Stop::PowerCut);
         while_down(&secondaries, || secondaries.iter().for_each(|it| it.disks[0].1.end_hang()));
         forget(&client, &[primary]).await;
-        assert_eq!(other.answer().await, at(1));
-        expect_stored(&client, "ab").await;
+        let number = other.answer().await.unwrap().unwrap();
+        // The numbers leap over any that the forgotten disk's records had (T5).
+        let mut reader = client.reader(PATH, crate::numbered_reads::numbered()).await.unwrap();
+        for expected in [(b'a', Some(RecordNumber(0))), (b'b', Some(number))] {
+            assert_eq!(reader.next().await.unwrap().map(|it| (it.data[0], it.number)), Some(expected));
+        }
+        expect_by_number(&client, "ab").await;
+        assert_eq!(client.numbers(PATH).await.unwrap().end, number + 1);
     });
 }
 
@@ -227,31 +241,34 @@ fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
 
 #[test]
 fn a_batch_that_a_late_disk_brings_back_is_read_once() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        let [primary, secondaries @ ..] = replicas(cluster);
-        secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
-        gateway.send(batch("bc")).await;
-        sleep(SECOND / 20).await;
-        primary.stop(Stop::PowerCut);
-        while_down(&secondaries, || cluster.world.network().heal());
-        _ = gateway.answer().await;
-        let number = gateway.produce(batch("bc")).await.unwrap().unwrap();
-        assert_eq!(gateway.produce(batch("d")).await, at(number.0 + 2));
+    for twin in with_two_clients(Level::NEWEST).twins() {
+        tell_as(twin, async |cluster, client, [mut gateway, _]| {
+            assert_eq!(gateway.produce(batch("a")).await, at(0));
+            let [primary, secondaries @ ..] = replicas(cluster);
+            secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
+            gateway.send(batch("bc")).await;
+            sleep(SECOND / 20).await;
+            primary.stop(Stop::PowerCut);
+            cluster.take_for_dead(&primary);
+            while_down(&secondaries, || cluster.world.network().heal());
+            _ = gateway.answer().await;
+            let number = gateway.produce(batch("bc")).await.unwrap().unwrap();
+            assert_eq!(gateway.produce(batch("d")).await, at(number.0 + 2));
 
-        primary.restart();
-        sleep(90 * SECOND).await;
-        assert_eq!(client.stat(PATH).await.unwrap().file.unwrap().records, 6);
-        assert_eq!(read(&client).await, ("abcd".to_owned(), None));
-        expect_by_number(&client, "abcd").await;
-        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
-        for letter in "abcd".bytes().map(Some).chain([None]) {
-            assert_eq!(reader.next().await.unwrap().map(|record| record.data[0]), letter);
-            let from = Start::Cursor(reader.cursor());
-            reader = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-        }
-        assert_eq!(gateway.produce(batch("bc")).await, Ok(Some(number)));
-    });
+            primary.restart();
+            sleep(90 * SECOND).await;
+            assert_eq!(client.stat(PATH).await.unwrap().file.unwrap().records, 6);
+            assert_eq!(read(&client).await, ("abcd".to_owned(), None));
+            expect_by_number(&client, "abcd").await;
+            let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+            for letter in "abcd".bytes().map(Some).chain([None]) {
+                assert_eq!(reader.next().await.unwrap().map(|record| record.data[0]), letter);
+                let from = Start::Cursor(reader.cursor());
+                reader = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+            }
+            assert_eq!(gateway.produce(batch("bc")).await, Ok(Some(number)));
+        });
+    }
 }
 
 #[test]

@@ -17,8 +17,8 @@ use crate::hidden_losses::story::*;
 use crate::numbered_reads::{expect_by_number, numbered, read_numbered};
 use crate::rolled_back_coordinators::{accept_loss, roll_back};
 
-fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
-    usual().tell(async |cluster, client| {
+fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Clone + Send + 'static) {
+    usual().tell_twins(async move |cluster, client| {
         cluster.keep_checking_numbers();
         story(cluster, client).await;
     });
@@ -83,6 +83,7 @@ fn the_numbers_of_an_absent_disks_records_go_to_no_others() {
         let old = replicas.each_ref().map(|replica| replica.images());
         append(cluster, &client, "cdef").await;
         replicas[2].stop(Stop::PowerCut);
+        cluster.take_for_dead(&replicas[2]);
         while_down(&replicas[..2], || (0..2).for_each(|slot| replicas[slot].restore(&old[slot])));
         heal_and_lose_heartbeats(cluster);
         sleep(60 * SECOND).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use runtime::sleep;
 use sim_runtime::Machine;
-use tallyfs_sim::{Cluster, Node, Stop};
+use tallyfs_sim::{Cluster, Node, Stop, printed_forgets};
 
 use crate::hidden_losses::story::{PATH, SECOND, append, read, usual};
 
@@ -25,16 +25,18 @@ async fn append_until_stalled(cluster: Rc<Cluster>) -> Duration {
     }
 }
 
-/// Cuts a lease's three servers and its writer off from the rest, and has copies take the addresses of the first `count`.
+/// Cuts a lease's three servers and its writer off from the rest, and has new machines take the addresses of the first
+/// few. Each has a copy of the disk, or a blank one.
 fn cut_off_and_replace(
     cluster: &Cluster,
     originals: &[Rc<Node>],
     writer: &Machine,
-    count: usize,
+    are_copies: &[bool],
 ) -> Vec<Rc<Node>> {
     let network = cluster.world.network();
     let twins = Vec::from_iter(
-        (0..count).map(|slot| cluster.start_twin(&format!("twin{slot}"), &originals[slot], true)),
+        (0..are_copies.len())
+            .map(|slot| cluster.start_twin(&format!("twin{slot}"), &originals[slot], are_copies[slot])),
     );
     for (original, twin) in originals.iter().zip(&twins) {
         network.set_stale_name(&original.machine, Some(&twin.machine));
@@ -53,7 +55,7 @@ fn replace_two_running_replicas(meanwhile: fn(&Cluster)) {
         let on_old_lease = writer.run(append_until_stalled(cluster.clone()));
         let on_new_lease = async {
             sleep(2 * SECOND).await;
-            let twins = cut_off_and_replace(cluster, &originals, &writer, 2);
+            let twins = cut_off_and_replace(cluster, &originals, &writer, &[true; 2]);
             meanwhile(cluster);
             let appending = async {
                 let appender = cluster.client().appender(PATH).await.unwrap();
@@ -97,21 +99,18 @@ fn a_new_leader_that_has_heard_only_the_copies_waits_for_the_lease_too() {
 /// This is the limit: to the leader, the three copies look just like a power cut.
 #[test]
 fn copies_of_all_three_seal_a_running_lease_whose_later_records_return_with_the_originals() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (lease, originals) = append(cluster, &client, "a").await;
         let (writer, on_writer) = (cluster.world.machine("writer"), cluster.clone());
-        let appending = writer.run(async move {
-            let appender = on_writer.client().appender(PATH).await.unwrap();
-            for letter in ["b", "c"] {
-                on_writer.append(&appender, letter.into()).await.unwrap().await.unwrap();
-                sleep(5 * SECOND).await;
-            }
-        });
+        let appending = writer.run(append_b_and_later_c(on_writer));
         let replacing = async {
             sleep(SECOND).await;
-            let twins = cut_off_and_replace(cluster, &originals, &writer, 3);
+            let twins = cut_off_and_replace(cluster, &originals, &writer, &[true; 3]);
             sleep(3 * SECOND).await;
-            assert!(cluster.leaders_catalog().lease(lease.id).is_none(), "it is sealed before c is sent");
+            let is_sealed = || cluster.leaders_catalog().lease(lease.id).is_none();
+            assert_eq!(is_sealed(), cluster.trusts_restarts(), "whether it is sealed before c is sent");
+            sleep(cluster.wait_after_reboot()).await;
+            assert!(is_sealed());
             twins
         };
         let ((), twins) = futures::join!(appending, replacing);
@@ -121,4 +120,49 @@ fn copies_of_all_three_seal_a_running_lease_whose_later_records_return_with_the_
         sleep(30 * SECOND).await;
         assert_eq!(read(&client).await, ("abc".to_owned(), None));
     });
+}
+
+/// The originals acknowledge "c" after the new machines have started, and return a minute later.
+fn expect_an_error_until_the_originals_return(are_copies: &'static [bool]) {
+    usual().tell(async move |cluster, client| {
+        let (_, originals) = append(cluster, &client, "a").await;
+        let (writer, on_writer) = (cluster.world.machine("writer"), cluster.clone());
+        let replacing = async {
+            sleep(SECOND).await;
+            cut_off_and_replace(cluster, &originals, &writer, are_copies)
+        };
+        let ((), twins) = futures::join!(writer.run(append_b_and_later_c(on_writer)), replacing);
+        sleep(60 * SECOND).await;
+        let (letters, error) = read(&client).await;
+        assert!(letters == "ab" && error.is_some(), "a reader gets {letters}, and {error:?}");
+        assert_eq!(printed_forgets(&client).await.len(), 3 - are_copies.iter().filter(|it| **it).count());
+
+        twins.iter().for_each(|twin| twin.stop(Stop::Crash));
+        cluster.world.network().heal();
+        sleep(30 * SECOND).await;
+        assert_eq!(read(&client).await, ("abc".to_owned(), None));
+    });
+}
+
+async fn append_b_and_later_c(cluster: Rc<Cluster>) {
+    let appender = cluster.client().appender(PATH).await.unwrap();
+    for letter in ["b", "c"] {
+        cluster.append(&appender, letter.into()).await.unwrap().await.unwrap();
+        sleep(5 * SECOND).await;
+    }
+}
+
+#[test]
+fn two_clones_do_not_seal_a_running_lease_short() {
+    expect_an_error_until_the_originals_return(&[true, true]);
+}
+
+#[test]
+fn one_clone_and_two_blank_machines_do_not_seal_a_running_lease_short() {
+    expect_an_error_until_the_originals_return(&[false, true, false]);
+}
+
+#[test]
+fn two_clones_and_a_blank_machine_do_not_seal_a_running_lease_short() {
+    expect_an_error_until_the_originals_return(&[true, true, false]);
 }

@@ -164,7 +164,7 @@ fn replicas_that_lack_only_their_last_frame_keep_the_others() {
         settings.chunkserver.store.idle_timeout = 60 * SECOND;
         settings
     };
-    Story::on(settings()).tell_each(0..2, async |cluster, client| {
+    Story::on(settings()).tell_twins_each(0..2, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         // In the log's last group, filler in a sector and in its parity is a torn write.
         while_down(&servers, || {
@@ -175,7 +175,7 @@ fn replicas_that_lack_only_their_last_frame_keep_the_others() {
                 assert!([offset, offset + BLOCK_BYTES].iter().all(miss));
             }
         });
-        assert!(is_sealed_within(&client, 10 * SECOND).await);
+        assert!(is_sealed_within(&client, 10 * SECOND + cluster.wait_after_reboot()).await);
         sleep(5 * SECOND).await;
         for server in &servers {
             let replica = replica(server, &lease);
@@ -240,7 +240,7 @@ fn rereading_after_a_restart_queues_one_piece_at_a_time() {
 
 #[test]
 fn the_scrubber_leaves_a_disk_to_its_seals() {
-    Story::on(small_pieces()).tell_each(0..2, async |cluster, client| {
+    Story::on(small_pieces()).trusting_restarts().tell_each(0..2, async |cluster, client| {
         fill(cluster, &client, 30, 2).await;
         while_down(&cluster.servers, || {});
         assert!(is_sealed_within(&client, 20 * SECOND).await);
@@ -260,13 +260,13 @@ fn the_scrubber_leaves_a_disk_to_its_seals() {
 #[test]
 fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
     for is_drained in [true, false] {
-        usual().tell_each(0..2, async move |cluster, client| {
+        usual().tell_twins_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
             if is_drained {
                 wait_for_drain().await;
             }
             while_down(&replicas, || make_frame_unreadable(&replicas[0], &lease, 2));
-            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            assert!(is_sealed_within(&client, 5 * SECOND + cluster.wait_after_reboot()).await);
             assert_eq!(read(&client).await, "abcde");
             cluster.run_liveness_phase().await;
         });
@@ -276,7 +276,7 @@ fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
 #[test]
 fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
     for (restart_all, is_drained) in [(true, true), (false, true), (true, false), (false, false)] {
-        usual().tell_each(0..2, async move |cluster, client| {
+        usual().tell_twins_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
             if is_drained {
                 wait_for_drain().await;
@@ -285,7 +285,8 @@ fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
             while_down(down, || {
                 (0..3).for_each(|nth| make_frame_unreadable(&replicas[nth], &lease, 2 * nth))
             });
-            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            let wait = cluster.wait_after_reboot() * restart_all.into();
+            assert!(is_sealed_within(&client, 5 * SECOND + wait).await);
             wait_for_drain().await;
             assert_eq!(read(&client).await, "abcde");
         });
@@ -296,7 +297,7 @@ fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
 fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
     // The others are old images, or rotten in that frame, or gone.
     for loss in 0..3 {
-        usual().tell_each(0..2, async move |cluster, client| {
+        usual().tell_twins_each(0..2, async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             wait_for_drain().await;
             let images = [replicas[1].images(), replicas[2].images()];
@@ -426,7 +427,7 @@ fn a_read_error_in_the_log_that_passes_loses_nothing() {
 
 #[test]
 fn a_drain_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
-    usual().tell_each(0..2, async |cluster, client| {
+    usual().tell_twins_each(0..2, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
         wait_for_drain().await;
@@ -448,13 +449,13 @@ fn a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening() {
     // Three disks, so that no append can do without the one that has the bad sector.
     let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..Settings::plain(1 << 20) };
     for frame in [1, 3] {
-        Story::on(settings()).tell_each(0..2, async move |cluster, client| {
+        Story::on(settings()).tell_twins_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
             while_down(&replicas, || make_tables_unreadable(&replicas[0], &lease, frame));
             let restarted = now();
             let other = client.appender("/queues/1").await.unwrap();
             cluster.append(&other, "x".into()).await.unwrap().await.unwrap();
-            assert!(restarted.elapsed() <= 5 * SECOND);
+            assert!(restarted.elapsed() <= 5 * SECOND + cluster.wait_after_reboot());
             // The file itself goes on once its lease has run out, without waiting for the seal.
             append(cluster, &client, "f").await;
             assert!(restarted.elapsed() <= 15 * SECOND);
@@ -469,13 +470,13 @@ fn a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening() {
 
 #[test]
 fn a_bad_sector_where_the_log_is_drained_does_not_keep_a_disk_from_opening() {
-    usual().tell_each(0..2, async |cluster, client| {
+    usual().tell_twins_each(0..2, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
         wait_for_drain().await;
         let (lease, replicas) = append(cluster, &client, "bcde").await;
         while_down(&replicas, || replica(&replicas[0], &lease).make_bad_sector(0));
-        assert!(is_sealed_within(&client, 5 * SECOND).await);
+        assert!(is_sealed_within(&client, 5 * SECOND + cluster.wait_after_reboot()).await);
         assert_eq!(read(&client).await, "abcde");
         cluster.run_liveness_phase().await;
     });

@@ -81,7 +81,7 @@ fn while_down(servers: &[Rc<Node>], damage: impl FnOnce()) {
 
 #[test]
 fn the_only_disk_left_keeps_its_records_through_a_rotten_bit_in_an_earlier_table() {
-    usual().tell_each(0..3, async |cluster, client| {
+    usual().tell_twins_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         while_down(&servers, || {
             servers[1..].iter().for_each(|server| disk(server).wipe());
@@ -93,7 +93,7 @@ fn the_only_disk_left_keeps_its_records_through_a_rotten_bit_in_an_earlier_table
 
 #[test]
 fn the_only_disk_left_keeps_its_records_through_a_rotten_bit_in_its_last_table() {
-    usual().tell_each(0..3, async |cluster, client| {
+    usual().tell_twins_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         while_down(&servers, || {
             servers[1..].iter().for_each(|server| disk(server).wipe());
@@ -114,7 +114,7 @@ fn a_record_whose_frame_is_intact_on_three_disks_survives_a_rotten_bit_in_their_
 
 #[test]
 fn the_only_disk_left_keeps_its_records_though_a_block_of_its_last_group_turns_to_zeros() {
-    usual().tell_each(0..3, async |cluster, client| {
+    usual().tell_twins_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         while_down(&servers, || {
             servers[1..].iter().for_each(|server| disk(server).wipe());
@@ -132,7 +132,7 @@ fn the_only_disk_left_keeps_its_records_though_a_block_of_its_last_group_turns_t
 /// The commit mark has been reported, so the lease can't be sealed without the last record.
 #[test]
 fn a_lease_is_sealed_though_a_reported_record_is_under_a_rotten_last_table() {
-    usual().tell_each(0..3, async |cluster, client| {
+    usual().tell_twins_each(0..3, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
         sleep(2 * SECOND).await;
         while_down(&servers, || {

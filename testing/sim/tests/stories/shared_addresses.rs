@@ -140,6 +140,7 @@ fn an_address_that_leads_to_each_in_turn_goes_back_to_the_first_and_stays_there(
                 disks: vec![DiskId(1)],
                 failed: Vec::new(),
                 details: Default::default(),
+                listener: None.into(),
                 log_position: None,
             };
             let outcome = client.call(&register).await;

@@ -98,7 +98,7 @@ fn no_snapshot_is_taken_while_acknowledged_records_are_in_a_skipped_lease() {
 
 #[test]
 fn a_file_that_is_moved_in_while_a_snapshot_waits_has_its_acknowledged_records() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (_, replicas) = append_unreported(cluster, &client).await;
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
         heal_and_lose_heartbeats(cluster);
@@ -110,7 +110,13 @@ fn a_file_that_is_moved_in_while_a_snapshot_waits_has_its_acknowledged_records()
             sleep(2 * SECOND).await;
             replicas.iter().for_each(|replica| replica.restart());
         };
-        futures::join!(client.create_snapshot("/both", "nightly"), moving).0.unwrap();
+        let (mut taken, ()) = futures::join!(client.create_snapshot("/both", "nightly"), moving);
+        if !cluster.trusts_restarts() {
+            // The lease must run out, which takes longer than a snapshot waits.
+            assert!(taken.unwrap_err().to_string().contains("no snapshot was taken"));
+            taken = client.create_snapshot("/both", "nightly").await;
+        }
+        taken.unwrap();
         assert_eq!(read_snapshot(&client, "/both/moved").await.unwrap(), ALPHABET);
         client.rename("/both/moved", PATH, false).await.unwrap();
     });

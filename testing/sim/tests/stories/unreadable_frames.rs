@@ -32,7 +32,7 @@ fn tell(
 fn tell_with(
     is_drained: bool,
     expected: &'static str,
-    story: impl AsyncFn(&Rc<Cluster>, &Lease, &[Rc<Node>; 3]) + Send + 'static,
+    story: impl AsyncFn(&Rc<Cluster>, &Lease, &[Rc<Node>; 3]) + Copy + Send + 'static,
 ) {
     let mut settings = Settings::plain(1 << 20);
     // A server that stayed up would otherwise have its frames copied from memory.
@@ -41,7 +41,7 @@ fn tell_with(
         settings.chunkserver.store.drain_delay = Duration::ZERO;
         settings.chunkserver.store.segment_bytes = FRAME_BYTES as u64;
     }
-    Story::on(settings).run(async move |cluster| {
+    let body = async move |cluster: Rc<Cluster>| {
         let client = cluster.client();
         append(&cluster, &client, "ab").await;
         sleep(4 * SECOND).await;
@@ -67,7 +67,8 @@ fn tell_with(
         sleep(60 * SECOND).await;
         assert_eq!(read(&client).await, expected);
         assert_eq!(client.call(&Status).await.unwrap().alarms, [""; 0]);
-    });
+    };
+    Story::on(settings).twins().into_iter().for_each(|twin| twin.run(body));
 }
 
 async fn append(cluster: &Cluster, client: &Client, letters: &str) {

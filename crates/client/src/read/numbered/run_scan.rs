@@ -22,6 +22,7 @@ use crate::read::visibility::ReadMode;
 /// Yields every stored copy of each record, with its number.
 pub struct RunScanner {
     source: SourceFile,
+    is_reopened: bool,
     follows: bool,
     tolerance: Tolerance,
     /// The numbers that are still wanted.
@@ -52,6 +53,7 @@ impl RunScanner {
         Self {
             // Ordinals count every record of a chunk.
             source: SourceFile { hidden: OffsetSet::default(), ..source.clone() },
+            is_reopened: !source.hidden.is_empty(),
             follows,
             tolerance,
             wanted,
@@ -181,9 +183,12 @@ impl RunScanner {
     async fn read_live(&mut self, run: Run) -> Result<Option<FrameBatch>, Error> {
         self.seal_wait = None;
         let mut seals = SealWatch::new(self.source.seal_waits.clone());
+        let reopened = self.is_reopened.then(|| self.source.clone());
+        let settled = until_settled(reopened, self.wanted.clone(), run.lease);
         tokio::select! {
             biased;
             read = self.read(run, true) => return read,
+            () = settled => {}
             _ = seals.next_wait() => {}
         }
         self.end_live();
@@ -320,6 +325,19 @@ impl RunScanner {
         }
         runtime::sleep(self.source.client.config().backoff_max).await;
         Ok(())
+    }
+}
+
+/// Returns once a live lease is settled, if its file has been `reopened`. Records that were put back get their numbers then
+/// (T5), while the lease's stream would go on waiting for the next append.
+async fn until_settled(reopened: Option<SourceFile>, wanted: Range<RecordNumber>, lease: Version) {
+    let Some(source) = reopened else { return std::future::pending().await };
+    loop {
+        runtime::sleep(protocol::messages::LONG_POLL).await;
+        let page = source.list_runs(wanted.clone()).await;
+        if page.is_ok_and(|page| page.live.is_none_or(|live| live.lease != lease)) {
+            return;
+        }
     }
 }
 

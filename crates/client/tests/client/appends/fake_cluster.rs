@@ -57,6 +57,10 @@ impl Listener for PrimaryListener {
         self.0.addr()
     }
 
+    fn id(&self) -> Option<u64> {
+        self.0.id()
+    }
+
     fn ignore_probes(&self) -> io::Result<()> {
         self.0.ignore_probes()
     }

@@ -18,6 +18,7 @@ pub fn seal_from_disks(log: &mut Log, file: FileId) -> Reopen {
         chunks: Vec::new(),
         keeps_range: true,
         lacks_a_disk: false.into(),
+        is_commit_final: false.into(),
     };
     log.apply(Command::Seal { lease, decision, next: Vec::new() }).unwrap();
     let late = LateFrames { chunks: chunks(0, CHUNK * 3 / 2), was_committed: false, ..LateFrames::default() };

@@ -27,6 +27,7 @@ pub fn seal(lease: LeaseId, from: u32, commit: u64, end: u64, next: Option<Lease
             chunks,
             keeps_range: false,
             lacks_a_disk: false.into(),
+            is_commit_final: false.into(),
         },
         next: next.into_iter().collect(),
     }

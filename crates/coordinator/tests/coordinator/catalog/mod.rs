@@ -159,6 +159,7 @@ fn registration(server: u64, incarnation: u64, disks: &[u64]) -> Register {
         disks,
         failed: Vec::new(),
         details: Default::default(),
+        listener: None.into(),
         log_position: None,
     }
 }

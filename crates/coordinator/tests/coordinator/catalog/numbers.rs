@@ -48,6 +48,7 @@ impl Log {
             chunks: self.progress_to(lease, end).chunks.into_iter().map(sealed).collect(),
             keeps_range: by != SealedBy::LiveReplicas,
             lacks_a_disk: (by == SealedBy::TwoDisks).into(),
+            is_commit_final: false.into(),
         };
         self.apply(Command::Seal { lease, decision, next: Vec::new() }).unwrap();
     }

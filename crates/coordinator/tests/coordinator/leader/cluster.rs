@@ -45,6 +45,15 @@ pub fn scripted_with_repair_delay<F: Future<Output = ()> + 'static>(
     (0..SEEDS).for_each(|seed| run(seed, servers, repair_delay, Config::default(), script));
 }
 
+/// Like [`scripted`], with coordinators that take restarted servers at their word (S10).
+pub fn scripted_trusting_restarts<F: Future<Output = ()> + 'static>(
+    servers: usize,
+    script: fn(Rc<Cluster>) -> F,
+) {
+    let config = Config { third_disk_timeout: Some(Duration::from_secs(15)), ..Config::default() };
+    (0..SEEDS).for_each(|seed| run(seed, servers, Settings::default().repair_delay, config.clone(), script));
+}
+
 /// Runs `script` on one seed, since a script that needs other limits usually does much work to reach them.
 pub fn scripted_with_config<F: Future<Output = ()> + 'static>(config: Config, script: fn(Rc<Cluster>) -> F) {
     run(0, 6, Settings::default().repair_delay, config, script);

@@ -5,7 +5,7 @@ use protocol::messages::admin::FailOver;
 use sim_runtime::Machine;
 
 use crate::leader::SECOND;
-use crate::leader::cluster::{Cluster, scripted};
+use crate::leader::cluster::{Cluster, scripted, scripted_trusting_restarts};
 
 impl Cluster {
     /// A lease on servers that the leader has fenced before, and so has connections to.
@@ -33,14 +33,24 @@ impl Cluster {
 /// Their kernels had acknowledged the fences, so TCP sends nothing more, and never learns of the reboot.
 #[test]
 fn fences_that_were_lost_in_a_power_cut_are_sent_again_when_the_servers_are_back() {
-    scripted(3, |cluster| async move {
-        let (lease, replicas) = cluster.lease_after_a_failover().await;
-        replicas.iter().for_each(Machine::pause);
-        cluster.until_it_is_fenced(&lease).await;
-        replicas.iter().for_each(Machine::cut_power);
-        replicas.iter().for_each(|replica| cluster.restart(replica));
+    scripted_trusting_restarts(3, |cluster| async move {
+        reboot_while_fenced(&cluster).await;
         cluster.assert_appends_resume_at_once().await;
     });
+    scripted(3, |cluster| async move {
+        reboot_while_fenced(&cluster).await;
+        // On the defaults, the lease must also run out.
+        runtime::sleep(5 * SECOND).await;
+        cluster.assert_appends_resume_at_once().await;
+    });
+}
+
+async fn reboot_while_fenced(cluster: &Cluster) {
+    let (lease, replicas) = cluster.lease_after_a_failover().await;
+    replicas.iter().for_each(Machine::pause);
+    cluster.until_it_is_fenced(&lease).await;
+    replicas.iter().for_each(Machine::cut_power);
+    replicas.iter().for_each(|replica| cluster.restart(replica));
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn a_last_replica_that_is_cut_between_frames_or_missing_does_not_take_later_chun
 #[test]
 fn giving_up_on_a_replica_that_is_cut_between_frames_or_missing_outlasts_a_power_cut() {
     for (frames, lost) in [(Some(2), "gh"), (None, "efgh")] {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let replicas = shorten_a_drained_replica(cluster, &client, 1, frames).await;
             replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
             replicas[1..].iter().for_each(|replica| replica.restart());
@@ -124,7 +124,7 @@ fn a_last_chunk_that_is_cut_after_it_took_a_seals_version_does_not_end_early_in_
 
 #[test]
 fn a_replica_that_is_cut_between_frames_needs_no_operator_while_another_has_them() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let replicas = shorten_a_drained_replica(cluster, &client, 1, Some(2)).await;
         replicas[1].disks[0].1.wipe();
         replicas[1..].iter().for_each(|replica| replica.restart());

@@ -124,7 +124,7 @@ fn the_checkers_do_not_take_a_void_for_a_record() {
 
 #[test]
 fn giving_up_on_one_rotten_frame_gives_up_on_no_other() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         while_down(&replicas, || {
             [2, 3].into_iter().for_each(|frame| rot(&replicas[0], chunk, frame));
@@ -143,7 +143,7 @@ fn giving_up_on_one_rotten_frame_gives_up_on_no_other() {
 
 #[test]
 fn a_cursor_between_two_frames_that_one_void_has_replaced_stops_there_or_goes_on() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
         for _ in "abc".chars() {
@@ -175,7 +175,7 @@ fn a_cursor_between_two_frames_that_one_void_has_replaced_stops_there_or_goes_on
 /// The operator sees all the harm before consenting to any loss, and may give the frames up in any order.
 #[test]
 fn a_seal_names_every_chunk_of_its_lease_that_it_will_wait_for() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (first, replicas) = append_unreported(cluster, &client).await;
         let chunks = [0, 1, 3, 5].map(|nth| first.lease.handle(first.index + nth));
         while_down(&replicas, || {
@@ -196,7 +196,7 @@ fn a_seal_names_every_chunk_of_its_lease_that_it_will_wait_for() {
 
 /// One disk goes back to an image that ends before "c", and `kept` of the others have the records from "d" on.
 fn give_up_beside_an_old_image(kept: usize) {
-    usual().tell(async move |cluster, client| {
+    usual().tell_twins(async move |cluster, client| {
         let (chunk, replicas, images) = append_after_an_image(cluster, &client).await;
         while_down(&replicas, || {
             replicas[0].restore(&images);
@@ -238,7 +238,7 @@ fn two_old_images_do_not_make_giving_up_on_a_frame_take_the_records_after_it() {
 #[test]
 fn giving_up_on_a_hidden_end_of_a_chunk_keeps_the_later_chunks() {
     for (chunks, lost) in [(1, "cde"), (2, "cdefghi")] {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let (chunk, replicas) = append_unreported(cluster, &client).await;
             while_down(&replicas, || {
                 let group_of = |chunk, frame: usize| {
@@ -269,55 +269,60 @@ fn giving_up_on_a_hidden_end_of_a_chunk_keeps_the_later_chunks() {
 #[test]
 fn random_rot_in_mid_lease_is_reported_and_costs_only_the_records_that_no_disk_has() {
     for seed in 0..60 {
-        Story::on(Settings::plain(CHUNK_BYTES)).seed(seed).damaging_disks().tell(async |cluster, client| {
-            let ((first, mut replicas), random) =
-                (append_unreported(cluster, &client).await, cluster.random());
-            random.shuffle(&mut replicas);
-            let (kept, wiped) = replicas.split_at(random.between(1..=3));
-            let mut expected = ALPHABET.to_owned();
-            while_down(&replicas, || {
-                wiped.iter().for_each(|replica| replica.disks[0].1.wipe());
-                for (nth, letter) in ALPHABET.chars().enumerate().skip(2).filter(|_| random.one_in(6)) {
-                    let (chunk, start) =
-                        (first.lease.handle(first.index + nth as u32 / 4), nth % 4 * FRAME_BYTES);
-                    let rotten: Vec<_> = kept.iter().filter(|_| !random.one_in(4)).collect();
-                    for replica in &rotten {
-                        let position = start + random.spread(1..=FRAME_BYTES) - 1;
-                        replica.stored_replica(chunk).unwrap().rot(position);
+        Story::on(Settings::plain(CHUNK_BYTES)).seed(seed).damaging_disks().tell_twins(
+            async |cluster, client| {
+                let ((first, mut replicas), random) =
+                    (append_unreported(cluster, &client).await, cluster.random());
+                random.shuffle(&mut replicas);
+                let (kept, wiped) = replicas.split_at(random.between(1..=3));
+                let mut expected = ALPHABET.to_owned();
+                while_down(&replicas, || {
+                    wiped.iter().for_each(|replica| replica.disks[0].1.wipe());
+                    for (nth, letter) in ALPHABET.chars().enumerate().skip(2).filter(|_| random.one_in(6)) {
+                        let (chunk, start) =
+                            (first.lease.handle(first.index + nth as u32 / 4), nth % 4 * FRAME_BYTES);
+                        let rotten: Vec<_> = kept.iter().filter(|_| !random.one_in(4)).collect();
+                        for replica in &rotten {
+                            let position = start + random.spread(1..=FRAME_BYTES) - 1;
+                            replica.stored_replica(chunk).unwrap().rot(position);
+                        }
+                        expected.retain(|it| it != letter || rotten.len() < kept.len());
                     }
-                    expected.retain(|it| it != letter || rotten.len() < kept.len());
-                }
-            });
-            heal_and_lose_heartbeats(cluster);
-            sleep(20 * SECOND).await;
-            if expected != ALPHABET {
-                let is_harmed = |chunk: &&[u8]| chunk.iter().any(|it| !expected.as_bytes().contains(it));
-                give_up_as_the_alarms_say(&client, ALPHABET.as_bytes().chunks(4).filter(is_harmed).count())
+                });
+                heal_and_lose_heartbeats(cluster);
+                sleep(20 * SECOND).await;
+                if expected != ALPHABET {
+                    let is_harmed = |chunk: &&[u8]| chunk.iter().any(|it| !expected.as_bytes().contains(it));
+                    give_up_as_the_alarms_say(
+                        &client,
+                        ALPHABET.as_bytes().chunks(4).filter(is_harmed).count(),
+                    )
                     .await;
-                sleep(5 * SECOND).await;
-            }
-            // Neighbouring frames whose headers are gone are given up on together.
-            for _ in expected.len() + 1..ALPHABET.len() {
-                for frame in client.call(&GetRepairInfo).await.unwrap().unreadable_frames {
-                    client.change(&frame.give_up()).await.unwrap();
+                    sleep(5 * SECOND).await;
                 }
-                sleep(5 * SECOND).await;
-            }
-            expect_what_is_left(&client, &expected).await;
-        });
+                // Neighbouring frames whose headers are gone are given up on together.
+                for _ in expected.len() + 1..ALPHABET.len() {
+                    for frame in client.call(&GetRepairInfo).await.unwrap().unreadable_frames {
+                        client.change(&frame.give_up()).await.unwrap();
+                    }
+                    sleep(5 * SECOND).await;
+                }
+                expect_what_is_left(&client, &expected).await;
+            },
+        );
     }
 }
 
 /// The first seal has one holder of the first chunk, which is lost before the chunk can be copied.
 #[test]
 fn a_second_seal_does_not_take_later_chunks_in_silence() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let ((chunk, replicas), network) =
             (append_unreported(cluster, &client).await, cluster.world.network());
         while_down(&replicas, || replicas[..2].iter().for_each(|replica| rot(replica, chunk, 2)));
         heal_and_lose_heartbeats(cluster);
         cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &replicas[2].machine));
-        sleep(10 * SECOND).await;
+        sleep(10 * SECOND + cluster.wait_after_reboot()).await;
         assert_eq!(client.call(&GetRepairInfo).await.unwrap().provisional_seals, 1);
 
         while_down(&replicas[2..], || replicas[2].disks[0].1.wipe());

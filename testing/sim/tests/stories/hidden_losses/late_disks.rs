@@ -68,7 +68,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_brings_its_records
     {
         let mut settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(CHUNK_BYTES) };
         settings.chunkserver.store.quarantine_max_age = 10 * SECOND;
-        Story::on(settings).damaging_disks().tell(async move |cluster, client| {
+        Story::on(settings).damaging_disks().tell_twins(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             let old = replicas.each_ref().map(|replica| replica.images());
             stop_reports(cluster, &replicas[0]);
@@ -95,7 +95,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_brings_its_records
 #[test]
 fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operator() {
     for late in 1..=2 {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             let appender = client.appender(PATH).await.unwrap();
             let machines = replicas.each_ref().map(|replica| replica.machine.clone());
@@ -116,7 +116,7 @@ fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operato
 /// Two disks have frames that the third never got, in three chunks. They are mounted late, so the third seals the lease.
 #[test]
 fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_alarm() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "ab").await;
         let appender = client.appender(PATH).await.unwrap();
         let machines = replicas.each_ref().map(|replica| replica.machine.clone());
@@ -143,7 +143,7 @@ fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_ala
 #[test]
 fn one_frame_after_the_first_that_a_seal_lacks_proves_the_loss() {
     for (lost, is_proved) in [("b", false), ("bc", true)] {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "a").await;
             let old = replicas[0].images();
             stop_reports(cluster, &replicas[0]);
@@ -183,7 +183,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_brings_its_record
 /// A clone of an old image takes a disk's place, while the other two replicas are wiped.
 #[test]
 fn an_original_that_is_refused_for_its_clone_is_reported_and_gives_its_records_back() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "ab").await;
         let (original, images) = (&replicas[0], replicas[0].images());
         append(cluster, &client, &ALPHABET[2..]).await;
@@ -212,24 +212,28 @@ fn an_original_that_is_refused_for_its_clone_is_reported_and_gives_its_records_b
 /// A disk that has moved in replaces none, so the server's own counts as missing, though the server is up.
 #[test]
 fn a_seal_that_waits_for_a_missing_disk_of_a_running_server_names_the_disk_and_the_command() {
-    usual().tell(async |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, ALPHABET).await;
-        let donor =
-            cluster.servers.iter().find(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it))).unwrap();
-        donor.stop(Stop::PowerCut);
-        while_down(&replicas, || {
-            replicas[0].restore(&donor.images());
-            // Two sound disks would seal without the missing one.
-            replicas[1].disks[0].1.wipe();
+    for story in [usual().trusting_restarts(), usual()] {
+        story.tell(async |cluster, client| {
+            let (lease, replicas) = append(cluster, &client, ALPHABET).await;
+            let donor =
+                cluster.servers.iter().find(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it))).unwrap();
+            donor.stop(Stop::PowerCut);
+            while_down(&replicas, || {
+                replicas[0].restore(&donor.images());
+                if cluster.trusts_restarts() {
+                    // Two sound disks would seal without the missing one.
+                    replicas[1].disks[0].1.wipe();
+                }
+            });
+            sleep(60 * SECOND).await;
+            let ReplicaSlot { addr, disk, .. } = lease.replicas[0].clone();
+            let command = format!("`tallyfs server forget {addr} --disk {disk}`");
+            let alarms = client.call(&Status).await.unwrap().alarms;
+            assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
+            client.change(&Forget { addr, disk: Some(disk) }).await.unwrap();
+            expect_a_healthy_file(&client, ALPHABET).await;
         });
-        sleep(60 * SECOND).await;
-        let ReplicaSlot { addr, disk, .. } = lease.replicas[0].clone();
-        let command = format!("`tallyfs server forget {addr} --disk {disk}`");
-        let alarms = client.call(&Status).await.unwrap().alarms;
-        assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
-        client.change(&Forget { addr, disk: Some(disk) }).await.unwrap();
-        expect_a_healthy_file(&client, ALPHABET).await;
-    });
+    }
 }
 
 /// The images are an hour older than the lease.

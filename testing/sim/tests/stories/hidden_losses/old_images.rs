@@ -55,7 +55,7 @@ fn wipe(server: &Node) {
 fn three_losses_raise_an_alarm_unless_the_images_are_from_the_last_three_seconds() {
     for (seed, count) in (0..9).zip([1, 2, 3].into_iter().cycle()) {
         for age in [Duration::ZERO, KNOWN_AGE] {
-            Story::on(Settings::plain(CHUNK_BYTES)).seed(seed).damaging_disks().tell(
+            Story::on(Settings::plain(CHUNK_BYTES)).seed(seed).damaging_disks().tell_twins(
                 async move |cluster, client| {
                     let imaged = append_after_images(cluster, &client, age).await;
                     let handle = imaged.lease.id.handle(imaged.lease.first);
@@ -90,7 +90,7 @@ fn an_old_image_stays_one_through_restarts_until_the_real_disk_is_back() {
 
 #[test]
 fn the_alarm_names_the_old_image_and_the_command_that_seals_without_the_rest() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let imaged = append_after_images(cluster, &client, KNOWN_AGE).await;
         imaged.go_back(cluster, 1, wipe).await;
         let image = imaged.lease.primary();
@@ -108,7 +108,7 @@ fn every_reader_is_told_of_what_was_given_up_on_after_an_old_image() {
 
     use crate::hidden_losses::reopened_seals::{drain, following};
 
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         append_after_images(cluster, &client, KNOWN_AGE).await.go_back(cluster, 1, wipe).await;
         let mut follower = client.reader(PATH, following()).await.unwrap();
         assert_eq!(drain(&mut follower).await, ("ab".to_owned(), None));

@@ -51,7 +51,7 @@ fn a_recorded_chunk_survives_rot_in_all_three_replicas_when_two_come_back_short(
 /// One holder goes back to an image that has "ab", one is wiped, and the third has rot in "a". Each frame is on some disk.
 #[test]
 fn a_holder_that_is_removed_for_being_short_still_gives_its_frames_to_a_copy() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "ab").await;
         let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
         append(cluster, &client, "cde").await;

@@ -14,7 +14,7 @@ use protocol::{Lease, Sequence, WriterId};
 use rpc::{Connection, Identity};
 use runtime::sleep;
 use sim_runtime::Image;
-use tallyfs_sim::{Cluster, Node, Stop};
+use tallyfs_sim::{Cluster, Node, Stop, Story};
 
 use crate::hidden_losses::story::*;
 use crate::hidden_losses::zeroed_logs::{ALL, expect_no_hidden_loss, zero_log};
@@ -78,7 +78,7 @@ impl Outage {
 #[test]
 fn a_writer_keeps_a_lease_from_being_sealed_at_an_old_image_beside_two_empty_disks() {
     for (unreported, slot) in [("c", 1), (&ALPHABET[2..], 2), (&ALPHABET[2..], 0)] {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let outage = Outage::begin(cluster, &client, unreported).await;
             outage.leave_one_old_image();
             outage.end(cluster).await;
@@ -164,7 +164,7 @@ async fn tagged_commit(lease: &Lease) -> TaggedCommit {
 
 #[test]
 fn a_writers_commit_mark_holds_up_no_seal_that_has_every_record() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let outage = Outage::begin(cluster, &client, &ALPHABET[2..]).await;
         outage.servers[..2].iter().for_each(|server| server.disks[0].1.wipe());
         outage.end(cluster).await;
@@ -173,9 +173,9 @@ fn a_writers_commit_mark_holds_up_no_seal_that_has_every_record() {
 }
 
 /// Whether a mark that comes this long after the servers are back keeps the lease from being sealed short.
-fn is_in_time(delay: Duration) -> bool {
+fn is_in_time(story: &Story, delay: Duration) -> bool {
     let (outcome, was_in_time) = mpsc::channel();
-    usual().tell(async move |cluster, client| {
+    story.clone().tell(async move |cluster, client| {
         let (outage, report) = Outage::begin_unreported(cluster, &client).await;
         outage.leave_one_old_image();
         outage.servers.iter().for_each(|server| server.restart());
@@ -197,11 +197,13 @@ fn is_in_time(delay: Duration) -> bool {
 /// The search closes in on the moment at which the seal is proposed.
 #[test]
 fn a_commit_mark_that_races_the_seal_binds_it_or_does_nothing() {
-    let (mut early, mut late) = (Duration::ZERO, 8 * SECOND);
-    assert!(is_in_time(early) && !is_in_time(late));
-    while late - early > Duration::from_millis(1) {
-        let middle = (early + late) / 2;
-        (early, late) = if is_in_time(middle) { (middle, late) } else { (early, middle) };
+    for (story, mut late) in usual().twins().into_iter().zip([8 * SECOND, 20 * SECOND]) {
+        let mut early = Duration::ZERO;
+        assert!(is_in_time(&story, early) && !is_in_time(&story, late));
+        while late - early > Duration::from_millis(1) {
+            let middle = (early + late) / 2;
+            (early, late) = if is_in_time(&story, middle) { (middle, late) } else { (early, middle) };
+        }
     }
 }
 

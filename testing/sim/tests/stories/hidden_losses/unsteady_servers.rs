@@ -36,11 +36,12 @@ async fn until_sealed(cluster: &Cluster, lease: &Lease) {
 #[test]
 fn a_disk_that_answers_its_fence_and_dies_is_not_waited_for() {
     for slot in 0..3 {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let (_, mut servers) = append(cluster, &client, "ab").await;
             servers.swap(0, slot);
             servers.iter().for_each(|server| server.stop(Stop::PowerCut));
             return_to_be_copied(cluster, &servers[0]).await;
+            cluster.take_for_dead(&servers[0]);
             servers[1..].iter().for_each(|server| server.restart());
             sleep(45 * SECOND).await;
             assert_eq!(read(&client).await, ("ab".to_owned(), None));
@@ -50,8 +51,9 @@ fn a_disk_that_answers_its_fence_and_dies_is_not_waited_for() {
 
 #[test]
 fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (_, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
+        cluster.take_for_dead(&late);
         others.iter().for_each(|server| server.restart());
         sleep(60 * SECOND).await;
         let mut follower = client.reader(PATH, following()).await.unwrap();
@@ -77,11 +79,12 @@ fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away(
 
 #[test]
 fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (lease, servers) = cut_with_a_frame_in_flight(cluster, &client).await;
         servers.iter().for_each(|server| server.restart());
         until_sealed(cluster, &lease).await;
         while_down(&[&cluster.coordinators[..], &servers[1..]].concat(), || servers[0].stop(Stop::PowerCut));
+        cluster.take_for_dead(&servers[0]);
         sleep(45 * SECOND).await;
         assert_eq!(read(&client).await, ("ab".to_owned(), None));
         servers[0].restart();
@@ -90,7 +93,6 @@ fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator(
 }
 
 #[test]
-#[should_panic(expected = "the file can't be read without its holder")] // Known bug H180
 fn a_primary_that_seals_alone_and_dies_needs_no_operator() {
     usual().tell(async |cluster, client| {
         let (lease, [primary, secondaries @ ..]) = append(cluster, &client, "ab").await;
@@ -115,8 +117,9 @@ fn a_primary_that_seals_alone_and_dies_needs_no_operator() {
 
 #[test]
 fn a_late_disk_that_has_rotted_below_the_seal_still_gives_its_last_frame() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (lease, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
+        cluster.take_for_dead(&late);
         others.iter().for_each(|server| server.restart());
         sleep(60 * SECOND).await;
         rot(&late, lease.id.handle(lease.first), 0);
@@ -142,5 +145,46 @@ fn a_known_old_image_does_not_help_to_seal_again_without_the_holder() {
         assert!(read(&client).await.1.is_some());
         servers[0].restart();
         expect_a_healthy_file(&client, "abcd").await;
+    });
+}
+
+#[test]
+fn a_server_that_returns_late_with_a_frame_in_flight_changes_nothing_that_was_read() {
+    usual().tell(async |cluster, client| {
+        let (_, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
+        others.iter().for_each(|server| server.restart());
+        append(cluster, &client, "z").await;
+        let options = client::ReadOptions { offset_order: true, ..following() };
+        let mut follower = client.reader(PATH, options).await.unwrap();
+        let (before, error) = drain(&mut follower).await;
+        assert_eq!(error, None);
+        late.restart();
+        let (after, error) = drain(&mut follower).await;
+        assert_eq!((before + &after, error), ("abcz".to_owned(), None));
+        assert_eq!(client.open(PATH, false).await.unwrap().amended, Default::default());
+    });
+}
+
+/// The secondaries come back on images from the last moment, so only the primary's commit mark shows that they are short.
+#[test]
+fn a_second_seal_without_the_primary_never_ends_below_its_last_commit_mark() {
+    usual().tell(async |cluster, client| {
+        let (lease, [primary, secondaries @ ..]) = append(cluster, &client, "ab").await;
+        let images = secondaries.each_ref().map(|server| server.images());
+        append(cluster, &client, "c").await;
+        let network = cluster.world.network();
+        cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &primary.machine));
+        secondaries.iter().for_each(|server| server.stop(Stop::PowerCut));
+        until_sealed(cluster, &lease).await;
+        primary.stop(Stop::PowerCut);
+        network.heal();
+        for (server, images) in secondaries.iter().zip(&images) {
+            server.restore(images);
+            server.restart();
+        }
+        sleep(90 * SECOND).await;
+        assert!(read(&client).await.1.is_some());
+        primary.restart();
+        expect_a_healthy_file(&client, "abc").await;
     });
 }

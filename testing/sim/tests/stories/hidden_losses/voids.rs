@@ -13,7 +13,7 @@ use crate::hidden_losses::story::*;
 /// seal has the same length and the same count of records, and other bytes.
 #[test]
 fn a_second_seal_with_other_voids_is_served_alike_by_every_holder() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "a").await;
         let (chunk, network) = (lease.id.handle(lease.first), cluster.world.network());
         stop_reports(cluster, &replicas[0]);
@@ -124,7 +124,7 @@ fn a_disk_that_returns_with_a_frame_that_was_given_up_on_leaves_the_replicas_ali
     let cases = [0, 100, 200, 300, 400, 600, 1000, 60_000]
         .map(|delay_ms| [None, Some(0), Some(1), Some(3)].map(|it| (delay_ms, it)));
     for (delay_ms, also_rotten) in cases.into_iter().flatten() {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let (chunk, replicas) = append_unreported(cluster, &client).await;
             let images = replicas[0].images();
             while_down(&replicas, || {
@@ -157,7 +157,7 @@ fn a_disk_that_returns_with_a_frame_that_was_given_up_on_leaves_the_replicas_ali
 fn a_chunk_with_several_voids_is_copied_though_a_disk_returns_with_their_frames() {
     const LETTERS: &str = "abcdefghijklmnopqrst";
     for seed in 0..20 {
-        Story::on(Settings::plain(16 * FRAME_BYTES as u32 + 100)).seed(seed).damaging_disks().tell(
+        Story::on(Settings::plain(16 * FRAME_BYTES as u32 + 100)).seed(seed).damaging_disks().tell_twins(
             async move |cluster, client| {
                 let (lease, replicas) = append(cluster, &client, &LETTERS[..1]).await;
                 let (chunk, random, network) =

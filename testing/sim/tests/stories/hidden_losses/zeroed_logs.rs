@@ -176,7 +176,7 @@ async fn wipe_one_disk_and_zero_a_log(cluster: &Cluster, client: &Client) {
 #[test]
 #[should_panic(expected = "and no other disk can give it")] // Known bug H63
 fn a_zeroed_log_beside_a_wiped_disk_needs_no_operator() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         wipe_one_disk_and_zero_a_log(cluster, &client).await;
         expect_a_healthy_file(&client, "abc").await;
     });
@@ -184,7 +184,7 @@ fn a_zeroed_log_beside_a_wiped_disk_needs_no_operator() {
 
 #[test]
 fn giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         wipe_one_disk_and_zero_a_log(cluster, &client).await;
         give_up_as_the_alarm_says(&client).await;
         expect_a_healthy_file(&client, "abc").await;

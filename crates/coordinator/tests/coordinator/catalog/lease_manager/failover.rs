@@ -142,12 +142,22 @@ fn a_lease_that_ran_out_before_it_was_fenced_is_not_skipped_until_its_replicas_h
     assert_eq!(leader.transcript(), ["fence 0", "skip"]);
 }
 
+const TRUSTING: Option<Duration> = Some(Duration::from_secs(15));
+
 #[test]
 fn a_lease_need_not_run_out_once_all_its_replicas_have_restarted() {
-    for (restarted, expected) in
-        [(&[0, 1, 2][..], &["skip"][..]), (&[0, 2], &[]), (&[0], &[]), (&[1, 2], &[])]
-    {
+    expect_after_restarts(TRUSTING, &["skip"]);
+}
+
+#[test]
+fn by_default_a_lease_must_run_out_though_all_its_replicas_seem_to_have_restarted() {
+    expect_after_restarts(None, &[]);
+}
+
+fn expect_after_restarts(third_disk_timeout: Option<Duration>, after_all: &[&str]) {
+    for (restarted, expected) in [(&[0, 1, 2][..], after_all), (&[0, 2], &[]), (&[0], &[]), (&[1, 2], &[])] {
         let (mut leader, _) = Leader::fencing(None);
+        leader.config.third_disk_timeout = third_disk_timeout;
         for &server in restarted {
             leader.commit(Command::Register(registration(server, 100 + server, &[server])));
         }
@@ -160,20 +170,35 @@ fn a_lease_need_not_run_out_once_all_its_replicas_have_restarted() {
 
 #[test]
 fn restarted_replicas_are_merged_and_one_that_restarts_meanwhile_is_asked_again() {
-    let (mut leader, lease) = Leader::fencing(None);
-    assert_eq!(leader.fenced(lease, 0, restarted(100)), NOTHING);
-    assert_eq!(leader.fenced(lease, 1, restarted(300)), NOTHING);
-    assert_eq!(leader.fenced(lease, 2, restarted(200)), ["merge"]);
-    leader.event(lease, Event::Merged(None));
-    leader.advance(250);
-    assert_eq!(leader.transcript(), ["merge"]);
+    for third_disk_timeout in [TRUSTING, None] {
+        let (mut leader, lease) = Leader::fencing(None);
+        leader.config.third_disk_timeout = third_disk_timeout;
+        assert_eq!(leader.fenced(lease, 0, restarted(100)), NOTHING);
+        assert_eq!(leader.fenced(lease, 1, restarted(300)), NOTHING);
+        let mut transcript = leader.fenced(lease, 2, restarted(200));
+        if third_disk_timeout.is_none() {
+            assert_eq!(transcript, NOTHING);
+            leader.advance(11_000);
+            assert_eq!(leader.transcript(), NOTHING);
+            leader.advance(250);
+            transcript = leader.transcript();
+        }
+        assert_eq!(transcript, ["merge"]);
+        leader.event(lease, Event::Merged(None));
+        if third_disk_timeout.is_none() {
+            assert_eq!(leader.transcript(), ["skip"]);
+            leader.commit(Command::Skip(lease));
+        }
+        leader.advance(250);
+        assert_eq!(leader.transcript(), ["merge"]);
 
-    leader.commit(Command::Register(registration(2, 102, &[2])));
-    leader.event(lease, Event::Merged(Some(chunks(0, 400))));
-    assert_eq!(leader.transcript(), ["fence 2"]);
-    assert_eq!(leader.fenced(lease, 2, restarted(500)), ["merge"]);
-    leader.event(lease, Event::Merged(Some(chunks(0, 600))));
-    assert_eq!(leader.transcript(), ["seal at 600"]);
+        leader.commit(Command::Register(registration(2, 102, &[2])));
+        leader.event(lease, Event::Merged(Some(chunks(0, 400))));
+        assert_eq!(leader.transcript(), ["fence 2"]);
+        assert_eq!(leader.fenced(lease, 2, restarted(500)), ["merge"]);
+        leader.event(lease, Event::Merged(Some(chunks(0, 600))));
+        assert_eq!(leader.transcript(), ["seal at 600"]);
+    }
 }
 
 #[test]

@@ -27,7 +27,7 @@ async fn lose_a_batch(cluster: &Cluster, client: &Client) -> (LateDisks, Appende
 #[test]
 fn a_batch_that_is_cut_off_and_put_back_is_read_once_whenever_it_is_retried() {
     for is_retried_first in [true, false] {
-        eager().tell(async move |cluster, client| {
+        eager().tell_twins(async move |cluster, client| {
             let (late, appender) = lose_a_batch(cluster, &client).await;
             let mut cursor = None;
             if is_retried_first {
@@ -49,7 +49,7 @@ fn a_batch_that_is_cut_off_and_put_back_is_read_once_whenever_it_is_retried() {
 
 #[test]
 fn a_batch_that_is_put_back_is_read_once_before_and_after_its_claimed_retry_is_stored() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let (late, appender) = lose_a_batch(cluster, &client).await;
         let claim = ClaimBatch {
             alias: None.into(),

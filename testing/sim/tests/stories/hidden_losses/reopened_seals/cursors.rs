@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn numbered_readers_get_what_was_put_back_once_and_at_the_end() {
     for (are_resent, before, after) in [(true, "abcdez", ""), (false, "abz", "cde")] {
-        eager().tell(async move |cluster, client| {
+        eager().tell_twins(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cde", are_resent).await;
             append(cluster, &client, "z").await;
             let mut follower = client.reader(PATH, ReadOptions { follow: true, ..numbered() }).await.unwrap();
@@ -20,7 +20,7 @@ fn numbered_readers_get_what_was_put_back_once_and_at_the_end() {
 
 #[test]
 fn a_reader_that_passed_a_short_seal_is_told_the_range_and_can_go_back_for_it() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let (late, _) = lose_acknowledged(cluster, &client, "cdefghi").await;
         append(cluster, &client, "z").await;
         let cursor = expect(&client, ReadOptions::default(), "abz").await;
@@ -49,7 +49,7 @@ fn a_reader_that_passed_a_short_seal_is_told_the_range_and_can_go_back_for_it() 
 
 #[test]
 fn a_follower_that_had_the_records_before_they_were_cut_gets_no_error_and_no_repeat() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let mut follower = client.reader(PATH, following()).await.unwrap();
         let (read, (late, _)) =
             tokio::join!(drain(&mut follower), lose_acknowledged(cluster, &client, "cdefg"));
@@ -66,7 +66,7 @@ fn a_follower_that_had_the_records_before_they_were_cut_gets_no_error_and_no_rep
 #[test]
 fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
     for goes_on in [false, true] {
-        eager().tell(async move |cluster, client| {
+        eager().tell_twins(async move |cluster, client| {
             let (late, appender) = lose_acknowledged(cluster, &client, "c").await;
             let later = if goes_on { "d" } else { "" };
             for letter in later.bytes() {
@@ -88,12 +88,13 @@ fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
 #[test]
 fn what_two_old_images_sealed_away_comes_back_with_a_third_server_that_was_down_for_long() {
     for (lost, is_proved) in [("c", false), ("cdefg", true)] {
-        eager().tell(async move |cluster, client| {
+        eager().tell_twins(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             let old = replicas.each_ref().map(|replica| replica.images());
             replicas.iter().for_each(|replica| stop_reports(cluster, replica));
             append(cluster, &client, lost).await;
             replicas[2].stop(Stop::PowerCut);
+            cluster.take_for_dead(&replicas[2]);
             while_down(&replicas[..2], || (0..2).for_each(|slot| replicas[slot].restore(&old[slot])));
             heal_and_lose_heartbeats(cluster);
             sleep(600 * SECOND).await;
@@ -113,7 +114,7 @@ fn what_two_old_images_sealed_away_comes_back_with_a_third_server_that_was_down_
 #[test]
 fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once() {
     for (are_resent, is_crowded) in [(true, false), (true, true), (false, false), (false, true)] {
-        eager().tell(async move |cluster, client| {
+        eager().tell_twins(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cdefg", are_resent).await;
             let dashes = if is_crowded { crowd(cluster, &client).await } else { String::new() };
             let mut follower = client.reader(PATH, following()).await.unwrap();

@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cdefg", true).await;
         let mut splits = Vec::new();
         for target_bytes in [1, 6000, u64::MAX] {
@@ -28,7 +28,7 @@ fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopene
 /// Whoever read up to that offset may never have seen the first copies.
 #[test]
 fn a_reader_from_a_bare_offset_drops_no_record_for_a_copy_that_was_put_back_before_it() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cd", true).await;
         let from = Start::Offset(client.splits(PATH, 1).await.unwrap()[1].from);
         late.mount().await;
@@ -44,7 +44,7 @@ fn a_catch_up_can_stop_and_resume_within_a_pack() {
     for (are_resent, before, after) in [(true, "abcdz", ""), (false, "abz", "cd")] {
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.client.pack_bytes = 256 << 10;
-        Story::on(settings).damaging_disks().tell(async move |cluster, client| {
+        Story::on(settings).damaging_disks().tell_twins(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cd", are_resent).await;
             append(cluster, &client, "z").await;
             let cursor = expect(&client, ReadOptions::default(), before).await;
@@ -64,7 +64,7 @@ fn a_catch_up_can_stop_and_resume_within_a_pack() {
 
 #[test]
 fn a_follower_that_waits_for_seals_gets_a_dead_writers_last_records_and_no_error() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cd", false).await;
         append(cluster, &client, "z").await;
         let options = ReadOptions { hold_back_for: Duration::MAX, ..following() };
@@ -77,7 +77,7 @@ fn a_follower_that_waits_for_seals_gets_a_dead_writers_last_records_and_no_error
 
 #[test]
 fn a_follower_in_offset_order_never_goes_back_unasked() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
         append(cluster, &client, "z").await;
         let mut follower =
@@ -91,7 +91,7 @@ fn a_follower_in_offset_order_never_goes_back_unasked() {
 /// The two ranges meet in the gap that follows the seal, and the first is read before the seal is reopened.
 #[test]
 fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", true).await;
         let middle = Offset(CHUNK_BYTES.into());
         expect(&client, ReadOptions { to: Some(client::Stop::Offset(middle)), ..Default::default() }, "ab")
@@ -104,7 +104,7 @@ fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
 /// The two ranges meet where "c", "d" and "e" will be put back, and the first is read before that.
 #[test]
 fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies_or_an_error() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cde", true).await;
         let (at_e, after_e) = (Offset(CHUNK_BYTES.into()), Offset(CHUNK_BYTES.into()) + FRAME_BYTES as u64);
         let to = Some(client::Stop::Offset(after_e));

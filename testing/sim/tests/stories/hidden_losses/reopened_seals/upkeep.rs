@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
         append(cluster, &client, "vwxyz").await;
         sleep(600 * SECOND).await;
@@ -18,7 +18,7 @@ fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
 
 #[test]
 fn retention_gives_readers_time_for_what_was_put_back() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
         let cursor = expect(&client, ReadOptions::default(), "ab").await;
         let retention = Some(Retention::new(Some(600 * SECOND), None));
@@ -55,7 +55,7 @@ async fn has_short_seal(client: &Client) -> bool {
 #[test]
 fn a_disk_that_returns_after_its_seal_was_trimmed_keeps_its_records_and_proof_raises_the_alarm() {
     for (lost, is_proved) in [("c", false), ("cd", true)] {
-        eager().tell(async move |cluster, client| {
+        eager().tell_twins(async move |cluster, client| {
             let (late, _) = lose_acknowledged(cluster, &client, lost).await;
             client.trim(PATH, &client::Stop::Offset(Offset(CHUNK_BYTES.into()))).await.unwrap();
             late.mount().await;
@@ -96,7 +96,7 @@ fn until_the_upgrade_is_finalized_a_late_disk_raises_the_alarm_and_cursors_keep_
 /// The late disk is the one holder of the longer chunk, so the lease is sealed again from the others (S13).
 #[test]
 fn a_late_disk_that_dies_before_it_is_copied_takes_only_its_own_frames_with_it() {
-    eager().tell(async |cluster, client| {
+    eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cdefg", false).await;
         let cursor = expect(&client, ReadOptions::default(), "ab").await;
         let (server, images) = &late.0[0];

@@ -30,7 +30,7 @@ fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets
         assert!(seed < 12, "too few of the power cuts left a primary ahead");
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.client.cursor_writers = 3;
-        Story::on(settings).seed(seed).damaging_disks().tell(async |cluster, client| {
+        Story::on(settings).seed(seed).damaging_disks().tell_twins(async |cluster, client| {
             client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
             let until = runtime::now() + 2 * SECOND;
             let patience = [SECOND / 2, 60 * SECOND].into_iter().cycle();

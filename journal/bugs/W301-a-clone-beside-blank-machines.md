@@ -1,0 +1,22 @@
+# W301: One clone and two blank machines sealed a lease that was still acknowledging
+
+## How it showed
+
+An independent test of the core cut a lease's servers off with their writer, and gave their addresses to two blank machines and a clone. `cat` exited 0 with 2 of 12 acknowledged records. With three clones, the file had two leases at once.
+
+## Cause
+
+A blank disk at a server's address counted as the old disk's destruction, and a seal from disks didn't wait for the lease to run out.
+
+## Fix
+
+The seal waits for the lease to run out, and for an operator to forget a replaced disk, unless the same boot of the same machine shows that the old process has stopped. [Waiting for every disk](../waiting-for-every-disk.md) has the options.
+Three clones now get no second lease. They still seal without the originals' last records, since nothing tells them from three reboots.
+
+## Test
+
+`one_clone_and_two_blank_machines_do_not_seal_a_running_lease_short`, `two_clones_and_a_blank_machine_do_not_seal_a_running_lease_short`, and the probe `three_clones`.
+
+## The cost
+
+Appends wait 11.25 s after all three of a lease's servers reboot. A disk that was replaced meanwhile needs one command. The second rule needs level 2.
