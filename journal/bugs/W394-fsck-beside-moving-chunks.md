@@ -7,6 +7,7 @@
 **Cause.** After a fault, `fsck` listed the file once more, checked the chunks that had moved, and believed that second check. A chunk could move again before it.
 
 **Fix.** A fault counts only once its chunk has been listed alike before and after the check. The rule is the same for pieces.
+An independent test of that fix found that a chunk can leave a server and come back between the listings. So a replica's holder that refuses is asked once more, just after a new listing. A piece that leaves and comes back can still be reported.
 
 **Cost.** A file with a chunk that has moved and is faulty is listed again for each such move.
 

@@ -18,13 +18,19 @@ const BUSY_DISK_TIMEOUT: Duration = Duration::from_secs(300);
 /// The server at fault, if it is any one, and what is wrong.
 pub type Fault = (Option<Addr>, String);
 
+pub struct Findings {
+    pub faults: Vec<Fault>,
+    /// A holder refused the check, as one does that has given its replica to another.
+    pub has_refusal: bool,
+}
+
 /// `may_be_prefix` is for a snapshot's chunk, which may have grown since the snapshot was taken.
-pub async fn check_chunk(client: &Client, chunk: &Location, may_be_prefix: bool) -> Vec<Fault> {
+pub async fn check_chunk(client: &Client, chunk: &Location, may_be_prefix: bool) -> Findings {
     if let Some(error) = &chunk.length_error {
         let problem = format!("it wasn't read, since its primary didn't say how much is committed: {error}");
-        return vec![(chunk.primary().cloned(), problem)];
+        return Findings { faults: vec![(chunk.primary().cloned(), problem)], has_refusal: false };
     }
-    let mut faults = check_replicas(client, chunk, may_be_prefix).await;
+    let Findings { mut faults, has_refusal } = check_replicas(client, chunk, may_be_prefix).await;
     if chunk.pieces.is_some() {
         faults.extend(check_pieces(client, chunk).await);
     } else if chunk.state == ChunkState::Unsealed {
@@ -32,7 +38,7 @@ pub async fn check_chunk(client: &Client, chunk: &Location, may_be_prefix: bool)
     } else if chunk.holders.len() < 3 {
         faults.push((None, format!("it has {} of its three replicas", chunk.holders.len())));
     }
-    faults
+    Findings { faults, has_refusal }
 }
 
 /// Asks again while the disk is busy with other checks, which may be this command's own.
@@ -53,7 +59,7 @@ async fn ask<R: Request>(
     }
 }
 
-async fn check_replicas(client: &Client, chunk: &Location, may_be_prefix: bool) -> Vec<Fault> {
+async fn check_replicas(client: &Client, chunk: &Location, may_be_prefix: bool) -> Findings {
     let request = |holder: &Holder| Check { disk: holder.disk, handle: chunk.handle };
     let replicas =
         join_all(chunk.replicas().iter().map(|it| ask(client, &it.addr, request(it), CHECK_TIMEOUT))).await;
@@ -69,7 +75,10 @@ async fn check_replicas(client: &Client, chunk: &Location, may_be_prefix: bool) 
         faults.push((None, "its replicas have different bytes".to_owned()));
     }
     faults.extend(replicas.iter().flatten().find_map(|replica| *replica.undecodable_pack).map(pack_fault));
-    faults
+    Findings {
+        faults,
+        has_refusal: replicas.iter().any(|it| matches!(it, Err(client::Error::Unavailable(_)))),
+    }
 }
 
 fn replica_fault(

@@ -71,6 +71,7 @@ impl Fsck {
             seal_timeout: SEAL_TIMEOUT,
             starts: BTreeMap::new(),
             held_chunks: BTreeSet::new(),
+            refusals: BTreeMap::new(),
         };
         let (files, chunk_size) = files_at(&client, &self.path).await?;
         for file in files {
@@ -145,6 +146,8 @@ struct Checker<'a> {
     starts: BTreeMap<FileId, ChunkIndex>,
     /// The chunks that have been checked for some snapshot.
     held_chunks: BTreeSet<Handle>,
+    /// How many checks of each chunk a holder has refused since its listing last changed.
+    refusals: BTreeMap<Handle, u32>,
 }
 
 impl Checker<'_> {
@@ -230,12 +233,17 @@ impl Checker<'_> {
     async fn check_chunks(&mut self, file: &FoundFile, chunks: Vec<Location>) -> Vec<CheckedChunk> {
         let (client, count) = (self.client, chunks.len());
         let checks = chunks.into_iter().map(|chunk| async move {
-            let faults = check_chunk(client, &chunk, file.snapshot.is_some()).await;
-            (chunk, faults)
+            let findings = check_chunk(client, &chunk, file.snapshot.is_some()).await;
+            (chunk, findings)
         });
         let (mut checks, mut checked) = (stream::iter(checks).buffered(self.jobs), Vec::new());
-        while let Some(chunk) = checks.next().await {
-            checked.push(chunk);
+        while let Some((chunk, findings)) = checks.next().await {
+            if findings.has_refusal {
+                *self.refusals.entry(chunk.handle).or_default() += 1;
+            } else {
+                self.refusals.remove(&chunk.handle);
+            }
+            checked.push((chunk, findings.faults));
             let (done, so_far) = (checked.len(), self.report.digest());
             self.progress.update(format!("{}: {done} of {count} chunks, after {so_far}", file.path));
         }
@@ -270,8 +278,13 @@ impl Checker<'_> {
         let mut changed = Vec::new();
         for now in chunks_now {
             match faulty.remove(&now.handle).filter(|(before, _)| is_same(before, &now)) {
+                // It may have left a holder and come back while the rest of the file was being checked.
+                Some(_) if self.refusals.get(&now.handle) == Some(&1) => changed.push(now),
                 Some(unchanged) => results.push(unchanged),
-                None => changed.push(now),
+                None => {
+                    self.refusals.remove(&now.handle);
+                    changed.push(now);
+                }
             }
         }
         let changed = self.check_chunks(file, changed).await;
