@@ -19,3 +19,8 @@ The gateway holds 8 MiB of a batch, and streams the rest. Shrinking the range in
 ## Cost
 
 The rest of such a batch is read twice, so that a newline, a trim or an undecodable pack is known before the status is sent. The gateway's `--timeout` limits a stall of that first pass, and not its length.
+
+## What an independent test of the fix found
+
+By HTTP/1.0, which nginx uses by default, a streamed batch got 505 each time, since it had no length by which to tell a broken reply. The first pass now counts the bytes, and every batch has a `Content-Length`.
+The cost is that the rest is also formatted twice. The test is `test_a_pools_large_batch_has_a_length_so_that_http_1_0_can_get_it`.

@@ -19,3 +19,9 @@ A small request can take as much of `--memory` as a large one. One whose copies 
 ## Test
 
 `testing/interop/test_otlp.py`.
+
+## What an independent test of the fix found
+
+The Latin-1 keys "größe" and "grüße" were mended alike, and one value was lost under a plain 200. The later key now gets a number, such as `~2`. The test is `test_keys_that_are_mended_alike_keep_their_values`.
+
+A `severityNumber` that was given by its name, as protobuf's JSON printers do, had its record rejected. The names are now understood. The test is `test_a_severity_number_may_be_given_by_its_name`.

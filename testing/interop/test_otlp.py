@@ -49,6 +49,22 @@ def test_no_string_in_protobuf_has_to_be_utf8(cluster, path):
     assert cluster.run("cat", path).decode().count("\ufffd") == 5
 
 
+@pytest.mark.parametrize("kind", [PROTOBUF, "application/json"])
+def test_keys_that_are_mended_alike_keep_their_values(cluster, path, kind):
+    pairs = [{"key": key, "value": {"int_value": number}} for number, key in enumerate(["a#", "a%", "a\ufffd~2"])]
+    message = ExportLogsServiceRequest(resource_logs=[{"scope_logs": [{"log_records": [{"attributes": pairs}]}]}])
+    body = message.SerializeToString() if kind == PROTOBUF else MessageToJson(message).encode()
+    assert post(cluster, path, body.replace(b"a#", b"a\xf6").replace(b"a%", b"a\xfc"), kind)[0] == 200
+    assert stored(cluster, path)[0]["attributes"] == {"a\ufffd": 0, "a\ufffd~2": 1, "a\ufffd~2~3": 2}
+
+
+def test_a_severity_number_may_be_given_by_its_name(cluster, path):
+    logs = [{"severity_number": number} for number in range(1, 25)]
+    body = MessageToJson(ExportLogsServiceRequest(resource_logs=[{"scope_logs": [{"log_records": logs}]}]))
+    assert "SEVERITY_NUMBER_INFO" in body and post(cluster, path, body) == (200, {})
+    assert [log["severity_number"] for log in stored(cluster, path)] == list(range(1, 25))
+
+
 def nested(depth):
     return {"kvlistValue": {"values": [{"key": "k", "value": nested(depth - 1)}]}} if depth else {}
 

@@ -10,7 +10,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::{StatusCode, Version, header};
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use client::{Batch, BatchReceipt, ConsumeOptions, Error, Record};
 use futures::stream::BoxStream;
@@ -22,7 +22,7 @@ use serde_json::Value;
 use crate::Shared;
 use crate::failure::Failure;
 use crate::quota::Claim;
-use crate::read::{Format, check_can_show_failure};
+use crate::read::Format;
 use crate::request::{NoParameters, OwnSite, Parameters, Target};
 use crate::session::{Admitted, Session};
 
@@ -55,7 +55,6 @@ pub enum Action {
 pub async fn next_batch(
     State(shared): State<Arc<Shared>>,
     Target(path): Target,
-    version: Version,
     Admitted { session, deadline, request_claim }: Admitted,
     Parameters(options): Parameters<Options>,
 ) -> Result<Response, Failure> {
@@ -75,7 +74,7 @@ pub async fn next_batch(
     consumer.close().await;
     let Some(batch) = batch? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
 
-    let (warning, body) = match prepare(&shared, &session, &batch, options.format, version).await {
+    let (warning, body) = match prepare(&shared, &session, &batch, options.format).await {
         Ok(prepared) => prepared,
         Err(failure) => {
             batch.release().await;
@@ -87,7 +86,8 @@ pub async fn next_batch(
         ("tallyfs-receipt", batch.receipt().to_string()),
         ("tallyfs-first-number", batch.numbers().start.to_string()),
     ];
-    let length = body.rest.is_none().then_some([(header::CONTENT_LENGTH, body.first.len())]);
+    let length = [(header::CONTENT_LENGTH, body.first.len() + body.rest_bytes)];
+    let mut unsent_bytes = body.rest_bytes;
     let warning = warning.map(|error| [("tallyfs-warning", error.to_string())]);
     // The batch renews its claim while the rest is being sent.
     let held = (request_claim, read_claim, body.memory_claim, body.rest.is_some().then_some(batch));
@@ -98,6 +98,8 @@ pub async fn next_batch(
         }
         let mut piece = Vec::new();
         format.write(&record.map_err(io::Error::other)?, &mut piece);
+        let too_long = || io::Error::other("the batch is longer than at its first reading");
+        unsent_bytes = unsent_bytes.checked_sub(piece.len()).ok_or_else(too_long)?;
         Ok(piece)
     });
     let pieces = stream::iter([Ok(body.first)]).chain(rest).inspect(move |_| {
@@ -110,32 +112,42 @@ struct BatchBody {
     first: Vec<u8>,
     memory_claim: Claim,
     rest: Option<BoxStream<'static, Result<Record, Error>>>,
+    rest_bytes: usize,
 }
 
-/// Also gives the first pack that was left out. The rest of a large batch is read twice, since whatever is wrong with it must
-/// be known before the status is sent.
+/// Also gives the first pack that was left out. The rest of a large batch is read twice, since its length and whatever is
+/// wrong with it must be known before the status is sent.
 async fn prepare(
     shared: &Shared,
     session: &Session,
     batch: &Batch,
     format: Option<Format>,
-    version: Version,
 ) -> Result<(Option<Error>, BatchBody), Failure> {
     let mut first = Vec::new();
     for record in &batch.records {
         check_fits(record, format)?;
         format.unwrap_or_default().write(record, &mut first);
     }
-    let mut body =
-        BatchBody { memory_claim: shared.memory.claim(session.owner, first.len())?, first, rest: None };
+    let mut body = BatchBody {
+        memory_claim: shared.memory.claim(session.owner, first.len())?,
+        first,
+        rest: None,
+        rest_bytes: 0,
+    };
     let mut warning = batch.skipped.first().cloned();
     if let Some(rest) = &batch.rest {
-        check_can_show_failure(version)?;
+        let mut piece = Vec::new();
         let mut records = rest.read().await?.boxed();
         while let Some(record) = records.next().await {
             match record {
                 Err(skipped @ Error::Undecodable { .. }) => _ = warning.get_or_insert(skipped),
-                record => check_fits(&record?, format)?,
+                record => {
+                    let record = record?;
+                    check_fits(&record, format)?;
+                    piece.clear();
+                    format.unwrap_or_default().write(&record, &mut piece);
+                    body.rest_bytes += piece.len();
+                }
             }
         }
         let is_sent =

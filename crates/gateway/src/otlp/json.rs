@@ -7,11 +7,13 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Number, Value};
 
-use super::{Log, Scope, bounded, hex, malformed};
+use super::{Log, Scope, bounded, hex, malformed, map_of};
 use crate::failure::Failure;
 
 const KINDS_OF_VALUE: [&str; 7] =
     ["stringValue", "boolValue", "intValue", "doubleValue", "arrayValue", "kvlistValue", "bytesValue"];
+/// Each has four numbers, as in `INFO`, `INFO2`, `INFO3` and `INFO4`.
+const SEVERITIES: [&str; 6] = ["TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"];
 
 /// Whether `given` is this name. Protobuf's own JSON printers may spell it with underscores.
 pub fn is_name(given: &str, name: &str) -> bool {
@@ -38,7 +40,7 @@ pub fn log(encoded: &[u8]) -> Result<Log, Failure> {
         time: record.integer("timeUnixNano")?,
         observed_time: record.integer("observedTimeUnixNano")?,
         severity: record.take("severityText")?,
-        severity_number: record.integer("severityNumber")?,
+        severity_number: record.severity_number()?,
         body: record.take::<Object>("body")?.into_value()?,
         event_name: record.take("eventName")?,
         attributes: record.map("attributes")?,
@@ -72,6 +74,13 @@ fn replace_lone_surrogates(json: &[u8]) -> Cow<'_, [u8]> {
         at += 2;
     }
     mended
+}
+
+fn severity_named(name: &str) -> Option<u64> {
+    let name = name.strip_prefix("SEVERITY_NUMBER_")?;
+    let steps = SEVERITIES.into_iter().flat_map(|severity| ["", "2", "3", "4"].map(|step| (severity, step)));
+    let mut names = [("UNSPECIFIED", "")].into_iter().chain(steps);
+    names.position(|(severity, step)| name.strip_prefix(severity) == Some(step)).map(|number| number as u64)
 }
 
 #[derive(Default, Deserialize)]
@@ -120,10 +129,20 @@ impl Object {
         }
     }
 
+    /// OTLP asks for the number, but protobuf's own JSON printers write its name.
+    fn severity_number(&mut self) -> Result<u64, Failure> {
+        let number = match self.number("severityNumber") {
+            Value::Null => Some(0),
+            Value::String(name) => severity_named(&name),
+            number => number.as_u64(),
+        };
+        number.ok_or_else(|| malformed("severityNumber is neither a whole number nor the name of one"))
+    }
+
     /// A list of keys and values.
     fn map(&mut self, name: &str) -> Result<Map<String, Value>, Failure> {
         let entry = |mut pair: Self| Ok((pair.take("key")?, pair.take::<Self>("value")?.into_value()?));
-        self.take::<Vec<Self>>(name)?.into_iter().map(entry).collect()
+        self.take::<Vec<Self>>(name)?.into_iter().map(entry).collect::<Result<Vec<_>, _>>().map(map_of)
     }
 
     /// An `AnyValue`. One of an unknown kind is kept as it came.

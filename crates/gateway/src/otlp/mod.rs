@@ -147,6 +147,21 @@ fn rfc_3339<S: serde::Serializer>(nanoseconds: &u64, serializer: S) -> Result<S:
     serializer.collect_str(&humantime::format_rfc3339_nanos(UNIX_EPOCH + Duration::from_nanos(*nanoseconds)))
 }
 
+/// Keys that differed only in bytes that aren't UTF-8 are mended alike, so the later ones get a number.
+fn map_of(pairs: impl IntoIterator<Item = (String, Value)>) -> Map<String, Value> {
+    let mut map = Map::new();
+    let mut number = 1;
+    for (mut key, value) in pairs {
+        let length = key.len();
+        while key.contains(char::REPLACEMENT_CHARACTER) && map.contains_key(&key) {
+            number += 1;
+            key.replace_range(length.., &format!("~{number}"));
+        }
+        map.insert(key, value);
+    }
+    map
+}
+
 fn hex(id: &[u8]) -> String {
     id.iter().map(|byte| format!("{byte:02x}")).collect()
 }

@@ -7,7 +7,7 @@ use prost::encoding::{DecodeContext, WireType, check_wire_type, decode_key, skip
 use prost::{DecodeError, Message, Oneof};
 use serde_json::{Map, Value};
 
-use super::{Found, Log, Origin, Scope, bounded, hex, malformed};
+use super::{Found, Log, Origin, Scope, bounded, hex, malformed, map_of};
 use crate::failure::Failure;
 
 const RESOURCE_LOGS: u32 = 1;
@@ -205,7 +205,7 @@ fn take_field<'a>(message: &mut &'a [u8], wanted: u32) -> Result<Option<&'a [u8]
 }
 
 fn map(pairs: Vec<KeyValue>) -> Map<String, Value> {
-    pairs.into_iter().map(|pair| (text(&pair.key), value(pair.value))).collect()
+    map_of(pairs.into_iter().map(|pair| (text(&pair.key), value(pair.value))))
 }
 
 fn value(any: AnyValue) -> Value {
