@@ -21,3 +21,10 @@ One that reads everything and ignores some of it can't be told from one that did
 ## Test
 
 The tests of a command's reading in `testing/interop/test_consumers.py`.
+
+## What an independent test of the fix found
+
+Node.js's `fs.readFileSync(process.stdin.fd)` reads without blocking, and failed with EAGAIN while the last record was held back.
+A batch that fits in a pipe of 1 MiB is now all there before the command starts, and needs no process. The byte before its last record is a packet, at which a read ends, so a command that stops early still shows.
+A larger batch is fed as before, and such a reader still fails on it, as it does behind a shell's pipe. Nothing is committed then.
+The tests are `test_a_command_may_read_its_batch_without_blocking` and `test_no_read_of_a_batch_runs_on_into_its_last_record`.

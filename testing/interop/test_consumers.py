@@ -89,6 +89,21 @@ def test_a_command_may_read_its_batch_in_any_order(cluster, path):
     assert (done.returncode, len(done.stdout.splitlines()), shown(cluster, path)["place"]) == (0, 500, 500)
 
 
+def test_a_command_may_read_its_batch_without_blocking(cluster, path):
+    """Node.js does so in `fs.readFileSync(process.stdin.fd)`."""
+    fill(cluster, path, 100_000)
+    script = "import os; os.set_blocking(0, False); print(len(b''.join(iter(lambda: os.read(0, 65536), b'')).split()))"
+    assert consume(cluster, path, "--batch", "99998", "--", sys.executable, "-c", script).stdout.split() == ["99998", "2"]
+
+
+@pytest.mark.parametrize("count, length", [(2, 1), (2, 4095), (2, 4096), (300, 10_000)])
+def test_no_read_of_a_batch_runs_on_into_its_last_record(cluster, path, count, length):
+    cluster.run("append", path, input=(b"x" * length + b"\n") * count)
+    script = f"import os\nleft = {(count - 1) * (length + 1)}\nwhile left > 0: left -= len(os.read(0, 1 << 22))"
+    assert "only part of its input" in consume(cluster, path, "--", sys.executable, "-c", script).stderr
+    assert consume(cluster, path, "--", "dd", "bs=7").stdout == ("x" * length + "\n") * count
+
+
 def test_a_command_gets_all_of_its_batch_though_consume_is_killed(cluster, path):
     fill(cluster, path, 50_000)
     assert consume(cluster, path, "--batch", "50000", "--", "sh", "-c", "kill -9 $PPID; wc -l").stdout == "50000\n"
@@ -203,6 +218,19 @@ def test_a_pools_batch_that_outgrows_the_gateways_memory_is_streamed(cluster, pa
     batch = cluster.gateway.request("POST", f"/v1/consumers{path}?name=c&shared=true&batch=1500")
     assert (batch.status, batch.text == pages) == (200, True)
     assert cluster.gateway.request("POST", f"/v1/batches/{batch.getheader('tallyfs-receipt')}/commit").status == 204
+
+
+def test_a_pools_large_batch_has_a_length_so_that_http_1_0_can_get_it(cluster, path):
+    fill(cluster, path, 60_000)
+    pages = (b"x" * 30_000 + b"\n") * 500
+    cluster.run("append", path, "--compression", "zstd", input=pages)
+    cluster.run("consumer", "seek", "c", path, "--to-number", "60000", "--create")
+    eventually("the pages have numbers", lambda: shown(cluster, path)["lag_records"] == 500)
+    with cluster.gateway.socket() as peer, peer.makefile("rb") as reply:
+        peer.sendall(f"POST /v1/consumers{path}?name=c&shared=true&batch=500 HTTP/1.0\r\nContent-Length: 0\r\n\r\n".encode())
+        head, body = reply.read().split(b"\r\n\r\n", 1)
+    assert b"content-length: %d" % len(pages) in head.splitlines()
+    assert (head.split()[1], body == pages) == (b"200", True)
 
 
 def test_keys_count_towards_the_size_of_a_batch(cluster, path):

@@ -3,6 +3,7 @@
 import os
 import select
 import socket
+import subprocess
 import time
 
 import pytest
@@ -40,3 +41,35 @@ def test_a_follower_of_a_quiet_file_ends_when_its_reader_leaves(cluster, path, c
         assert os.read(ours, 5) == b"done\n"
         os.close(ours)
         assert tail.wait(TIMEOUT) == 0
+
+
+@pytest.mark.parametrize("has_cursor", [False, True])
+@pytest.mark.parametrize("command, count", [(["cat"], 20_000), (["tail", "-f"], 1)])
+def test_a_reset_of_a_network_connection_is_a_failure(cluster, path, tmp_path, command, count, has_cursor):
+    cluster.run("append", path, input=(b"x" * 999 + b"\n") * count)
+    argv = [BINARY, "--cluster", cluster.addrs, *command, path] + ["--cursor", tmp_path / "place"] * has_cursor
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as theirs,
+        running(argv, stdout=theirs, stderr=subprocess.PIPE) as printer,
+    ):
+        with listener.accept()[0] as ours:
+            assert ours.recv(1) == b"x"
+        assert printer.wait(TIMEOUT) == 1
+        assert b"can't write to stdout" in printer.stderr.read()
+
+
+def datagrams():
+    return [end.detach() for end in socket.socketpair(type=socket.SOCK_DGRAM)]
+
+
+@pytest.mark.parametrize("channel", [os.openpty, datagrams])
+def test_no_cursor_is_saved_where_unread_output_cant_be_counted(cluster, path, tmp_path, channel):
+    cluster.run("append", path, input=b"unread\n")
+    cat, place = [BINARY, "--cluster", cluster.addrs, "cat", path], tmp_path / "place"
+    ours, theirs = channel()
+    with open(ours, "rb"), open(theirs, "wb") as stdout:
+        refused = subprocess.run([*cat, "--cursor", place], stdout=stdout, stderr=subprocess.PIPE, timeout=TIMEOUT, check=False)
+        assert cluster.run("cat", path, "--cursor", place) == b"unread\n"
+        assert refused.returncode == 1 and b"a pipe or a file" in refused.stderr
+        subprocess.run([*cat, "--to-cursor", place], stdout=stdout, timeout=TIMEOUT, check=True)

@@ -1,19 +1,21 @@
 //! A batch of records as the stdin of `consume`'s command.
 //!
-//! It is a pipe, since what is left in one is exactly what the command hasn't read. The last record goes in only once all the
-//! others have been taken, so a command that stops early leaves something there even if it reads into a large buffer.
+//! It is a pipe, since what is left in one is exactly what the command hasn't read. No read runs on into the last
+//! record from the others, so a command that stops early leaves something there even if it reads into a large buffer.
 //!
-//! A process of its own fills the pipe, so that the command gets the whole batch even if `consume` is killed meanwhile.
+//! A batch that fits is all in the pipe before the command starts, so even a read that may not block succeeds. A larger one is fed
+//! by a process of its own, so that the command gets the whole batch even if `consume` is killed meanwhile.
 
 use std::fs::File;
-use std::io::{self, BufWriter, PipeReader, Read, Seek, Write};
+use std::io::{self, BufWriter, PipeReader, PipeWriter, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitCode, Stdio};
 use std::time::Duration;
 
 use client::Record;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, memfd_create};
+use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, splice};
 
 use crate::records::Format;
 use crate::stdout::Stdout;
@@ -22,10 +24,12 @@ use crate::stdout::Stdout;
 const FEEDER: &str = "tallyfs-batch-input";
 const POLL_INTERVAL_MIN: Duration = Duration::from_micros(100);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(5);
+/// The most that Linux gives an unprivileged process by default.
+const PIPE_BYTES: usize = 1 << 20;
 
 pub struct BatchInput {
     pipe: PipeReader,
-    feeder: Child,
+    feeder: Option<Child>,
 }
 
 impl BatchInput {
@@ -37,14 +41,17 @@ impl BatchInput {
         others.iter().try_for_each(|record| format.write(record, false, &mut json_line, &mut file))?;
         let last_starts_at = file.stream_position()?;
         format.write(last, false, &mut json_line, &mut file)?;
-        file.flush()?;
+        let mut file = file.into_inner()?;
+        if let Ok(pipe) = filled_pipe(&file, last_starts_at) {
+            return Ok(Self { pipe, feeder: None });
+        }
         file.rewind()?;
         let (pipe, writer) = io::pipe()?;
         let mut feeder = Command::new("/proc/self/exe");
         feeder.arg0(FEEDER).arg(last_starts_at.to_string()).process_group(0);
-        feeder.stdin(file.into_inner()?).stdout(writer).stderr(Stdio::null());
+        feeder.stdin(file).stdout(writer).stderr(Stdio::null());
         ignore_termination(&mut feeder);
-        Ok(Self { pipe, feeder: feeder.spawn()? })
+        Ok(Self { pipe, feeder: Some(feeder.spawn()?) })
     }
 
     pub fn stdin(&self) -> io::Result<PipeReader> {
@@ -54,15 +61,45 @@ impl BatchInput {
     /// To be asked once the command has ended.
     pub fn was_read_whole(mut self) -> io::Result<bool> {
         let unread_bytes = io::copy(&mut (&self.pipe).take(1), &mut io::sink())?;
-        Ok(unread_bytes == 0 && self.feeder.wait()?.success())
+        Ok(unread_bytes == 0
+            && self.feeder.as_mut().map(Child::wait).transpose()?.is_none_or(|it| it.success()))
     }
 }
 
 impl Drop for BatchInput {
     fn drop(&mut self) {
-        _ = self.feeder.kill();
-        _ = self.feeder.wait();
+        if let Some(feeder) = &mut self.feeder {
+            _ = feeder.kill();
+            _ = feeder.wait();
+        }
     }
+}
+
+/// A pipe that holds all of `batch` and has no writer. It fails if the batch doesn't fit.
+fn filled_pipe(mut batch: &File, last_starts_at: u64) -> io::Result<PipeReader> {
+    let (pipe, mut writer) = io::pipe()?;
+    fcntl_setpipe_size(&writer, PIPE_BYTES)?;
+    batch.rewind()?;
+    if last_starts_at > 0 {
+        splice_exactly(batch, &writer, last_starts_at - 1)?;
+        // A read ends with a packet (pipe(2)), and can't cut one of a single byte short. Nothing is merged into spliced pages.
+        let mut packet = [0];
+        batch.read_exact(&mut packet)?;
+        fcntl_setfl(&writer, OFlags::DIRECT | OFlags::NONBLOCK)?;
+        writer.write_all(&packet)?;
+    }
+    splice_exactly(batch, &writer, batch.metadata()?.len() - last_starts_at)?;
+    Ok(pipe)
+}
+
+fn splice_exactly(file: &File, pipe: &PipeWriter, mut bytes: u64) -> io::Result<()> {
+    while bytes > 0 {
+        match splice(file, None, pipe, None, bytes as usize, SpliceFlags::NONBLOCK)? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            moved => bytes -= moved as u64,
+        }
+    }
+    Ok(())
 }
 
 /// A service manager sends SIGTERM to every process, and the command may go on to finish its batch.

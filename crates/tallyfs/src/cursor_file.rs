@@ -19,21 +19,30 @@ pub struct CursorFile {
 }
 
 impl CursorFile {
-    /// A file that holds anything but a cursor is an error, so it is never overwritten.
     pub fn open(path: &Path) -> Result<Self> {
+        let saved = Self::load(path)?;
+        let stdout = Stdout::new()?;
+        anyhow::ensure!(
+            stdout.can_count_unread(),
+            "--cursor can't tell what has been read from a terminal or a datagram socket, so it could skip records; \
+             send the output to a pipe or a file. To watch it, add `| cat`"
+        );
+        Ok(Self { path: std::path::absolute(path)?, stdout, checkpoints: VecDeque::new(), saved })
+    }
+
+    /// A file that holds anything but a cursor is an error, so it is never overwritten.
+    fn load(path: &Path) -> Result<Option<Cursor>> {
         let load = || match std::fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Ok(text) if text.trim().is_empty() => anyhow::bail!("it is empty; remove it to start afresh"),
             text => anyhow::Ok(Some(text?.trim().parse()?)),
         };
-        let saved = load().with_context(|| format!("can't resume from {}", path.display()))?;
-        let stdout = Stdout::new()?;
-        Ok(Self { path: std::path::absolute(path)?, stdout, checkpoints: VecDeque::new(), saved })
+        load().with_context(|| format!("can't resume from {}", path.display()))
     }
 
     /// The cursor in a file that must exist.
     pub fn read(path: &Path) -> Result<Cursor> {
-        Self::open(path)?.saved.with_context(|| format!("there is no cursor file {}", path.display()))
+        Self::load(path)?.with_context(|| format!("there is no cursor file {}", path.display()))
     }
 
     pub fn saved(&self) -> Option<&Cursor> {

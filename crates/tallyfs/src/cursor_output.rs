@@ -7,7 +7,7 @@ use client::Reader;
 use futures::FutureExt;
 
 use crate::cursor_file::CursorFile;
-use crate::output::say;
+use crate::output::{Unwritable, say};
 use crate::records::{Format, Printer};
 use crate::signals;
 
@@ -34,6 +34,9 @@ pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: Curso
         let should_print = matches!(more, Ok(true)) && stop.peek().is_none();
         if has_lost_consumer || !(should_print || file.has_unsaved_checkpoints()) {
             let was_interrupted = more? && stop.peek().is_some();
+            if has_lost_consumer {
+                file.stdout.check_consumer_chose_to_leave().map_err(Unwritable)?;
+            }
             reader.check_nothing_skipped()?;
             return Ok(was_interrupted);
         }

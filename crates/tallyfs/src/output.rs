@@ -29,6 +29,7 @@ pub struct Unwritable(pub io::Error);
 pub fn is_closed(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|Unwritable(cause)| {
         matches!(cause.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
+            && !crate::stdout::is_network_socket()
     })
 }
 

@@ -99,7 +99,7 @@ impl Printer {
         tokio::select! {
             biased;
             printed = printing => printed,
-            () = stdout.until_consumer_is_lost() => Ok(()),
+            () = stdout.until_consumer_is_lost() => Ok(stdout.check_consumer_chose_to_leave().map_err(Unwritable)?),
         }
     }
 

@@ -1,10 +1,12 @@
 //! What the kernel can tell of the program that reads stdout.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::FileType;
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketType, sockopt};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -14,6 +16,11 @@ pub struct Stdout(FileType);
 impl Stdout {
     pub fn new() -> io::Result<Self> {
         Ok(Self(FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode)))
+    }
+
+    /// Whether [`Self::unread_bytes_max`] holds. A terminal and a datagram socket drop what is unread, and leave no sign of it.
+    pub fn can_count_unread(self) -> bool {
+        !io::stdout().is_terminal() && sockopt::socket_type(io::stdout()) != Ok(SocketType::DGRAM)
     }
 
     /// The most that has been written and may not have been read. Over a network, what the peer's kernel has counts as read.
@@ -43,6 +50,15 @@ impl Stdout {
         }
     }
 
+    /// To be asked once the consumer is lost. It clears the error by which [`Self::unread_bytes_max`] knows of dropped output.
+    pub fn check_consumer_chose_to_leave(self) -> io::Result<()> {
+        if is_network_socket() {
+            sockopt::socket_error(io::stdout())??;
+            return Err(Errno::PIPE.into());
+        }
+        Ok(())
+    }
+
     /// Makes what has been written survive a power cut, if it went to a file.
     pub fn sync(self) -> io::Result<()> {
         if self.0 == FileType::RegularFile {
@@ -50,6 +66,11 @@ impl Stdout {
         }
         Ok(())
     }
+}
+
+/// A local consumer that leaves has an exit status of its own to tell of a failure. Over a network only ours can.
+pub fn is_network_socket() -> bool {
+    sockopt::socket_domain(io::stdout()).is_ok_and(|family| family != AddressFamily::UNIX)
 }
 
 fn events() -> PollFlags {
