@@ -100,14 +100,16 @@ impl Catalog {
     /// Whether a disk may be listed for a new replica or piece of a chunk.
     ///
     /// The operator may have been told that a draining disk is empty, and other parts are discarded on the strength of those that
-    /// are listed. So it takes only what may be a last copy, or what a provisional seal needs, for which a drain already waits.
-    pub fn may_gain(&self, disk: DiskNumber, handle: Handle) -> bool {
+    /// are listed. So it takes only what makes a chunk readable, or what a provisional seal needs, for which a drain already waits.
+    fn may_gain(&self, disk: DiskNumber, handle: Handle) -> bool {
         let Some(row) = self.row_of(handle).filter(|_| self.is_draining(disk)) else { return true };
         if self.is_provisional(handle) {
             return !self.is_complete(handle, row) || self.own_disks(handle.lease).contains(&disk);
         }
         let pieces = self.pieces_of(handle).unwrap_or_default();
-        self.count_present(row.holders.iter()) == 0 && self.count_present(pieces.disks()) < DATA_PIECES
+        let is_heard = |disk: &DiskNumber| !self.down_since().contains_key(&self.disk(*disk).server);
+        self.count_present(row.holders.iter().filter(is_heard)) == 0
+            && self.count_present(pieces.disks().filter(is_heard)) < DATA_PIECES
     }
 
     pub(super) fn check_may_gain(&self, disk: DiskNumber, handle: Handle) -> Result<(), Refusal> {

@@ -110,12 +110,7 @@ impl Catalog {
         if row.holders.contains(receipt.disk) {
             return Ok(());
         }
-        // One replica may be listed anywhere if it is the only one that repair could copy, as after a restore (S19).
-        let is_silent = |disk| self.down_since().contains_key(&self.disk(disk).server);
-        let is_only_source = self.surviving_holders(&row).all(is_silent) && self.pieces_of(handle).is_none();
-        if !is_only_source {
-            self.check_may_gain(receipt.disk, handle)?;
-        }
+        self.check_may_gain(receipt.disk, handle)?;
         let mut holders: Vec<_> = self.surviving_holders(&row).collect();
         let is_on_same_server = |disk: &DiskNumber| self.disk(*disk).server == self.disk(receipt.disk).server;
         if holders.len() == 3 || holders.iter().any(is_on_same_server) {

@@ -63,23 +63,34 @@ pub async fn discard_loop(leader: Arc<Leader>) {
     }
 }
 
-/// How many of a disk's unlisted parts are of chunks that couldn't be read from the holders which audits have verified, or
-/// that a restored lease has yet to be sealed from (S19).
-pub fn count_needed_orphans(leader: &Leader, disk: DiskNumber, orphans: &[Item]) -> usize {
+/// The parts on a disk that the catalog doesn't list there, and that may be their chunks' last.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct NeededOrphans {
+    /// Those of chunks that couldn't be read from the holders which audits have verified.
+    pub recorded: usize,
+    /// Those that a restored lease has yet to be sealed from (S19).
+    pub strays: usize,
+}
+
+pub fn count_needed_orphans(leader: &Leader, disk: DiskNumber, orphans: &[Item]) -> NeededOrphans {
     let catalog = leader.read(Catalog::clone);
     let is_verified =
         |disk: &DiskNumber| leader.repair.audits.lock().is_verified(*disk, catalog.incarnation_of(*disk));
     let is_needed = |item: &&Item| {
-        let row = match classify(&catalog, disk, item) {
-            ReplicaState::Excess(row) => row,
-            ReplicaState::Undecided => return catalog.is_abandoned(item.handle.lease),
-            _ => return false,
-        };
+        let ReplicaState::Excess(row) = classify(&catalog, disk, item) else { return false };
         let pieces = catalog.pieces_of(item.handle).unwrap_or_default();
         !row.holders.iter().any(|disk| is_verified(&disk))
             && pieces.disks().filter(is_verified).count() < protocol::coding::DATA_PIECES
     };
-    orphans.iter().filter(is_needed).count()
+    let is_stray = |item: &&Item| {
+        catalog.is_abandoned(item.handle.lease)
+            && classify(&catalog, disk, item) == ReplicaState::Undecided
+            && (item.piece.is_some() || !catalog.own_disks(item.handle.lease).contains(&disk))
+    };
+    NeededOrphans {
+        recorded: orphans.iter().filter(is_needed).count(),
+        strays: orphans.iter().filter(is_stray).count(),
+    }
 }
 
 /// Has a disk discard those of these parts that can safely go. Returns whether that was all of them.

@@ -12,6 +12,7 @@ use protocol::messages::housekeeping::{
 use protocol::{FileId, Holder, Refusal, TokenId};
 
 use super::disk_status::Liveness;
+use super::gc::NeededOrphans;
 use super::replication_stats;
 use crate::catalog::{Catalog, Command, DiskNumber, Holdings, Housekeeping, Server, ServerNumber};
 use crate::servers::ServerRegistry;
@@ -78,8 +79,12 @@ async fn describe_unlisted_parts(leader: &Leader) -> BTreeMap<ServerNumber, Stri
                  forget` it only if it is destroyed",
                 catalog.disk(disk).id
             ),
-            None | Some(0) => return None,
-            Some(count) => format!(
+            None | Some(NeededOrphans { recorded: 0, strays: 0 }) => return None,
+            Some(NeededOrphans { recorded: 0, strays }) => format!(
+                "the seals of leases that were open when history was lost, since it has {strays} of their replicas or pieces; if \
+                 that lasts, `tallyfs status` says why"
+            ),
+            Some(NeededOrphans { recorded: count, .. }) => format!(
                 "repair to save {count} replicas or pieces that an audit found there, which may be their chunks' last; if \
                  that lasts, `tallyfs status` says why"
             ),

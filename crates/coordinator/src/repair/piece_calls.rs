@@ -31,6 +31,12 @@ pub async fn code(
             verify(leader, chunk, targets, spread_over, purpose_of(job))
                 .await
                 .map_err(|error| error.at(targets[0]))?;
+            // The catalog refuses this only from level 2, and not once the replicas have gone silent.
+            if !sources.replicas.is_empty()
+                && leader.read(|it| targets.iter().any(|disk| it.is_draining(*disk)))
+            {
+                return Err(Failure { target: None, reason: "a piece's disk is being drained".to_owned() });
+            }
             match commit(leader, PieceChange::Code { chunk, receipts }).await {
                 Err(_) if attempts.next().is_some() => {
                     runtime::cover("a piece went stale before it was committed")
@@ -177,12 +183,6 @@ pub async fn verify(
 }
 
 pub async fn commit(leader: &Arc<Leader>, change: PieceChange) -> Result<(), Refusal> {
-    // The catalog checks this itself only from level 2.
-    if let PieceChange::Code { chunk, receipts } = &change
-        && !leader.read(|catalog| receipts.iter().all(|it| catalog.may_gain(it.disk, chunk.handle)))
-    {
-        return Err(Refusal::Unavailable("a piece's disk is being drained".to_owned()));
-    }
     propose(leader, Housekeeping::ChangePieces(Added, vec![change])).await.map(drop)
 }
 
