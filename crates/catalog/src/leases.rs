@@ -265,7 +265,12 @@ impl Catalog {
         let grant = self.lease(id).filter(|grant| !grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let (from, limit, disks) = (grant.lease.unrecorded, grant.lease.limit, self.seal_disks(grant));
         let until = index_after(from, decision.chunks.len() as u32);
-        if decision.end < grant.commit || until > grant.lease.limit {
+        // A decision from before a trim of the lease has chunks that now lie before `from`.
+        let is_outdated = self.has(protocol::level::Feature::TrimsOfAbandonedLeases)
+            && self.is_abandoned(id)
+            && from < until
+            && decision.end <= self.chunk_size().start_of(ChunkIndex(until.0 - 1));
+        if decision.end < grant.commit || until > grant.lease.limit || is_outdated {
             return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", decision.end)));
         }
         let commit = decision.commit.max(grant.commit);
@@ -313,6 +318,18 @@ impl Catalog {
         self.kafka_writers.handle_dropped_lease(id.file);
         self.raise_version(id.file);
         self.remove_lease(id, self.leases[id].lease.limit, Vec::new());
+    }
+
+    /// Has a skipped lease sealed from chunk `from` on, since the chunks before that have been trimmed away.
+    pub(super) fn drop_start_of_lease(&mut self, id: LeaseId, from: ChunkIndex) {
+        let start = self.chunk_size().start_of(from);
+        let grant = self.grant_mut(id);
+        grant.lease.unrecorded = from;
+        grant.commit = grant.commit.max(start);
+        grant.open_chunk = ChunkDigest::default();
+        self.sizes.mark_stale(id.file);
+        self.kafka_writers.handle_dropped_lease(id.file);
+        self.raise_version(id.file);
     }
 
     /// Forgets a sealed lease whose chunks stop short of `until`. Unless it had ended already, this grants

@@ -16,7 +16,7 @@ pub(super) struct Sizes {
     /// A node that has no files has no entry.
     nodes: OrdMap<FileId, Size>,
     /// The bytes in the trash that were removed from each path, or from beneath it.
-    trash: OrdMap<PathHash, u64>,
+    trash: OrdMap<PathHash, Size>,
     /// The files whose chunks have changed since they were last counted.
     stale: Vec<FileId>,
 }
@@ -55,14 +55,19 @@ impl Sizes {
         }
     }
 
-    fn replace_in_trash(&mut self, path: &FilePath, before: u64, after: u64) {
+    fn replace_in_trash(&mut self, path: &FilePath, before: Size, after: Size) {
+        let [before, after] = [before, after].map(|Size { stored_bytes, held_bytes, .. }| Size {
+            stored_bytes,
+            held_bytes,
+            ..Size::default()
+        });
         if before == after {
             return;
         }
         let mut names = path.names();
         for prefix in std::iter::successors(Some(PathHash::default()), |it| Some(it.join(names.next()?))) {
-            let bytes = self.trash.remove(&prefix).unwrap_or(0).wrapping_add(after).wrapping_sub(before);
-            self.trash.extend((bytes > 0).then_some((prefix, bytes)));
+            let size = self.trash.remove(&prefix).unwrap_or_default().replacing(before, after);
+            self.trash.extend((size != Size::default()).then_some((prefix, size)));
         }
     }
 }
@@ -70,9 +75,11 @@ impl Sizes {
 impl Catalog {
     /// What the node at this path takes, and may take.
     pub(super) fn usage(&self, node: FileId, path: PathHash) -> Usage {
+        let (size, removed) = (self.sizes.of(node), self.sizes.trash.get(&path).copied().unwrap_or_default());
         Usage {
-            size: self.sizes.of(node),
-            trash_bytes: self.sizes.trash.get(&path).copied().unwrap_or(0),
+            // A purged file stays in the trash for as long as a snapshot holds any of it.
+            size: Size { held_bytes: size.held_bytes.saturating_add(removed.held_bytes), ..size },
+            trash_bytes: removed.stored_bytes,
             quota_bytes: self.byte_quota_on(node),
         }
     }
@@ -119,7 +126,7 @@ impl Catalog {
                     self.sizes.replace_in(id, before, after);
                 }
                 NodeLocation::Trash { path, .. } => {
-                    return self.sizes.replace_in_trash(path, before.charged_bytes(), after.charged_bytes());
+                    return self.sizes.replace_in_trash(path, before, after);
                 }
                 NodeLocation::Root => return,
             }

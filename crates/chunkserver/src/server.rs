@@ -120,7 +120,13 @@ impl Server {
             disks.iter().filter_map(|(_, report)| report.as_ref()).any(|it| it.health != DiskHealth::Failed);
         let (primary_replicas, secondary_replicas) = self.leases.count_replicas();
         ChunkserverStats {
-            health: if has_working_disk { self.heartbeat.health() } else { Err("every disk has failed") },
+            health: if self.disks.is_any_opening() {
+                Err("a disk is still opening")
+            } else if has_working_disk {
+                self.heartbeat.health()
+            } else {
+                Err("every disk has failed")
+            },
             appends: self.meter.lock().total.clone(),
             coding: *self.coding.stats.lock(),
             primary_replicas,
@@ -128,7 +134,7 @@ impl Server {
             primary_queue_bytes: self.append_credits.held_bytes(),
             secondary_queue_bytes: self.batch_credits.held_bytes(),
             disks,
-            stores: self.disks.iter().map(|store| (store.dir().to_owned(), store.stats())).collect(),
+            stores: self.disks.store_stats(),
         }
     }
 

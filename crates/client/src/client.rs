@@ -74,7 +74,21 @@ impl Client {
     /// [`Error::Unreachable`] if none answers within [`Config::connect_timeout`], and [`Error::Unauthenticated`] if
     /// the cluster rejects the client's credentials.
     pub async fn reach(&self) -> Result<(), Error> {
-        match self.call_within(&Stat { path: FilePath::root() }, self.config().connect_timeout).await {
+        let (root, timeout) = (Stat { path: FilePath::root() }, self.config().connect_timeout);
+        let mut has_answered = false;
+        // A leader holds a token's calls until it has checked its history, but any node tells its level at once.
+        let probing = async {
+            runtime::sleep(timeout / 2).await;
+            has_answered = self.call(&protocol::messages::upgrade::GetLevel).await.is_ok();
+            std::future::pending().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.call_within(&root, timeout) => answer,
+            never = probing => never,
+        };
+        match answer {
+            Err(Error::Unreachable(_)) if has_answered => Ok(()),
             Err(error @ (Error::Unreachable(_) | Error::Unauthenticated(_))) => Err(error),
             _ => Ok(()),
         }

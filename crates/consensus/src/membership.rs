@@ -47,6 +47,11 @@ impl Membership {
         self.voter_sets.iter().any(|voters| voters.contains(&id))
     }
 
+    /// Whether a member is only in the new set of voters. It then can't yet stand in for another that fails.
+    pub fn is_being_promoted(&self, id: RaftId) -> bool {
+        matches!(&self.voter_sets[..], [old, new] if new.contains(&id) && !old.contains(&id))
+    }
+
     pub fn id_at(&self, addr: &Addr) -> Option<RaftId> {
         self.members.iter().find(|(_, at)| *at == addr).map(|(id, _)| *id)
     }

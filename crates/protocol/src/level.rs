@@ -204,6 +204,18 @@ pub enum Feature {
     #[error("bringing back directories' rules")]
     UndeletedRules,
 
+    /// `fsck` names the files in the trash that lack a copy.
+    #[error("checking the trash")]
+    TrashChecks,
+
+    /// A file can be purged out of the directory that it was removed with.
+    #[error("purging part of a removed directory")]
+    PurgesInsideTheTrash,
+
+    /// A trim can take the first chunks of a lease that was open when history was lost (S19).
+    #[error("trimming part of a restored lease")]
+    TrimsOfAbandonedLeases,
+
     /// A disk records where its separate log's device is mounted.
     #[error("telling an unmounted log device from an empty one")]
     LogMounts,
@@ -267,6 +279,9 @@ impl Feature {
             | Self::KafkaTokens
             | Self::BinaryHeaderNames
             | Self::UndeletedRules
+            | Self::TrashChecks
+            | Self::PurgesInsideTheTrash
+            | Self::TrimsOfAbandonedLeases
             | Self::LogMounts
             | Self::TakenBackPieces
             | Self::GuardedTrims

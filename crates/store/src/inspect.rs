@@ -10,7 +10,7 @@ use runtime::disk::{self, Mode};
 use crate::identity::Identity;
 use crate::layout::{PIECES, QUARANTINE, ReplicaName, replica_at};
 use crate::log::Extent;
-use crate::recovery::{Indexes, read_contents};
+use crate::recovery::{Contents, Indexes, read_contents};
 use crate::span::{self, Place, Span};
 use crate::{OpenError, PieceInspection, inspect_piece, log_home, piece_at};
 
@@ -35,6 +35,8 @@ pub struct DiskInspection {
     pub logged_bytes: u64,
     /// Oldest first.
     pub quarantined: Vec<PathBuf>,
+    /// The replicas that lack bytes, or may, though every frame that is left may be sound. Each comes with the reason.
+    pub losses: Vec<(Handle, &'static str)>,
 }
 
 #[derive(Debug)]
@@ -118,10 +120,32 @@ pub async fn inspect_frames(
 
 /// Where each of a disk's replicas is, in order of handle. It reads none of them.
 pub async fn inspect_layout(dir: &Path) -> Result<Vec<ReplicaLayout>, InspectError> {
+    Ok(layouts_of(dir, &contents_of(dir).await?))
+}
+
+async fn contents_of(dir: &Path) -> Result<Contents, InspectError> {
     let home = log_home::find(dir).await?;
-    let contents = read_contents(dir, &home, Indexes::All)
+    read_contents(dir, &home, Indexes::All)
         .await
-        .map_err(|error| InspectError::Io { path: dir.to_owned(), error })?;
+        .map_err(|error| InspectError::Io { path: dir.to_owned(), error })
+}
+
+fn losses_of(contents: &Contents) -> Vec<(Handle, &'static str)> {
+    let mut losses = Vec::from_iter(contents.missing.iter().map(|handle| (*handle, "its file is gone")));
+    for replica in contents.replicas.all() {
+        if replica.hidden_end > 0 {
+            losses.push((
+                replica.name.handle,
+                "it may have frames in a part of the log that is erased or unreadable",
+            ));
+        } else if replica.gap.is_some() {
+            losses.push((replica.name.handle, "its file is shorter than it was"));
+        }
+    }
+    losses
+}
+
+fn layouts_of(dir: &Path, contents: &Contents) -> Vec<ReplicaLayout> {
     let segment_of =
         |extent: &Extent| contents.log.get(extent.segment).expect("it is live").path.to_path_buf();
     let layouts = contents.replicas.all().map(|replica| ReplicaLayout {
@@ -131,7 +155,7 @@ pub async fn inspect_layout(dir: &Path) -> Result<Vec<ReplicaLayout>, InspectErr
         extents: replica.extents().iter().map(|extent| (*extent, segment_of(extent))).collect(),
         spans: replica.spans(0..u32::MAX, false, &contents.log).into(),
     });
-    Ok(layouts.collect())
+    layouts.collect()
 }
 
 /// Like [`inspect_frames`], for a replica whose layout is known.
@@ -160,7 +184,8 @@ pub async fn inspect_replica(
 async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
     let (identity, _) = Identity::load(dir).await?.ok_or_else(|| InspectError::NotADisk(dir.to_owned()))?;
     let mut replicas = Vec::new();
-    for layout in inspect_layout(dir).await? {
+    let contents = contents_of(dir).await?;
+    for layout in layouts_of(dir, &contents) {
         replicas.push(inspect_replica(layout, |_, _, _| ()).await?);
     }
     let mut pieces = Vec::new();
@@ -170,7 +195,16 @@ async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
     let logged_bytes = replicas.iter().map(|replica| u64::from(replica.logged_bytes)).sum();
     let Identity { disk, cluster, log_position, .. } = identity;
     let quarantined = paths_in(&dir.join(QUARANTINE)).await?;
-    Ok(DiskInspection { disk, cluster, log_position, replicas, pieces, logged_bytes, quarantined })
+    Ok(DiskInspection {
+        disk,
+        cluster,
+        log_position,
+        replicas,
+        pieces,
+        logged_bytes,
+        quarantined,
+        losses: losses_of(&contents),
+    })
 }
 
 async fn paths_in(dir: &Path) -> Result<Vec<PathBuf>, InspectError> {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use protocol::coding::PieceName;
+use protocol::level::Feature;
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::width::MAX_WIDTH;
@@ -93,6 +94,7 @@ impl Catalog {
         self.trim_limit(file, keep, trimmer, now, 1).is_some_and(|limit| {
             self.oldest_droppable_chunk(file, keep, limit, now).is_some()
                 || self.droppable_skipped_lease(file, keep, now).is_some()
+                || self.droppable_start_of_lease(file, keep).is_some()
         })
     }
 
@@ -108,6 +110,8 @@ impl Catalog {
             Keep::From(offset) | Keep::InOrderFrom(_, offset) => {
                 self.chunk_size().start_of(grant.lease.limit) <= offset
             }
+            // Nobody knows how much such a lease went on to take, so only an offset can give it up.
+            Keep::Within(_) if self.is_trimmable_in_part(grant) => false,
             Keep::Within(retention) => {
                 let overlaps = self.later_overlaps(file, grant.lease.first);
                 let newer_from = overlaps.last().map_or(grant.lease.limit, |record| record.lease.chunks.end);
@@ -116,6 +120,22 @@ impl Catalog {
             }
         };
         (is_droppable && next.is_none_or(|row| row.index >= grant.lease.limit)).then_some(grant)
+    }
+
+    fn is_trimmable_in_part(&self, grant: &Grant) -> bool {
+        self.has(Feature::TrimsOfAbandonedLeases) && self.is_abandoned(grant.lease.id)
+    }
+
+    /// An abandoned lease at the front of the file, and the chunk in it that the trim reaches. The lost history may have
+    /// trimmed the chunks before that one, and the lease can't be sealed while it counts on them (S19).
+    fn droppable_start_of_lease(&self, file: FileId, keep: Keep) -> Option<(Lease, ChunkIndex)> {
+        let (Keep::From(offset) | Keep::InOrderFrom(_, offset)) = keep else { return None };
+        let lease = &self.leases_of(file).next().filter(|grant| self.is_trimmable_in_part(grant))?.lease;
+        let until = self.chunk_size().index_of(offset);
+        let is_first =
+            self.untrimmed_rows(file, ChunkIndex(0)).next().is_none_or(|row| row.index >= lease.limit);
+        let is_inside = lease.unrecorded < until && until < lease.limit;
+        (is_first && is_inside && !self.pins.cover(file, lease.unrecorded)).then(|| (lease.clone(), until))
     }
 
     fn oldest_droppable_chunk(
@@ -180,6 +200,12 @@ impl Catalog {
                     self.tally_trimmed_lease(id, limit);
                     self.drop_skipped_lease(id);
                     (limit, self.chunk_size().start_of(limit))
+                } else if let Some((lease, until)) = self.droppable_start_of_lease(file, keep) {
+                    self.note_gap_before(file, lease.unrecorded);
+                    self.note_loss(file);
+                    self.tally_trimmed_start(lease.id, until);
+                    self.drop_start_of_lease(lease.id, until);
+                    (until, self.chunk_size().start_of(until))
                 } else {
                     break;
                 };

@@ -18,13 +18,19 @@ impl Catalog {
         self.namespace.trash().range((PURGING, FileId(u64::MAX))..).copied()
     }
 
-    /// Those of them that were removed from `path` or from beneath it, in order of path, from just past `after`.
+    /// What can be brought back at `path` or beneath it, in order of path, from just past `after`. That includes what was at
+    /// `path` when a directory above it was removed.
     pub fn recoverable_within(
         &self,
         path: &FilePath,
         after: Option<&(FilePath, FileId)>,
     ) -> impl Iterator<Item = FileId> {
-        self.namespace.recoverable().within(path, after)
+        let mut at_path = Vec::from_iter(self.removed_from(path).map(|(_, id)| id));
+        at_path.retain(|id| after.is_none_or(|(last_path, last)| last_path == path && last < id));
+        at_path.sort_unstable();
+        let past_path = (path.clone(), FileId(u64::MAX));
+        let after = after.filter(|(last_path, _)| last_path != path).unwrap_or(&past_path);
+        at_path.into_iter().chain(self.namespace.recoverable().within(path, Some(after)))
     }
 
     /// The entry of the trash that a node is, or is under.
@@ -44,12 +50,15 @@ impl Catalog {
     /// Describes an entry of the trash for an operator, given the present uptime and time of day.
     pub fn trash_entry(&self, id: FileId, now: Uptime, time_of_day: SystemTime) -> Option<TrashEntry> {
         let node = self.node(id)?;
-        let NodeLocation::Trash { path, removed, expires } = &node.location else { return None };
+        let NodeLocation::Trash { removed, expires, .. } = &self.node(self.trash_entry_above(id)?)?.location
+        else {
+            return None;
+        };
         let key = TrashKey { expires: expires.0, node: id };
         let expires = time_of_day.checked_add(expires.since(now).unwrap_or_default())?;
         Some(TrashEntry {
             key,
-            path: path.clone(),
+            path: self.path_of(id).parse().ok()?,
             removed: *removed,
             expires,
             directory: node.file.is_none(),
@@ -58,10 +67,13 @@ impl Catalog {
 
     /// What was last removed from `path`, by itself or along with a directory above it.
     pub fn find_in_trash(&self, path: &FilePath) -> Option<FileId> {
-        let found = self.namespace.recoverable().at_or_above(path).filter_map(|(top, depth)| {
-            Some((self.expiry(top), top, self.resolve_from(top, path.names().skip(depth))?))
-        });
-        found.max().map(|(.., id)| id)
+        self.removed_from(path).max_by_key(|(top, _)| (self.expiry(*top), *top)).map(|(_, id)| id)
+    }
+
+    /// Each node that was removed from `path`, after the entry of the trash that it is, or is under.
+    fn removed_from(&self, path: &FilePath) -> impl Iterator<Item = (FileId, FileId)> {
+        let tops = self.namespace.recoverable().at_or_above(path);
+        tops.filter_map(|(top, depth)| Some((top, self.resolve_from(top, path.names().skip(depth))?)))
     }
 
     /// Like [`find_in_trash`](Self::find_in_trash), with the refusal for a path that isn't there.
@@ -70,10 +82,25 @@ impl Catalog {
         self.find_in_trash(path).ok_or_else(missing)
     }
 
-    /// Whether a node is an entry of the trash that was removed from `within` or beneath it.
+    /// Whether a node is in the trash, and was removed from `within` or beneath it.
     pub fn was_removed_within(&self, id: FileId, within: &FilePath) -> bool {
-        let location = self.node(id).map(|node| &node.location);
-        matches!(location, Some(NodeLocation::Trash { path, .. }) if path.is_within(within))
+        self.trash_entry_above(id).is_some()
+            && self.path_of(id).parse().is_ok_and(|path: FilePath| path.is_within(within))
+    }
+
+    /// The directory that a node was removed with, if that is still to expire at this time.
+    pub fn removed_with(&self, expires: Uptime, id: FileId) -> Option<FileId> {
+        self.trash_entry_above(id)
+            .filter(|top| *top != id && expires != PURGING && self.expiry(*top) == Some(expires))
+    }
+
+    /// The files that can be brought back at `path` or beneath it.
+    pub fn recoverable_files(&self, path: &FilePath) -> impl Iterator<Item = FileId> {
+        let mut unvisited = Vec::from_iter(self.recoverable_within(path, None));
+        let nodes = std::iter::from_fn(move || {
+            unvisited.pop().inspect(|id| unvisited.extend(self.children(*id, None)))
+        });
+        nodes.filter(|id| self.file(*id).is_some())
     }
 
     /// Whether a `Purge` would free anything.
@@ -121,6 +148,11 @@ impl Catalog {
         for entry @ (expires, id) in trash {
             if *expires != PURGING && self.namespace.trash().contains(entry) {
                 self.mark_for_purge(*id);
+            } else if let Some(top) =
+                self.removed_with(*expires, *id).filter(|_| self.has(Feature::PurgesInsideTheTrash))
+            {
+                self.mark_for_purge(*id);
+                self.changes.extend([*id, top].map(Change::File));
             }
         }
         let mut dropped = DroppedChunks::with_limit(chunks_max);

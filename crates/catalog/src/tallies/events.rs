@@ -105,6 +105,10 @@ impl Catalog {
         self.tell_tally(id.file, |tally, file, work| tally.trim_lease(id.version, limit, file, work));
     }
 
+    pub(crate) fn tally_trimmed_start(&mut self, id: LeaseId, until: ChunkIndex) {
+        self.tell_tally(id.file, |tally, file, work| tally.trim_start(id.version, until, file, work));
+    }
+
     pub(crate) fn tally_lost_entries(&mut self, file: FileId, entries: u32) {
         self.tell_tally(file, |tally, file, _| {
             tally.accept_loss(u64::from(entries) * NUMBERS_PER_LOST_ENTRY, file)

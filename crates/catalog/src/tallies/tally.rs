@@ -350,14 +350,28 @@ impl Tally {
 
     /// A skipped lease at the front of the file is being trimmed whole, up to its `limit` (S12).
     pub fn trim_lease(&mut self, lease: Version, limit: ChunkIndex, file: &impl FileView, work: &mut Work) {
-        if let Some(nth) = self.begin_first_lease(lease, file, work) {
-            if self.unsettled[nth].is_in_turn() {
-                self.leap(LeapCause::TrimmedLease, 1);
-                self.trimmed_below = self.next;
-            }
+        if let Some(nth) = self.leap_over_trim(lease, file, work) {
             self.unsettled.remove(nth);
         }
         self.trim_runs(limit, u64::MAX, file);
+    }
+
+    /// The same for only those of its chunks that are before `until` (S19).
+    pub fn trim_start(&mut self, lease: Version, until: ChunkIndex, file: &impl FileView, work: &mut Work) {
+        if let Some(nth) = self.leap_over_trim(lease, file, work) {
+            self.unsettled[nth].next = ChunkOrdinal::start_of(until);
+        }
+        self.trim_runs(until, u64::MAX, file);
+    }
+
+    /// Tells readers that the first lease is losing records that nobody has counted, and returns its position.
+    fn leap_over_trim(&mut self, lease: Version, file: &impl FileView, work: &mut Work) -> Option<usize> {
+        let nth = self.begin_first_lease(lease, file, work)?;
+        if self.unsettled[nth].is_in_turn() {
+            self.leap(LeapCause::TrimmedLease, 1);
+            self.trimmed_below = self.next;
+        }
+        Some(nth)
     }
 
     /// Ends the wait of the lease at the front of the file, however far behind the tally is. `None` if it has settled.

@@ -21,6 +21,8 @@ use crate::{Config, StartError, StartOptions};
 
 /// Once a disk has opened, the server waits for the next as long again as it has waited so far, and at least this.
 const OPEN_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+/// A disk that has been opening for this long counts as hung. Moving a full log may take minutes.
+const OPENING_TIME_MAX: Duration = Duration::from_secs(10 * 60);
 
 /// An attempt to open a disk. It is never abandoned for another, or a hung disk would gather threads.
 type OpenAttempt = Task<Result<Store, OpenError>>;
@@ -31,15 +33,34 @@ struct Disk {
     dir: PathBuf,
     driver: OnceLock<Arc<Driver>>,
     /// Why there is no driver yet.
-    open_failure: Mutex<String>,
+    open_failure: Mutex<Option<String>>,
+    began: runtime::Instant,
     /// The disk that has been mounted in this one's place.
     replacement: OnceLock<Box<Self>>,
 }
 
 impl Disk {
     fn new(dir: PathBuf) -> Self {
-        let open_failure = "it hasn't finished opening, and may be hung".to_owned().into();
-        Self { dir, driver: OnceLock::new(), open_failure, replacement: OnceLock::new() }
+        Self {
+            dir,
+            driver: OnceLock::new(),
+            open_failure: Mutex::default(),
+            began: runtime::now(),
+            replacement: OnceLock::new(),
+        }
+    }
+
+    fn is_opening(&self) -> bool {
+        self.store().is_none()
+            && self.open_failure.lock().is_none()
+            && self.began.elapsed() < OPENING_TIME_MAX
+    }
+
+    fn why_closed(&self) -> String {
+        self.open_failure
+            .lock()
+            .clone()
+            .unwrap_or_else(|| "it hasn't finished opening, and may be hung".to_owned())
     }
 
     fn with_replacements(&self) -> impl Iterator<Item = &Self> {
@@ -99,7 +120,7 @@ impl Disks {
                 }
                 Err(error) => {
                     tracing::error!(%error, "carrying on without this disk");
-                    *disks.0[nth].open_failure.lock() = error.to_string();
+                    *disks.0[nth].open_failure.lock() = Some(error.to_string());
                     broken = Some(error);
                 }
             }
@@ -134,13 +155,25 @@ impl Disks {
         self.0.iter().map(|disk| (disk.dir.clone(), disk.current().store().map(Store::report))).collect()
     }
 
+    /// Each store's figures, by the directory that the server was given.
+    pub fn store_stats(&self) -> Vec<(PathBuf, protocol::stats::StoreStats)> {
+        self.0.iter().filter_map(|disk| Some((disk.dir.clone(), disk.current().store()?.stats()))).collect()
+    }
+
+    /// Whether a disk that the server started with has yet to open, fail or hang.
+    pub fn is_any_opening(&self) -> bool {
+        self.0.iter().any(Disk::is_opening)
+    }
+
     pub fn failed(&self) -> Vec<FailedDisk> {
         let describe = |disk: &Disk| {
-            let cause = disk
-                .current()
-                .store()
-                .map_or_else(|| Some(disk.current().open_failure.lock().clone()), Store::failure)?;
-            Some(FailedDisk { dir: disk.dir.display().to_string(), cause })
+            let cause =
+                disk.current().store().map_or_else(|| Some(disk.current().why_closed()), Store::failure)?;
+            Some(FailedDisk {
+                dir: disk.dir.display().to_string(),
+                cause,
+                is_opening: disk.is_opening().into(),
+            })
         };
         self.0.iter().filter_map(describe).collect()
     }

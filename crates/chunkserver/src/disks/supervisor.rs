@@ -63,7 +63,7 @@ async fn bring_up(server: &Server, nth: usize, opening: Option<OpenAttempt>) -> 
             }
             Err(error) => {
                 tracing::error!(dir = %disk.dir.display(), %error, "leaving this disk out");
-                *disk.open_failure.lock() = error.to_string();
+                *disk.open_failure.lock() = Some(error.to_string());
             }
         }
     }
@@ -79,7 +79,7 @@ async fn retry_open(server: &Server, disk: &Disk, mut opening: Option<OpenAttemp
         if let Some(opening) = opening {
             match opening.await {
                 Ok(store) => return store,
-                Err(error) => *disk.open_failure.lock() = error.to_string(),
+                Err(error) => *disk.open_failure.lock() = Some(error.to_string()),
             }
         }
         runtime::sleep(REOPEN_INTERVAL).await;

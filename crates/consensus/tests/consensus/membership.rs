@@ -210,3 +210,24 @@ fn two_addresses_can_be_removed_at_once() {
         }
     });
 }
+
+#[test]
+fn a_member_is_not_reported_as_a_voter_until_its_promotion_is_committed() {
+    sim_runtime::run(1, |world| async move {
+        let mut cluster = Cluster::new(&world, 2).await;
+        let [_, slow] = cluster.roles().await;
+        let node = Node::new(&world, "new");
+        cluster.nodes.push(node.clone());
+        cluster.start(&node);
+        cluster.change_members(&AddMember { addr: node.addr.clone() }).await.unwrap();
+        slow.machine.disk().hang(Hang::Syncs);
+        for _ in 0..100 {
+            runtime::sleep(seconds(1) / 20).await;
+            assert_eq!(cluster.member(&node).await.unwrap().role, protocol::messages::members::Role::Learner);
+            let consensus = node.consensus().unwrap();
+            node.machine.run(async move { consensus.health() }).await.unwrap_err();
+        }
+        slow.machine.disk().end_hang();
+        cluster.converge().await;
+    });
+}

@@ -4,15 +4,16 @@
 //! seal waits for that search. What they found is only in memory: a new leader audits every disk again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use protocol::Handle;
 use protocol::coding::{CodedChunk, DATA_PIECES, PieceName};
 use protocol::inventory::Item;
 use protocol::messages::coding::LocatedPieces;
+use protocol::{ChunkIndex, Handle, Lease};
 use runtime::Instant;
 
-use crate::catalog::{Catalog, DiskNumber, DiskState};
+use crate::catalog::{Catalog, DiskNumber, DiskState, Grant};
 use crate::servers::ServerRegistry;
 
 /// With no more servers unsearched than this, one of every chunk's three holders has been.
@@ -74,6 +75,24 @@ impl Strays {
         let pieces = unjoined.into_iter().flat_map(|it| &it.pieces).copied().filter(|it| survives(it.1));
         let count = BTreeSet::from_iter(pieces.clone().map(|(piece, _)| piece.number)).len();
         pieces.filter(|_| count >= DATA_PIECES).collect()
+    }
+
+    /// The chunks at the start of an abandoned lease that once had records and are on no disk, as after a trim.
+    pub fn missing_start(&self, catalog: &Catalog, grant: &Grant) -> Option<Range<ChunkIndex>> {
+        let Lease { id, unrecorded, limit, .. } = grant.lease;
+        let is_searched =
+            |disk| self.searched.contains(disk) || catalog.disk(*disk).state == DiskState::Destroyed;
+        if !(catalog.is_abandoned(id) && self.is_over?.0 && grant.disks.iter().all(is_searched)) {
+            return None;
+        }
+        let handles = || id.handle(unrecorded)..id.handle(limit);
+        let firsts = [
+            self.found.range(handles()).next().map(|it| it.0),
+            self.coded.range(handles()).next().map(|it| it.0),
+        ];
+        let past_commit = ChunkIndex(grant.commit.0.div_ceil(catalog.chunk_size().bytes().into()) as u32);
+        let until = firsts.into_iter().flatten().map(|handle| handle.index).min().unwrap_or(past_commit);
+        (unrecorded < until).then_some(unrecorded..until)
     }
 
     pub fn note_coded(&mut self, chunk: CodedChunk) {

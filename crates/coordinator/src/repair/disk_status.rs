@@ -243,6 +243,11 @@ fn liveness(
     match mode {
         _ if may_be_finding_leader => Liveness::Unknown,
         Mode::Maintenance { until } if clocks.wall < until => Liveness::InGrace,
+        Mode::InService
+            if !has_failed && state.may_be_opening_a_disk(clocks.now, catalog.settings().repair_delay) =>
+        {
+            Liveness::InGrace
+        }
         _ if has_failed || catalog.disk(disk).state == DiskState::Absent => Liveness::Lost,
         _ if mode != Mode::Draining && !has_grace_ended => Liveness::InGrace,
         _ => Liveness::Lost,

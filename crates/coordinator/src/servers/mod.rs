@@ -414,6 +414,15 @@ impl ServerRegistry {
 }
 
 impl ServerState {
+    /// Whether its process began within `grace`, and has yet to report that each of its disks has opened or failed.
+    pub fn may_be_opening_a_disk(&self, now: Instant, grace: Duration) -> bool {
+        let is_unreported =
+            self.predecessor.is_some() && self.disks_last_up.is_empty() && self.failed_disks.is_empty();
+        self.is_up()
+            && now < self.known_since + grace
+            && (is_unreported || self.failed_disks.iter().any(|disk| *disk.is_opening))
+    }
+
     fn new(server: Arc<Server>, history: FailureHistory, now: Instant) -> Self {
         Self {
             machine: Machine(FxBuildHasher.hash_one(server.addr.host())),

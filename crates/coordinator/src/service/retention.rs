@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use protocol::level::Feature;
 use protocol::messages::changes::Once;
 use protocol::messages::housekeeping::{
     EmptyTrash, GetRetention, Keep, ListTrash, RetentionInfo, SetRetention, TrashPage, TrimTo, Undelete,
@@ -100,7 +101,19 @@ pub async fn empty_trash(
         return Err(Refusal::Invalid(format!("name at most {} entries at once", EmptyTrash::ENTRIES_MAX)));
     }
     let catalog = leader.read(Catalog::clone);
-    let named = entries.iter().filter(move |key| catalog.was_removed_within(key.node, &within));
+    let named = entries.iter().filter(|key| catalog.was_removed_within(key.node, &within));
     let trash: Vec<_> = named.map(|key| (Uptime(key.expires), key.node)).collect();
-    expiry::purge(&leader, &trash).await
+    let mut directories = trash.iter().filter_map(|(expires, id)| catalog.removed_with(*expires, *id));
+    let indivisible = directories
+        .next()
+        .filter(|_| !catalog.has(Feature::PurgesInsideTheTrash))
+        .map(|top| catalog.path_of(top));
+    drop(catalog);
+    expiry::purge(&leader, &trash).await?;
+    indivisible.map_or(Ok(()), |directory| {
+        Err(Refusal::Invalid(format!(
+            "{within} can still be brought back, since it was removed with {directory}; run `tallyfs trash empty {directory}`, \
+             or try again after `tallyfs upgrade finalize`"
+        )))
+    })
 }

@@ -106,7 +106,9 @@ impl Leader {
         let (mut alarms, now) = (Alarms::default(), runtime::now());
         let refusals = [self.check_history(), registry.can_place()].into_iter().filter_map(Result::err);
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
-        alarms.add_unreadable_frames(&self.repair.unreadable_frames.lock().list(catalog));
+        let mut frames = self.repair.unreadable_frames.lock().list(catalog);
+        alarms.add_missing_starts(catalog, &self.repair.strays.lock(), &mut frames);
+        alarms.add_unreadable_frames(&frames);
         alarms.add_seals_on_failed_disks(catalog, registry);
         alarms.add_search_for_strays(catalog, || self.repair.strays.lock().awaited_disks(catalog, registry));
         let awaited = super::awaited_disks::alarms(catalog, registry, self.config.trusts_restarts());

@@ -32,6 +32,7 @@ requests! {
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
     733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX, repeatable "it names the frame, and is refused unless a seal waits for it";
     734: Once<DrainDisk> => (), |_| Admin, once nonce;
+    738: CheckTrash => Vec<TrashFault>, |it| Path(Rights::ADMIN, &it.within), reads super::PATHS_BYTES;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -352,6 +353,21 @@ pub struct ListTrash {
 pub struct TrashPage {
     pub entries: Vec<TrashEntry>,
     pub more: bool,
+}
+
+/// Asks which files in the trash at `within` or beneath it have a chunk that the leader knows to lack a copy. It gives a page at most.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckTrash {
+    pub added: crate::level::Added<2>,
+    pub within: FilePath,
+}
+
+/// The first such chunk of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrashFault {
+    pub path: FilePath,
+    pub index: crate::ChunkIndex,
+    pub problem: String,
 }
 
 /// Names one removal of one file or directory. If that is brought back and removed again, it gets another key.

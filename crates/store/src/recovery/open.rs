@@ -50,7 +50,7 @@ pub struct Contents {
     pub has_rot: bool,
     lengths: Lengths,
     /// The replicas that have a recorded length, and no file.
-    missing: Vec<Handle>,
+    pub missing: Vec<Handle>,
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
     /// Copies of segments that a crash kept from taking their places.

@@ -335,3 +335,26 @@ fn a_disk_opens_though_its_log_device_can_take_no_new_file() {
         on(&machine, async |_| expect_whole(&open_separate().await, chunk(0)).await).await;
     });
 }
+
+#[test]
+fn inspecting_a_disk_names_the_replicas_whose_frames_an_erased_log_may_hide() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        write_and_cut_power(&machine, Some(SSD), 0).await;
+        on(&machine, async move |_| {
+            let losses = async || {
+                let Ok(Inspection::Disk(found)) = inspect(Path::new(DIR)).await else {
+                    panic!("it is a disk")
+                };
+                Vec::from_iter(found.losses.into_iter().map(|(handle, _)| handle))
+            };
+            assert_eq!(losses().await, []);
+            for (path, bytes) in ssd.files().into_iter().filter(|(path, _)| SegmentId::at(path).is_some()) {
+                set_length(&path, 0).await;
+                set_length(&path, bytes.try_into().unwrap()).await;
+            }
+            assert_eq!(losses().await, [chunk(0).handle]);
+        })
+        .await;
+    });
+}

@@ -74,6 +74,9 @@ impl Inspect {
         ensure!(faulty == 0, "{faulty} of {} replicas have a torn or damaged frame", replicas.len());
         let faulty = pieces.iter().filter(|piece| piece.fault.is_some()).count();
         ensure!(faulty == 0, "{faulty} of {} pieces are damaged", pieces.len());
+        if let Inspection::Disk(DiskInspection { losses, .. }) = &inspection {
+            ensure!(losses.is_empty(), "{} replicas may have lost records", losses.len());
+        }
         Ok(())
     }
 }
@@ -89,6 +92,9 @@ fn print_disk(disk: &DiskInspection) -> Result<()> {
     ])?;
     show!("")?;
     print_replicas(&disk.replicas)?;
+    for (handle, reason) in &disk.losses {
+        show!("{handle}: {reason}")?;
+    }
     if disk.pieces.is_empty() {
         return Ok(());
     }
@@ -182,6 +188,7 @@ fn disk_to_json(disk: &DiskInspection) -> Value {
         "chunks": Value::from_iter(disk.replicas.iter().map(replica_to_json)),
         "pieces": Value::from_iter(disk.pieces.iter().map(piece_to_json)),
         "logged_bytes": disk.logged_bytes,
+        "losses": Value::from_iter(disk.losses.iter().map(|(handle, reason)| format!("{handle}: {reason}"))),
         "quarantined": Value::from_iter(disk.quarantined.iter().map(|path| path.to_string_lossy())),
     })
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use client::{Client, Config};
 use protocol::Addr;
 use protocol::messages::members::{
-    self, AddMember, Condition, ForgetMember, ListMembers, RemoveMember, Role,
+    self, AddMember, Condition, ForgetMember, GetMembersRevision, ListMembers, RemoveMember, Role,
 };
 use serde_json::json;
 
@@ -15,6 +15,7 @@ use crate::{Global, units};
 
 /// Long enough for an election.
 const TIMEOUT: Duration = Duration::from_secs(5);
+const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A newcomer may have gigabytes to copy.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(300);
@@ -59,7 +60,7 @@ impl Member {
         match self.action {
             Action::List => {
                 let has_token = global.cluster.login.credentials().is_some_and(|it| it.token.is_some());
-                let listed = client.call(&ListMembers).await.inspect_err(|error| {
+                let listed = find_members(&client).await.inspect_err(|error| {
                     if has_token && error.is_transient() {
                         say!("Only a leader can check a token. If there is none, give `--credentials operator.pem`, and no token.");
                     }
@@ -72,6 +73,8 @@ impl Member {
                 after_change(&format!("{addr} was added"), await_vote(&client, &addr, timeout).await)?;
             }
             Action::Remove { addr } => {
+                // Only the leader answers this, so the list is its own, and not that of a member which has been removed.
+                client.call(&GetMembersRevision).await?;
                 let listed = client.call(&ListMembers).await?;
                 if !listed.iter().any(|member| member.addr == addr) {
                     return Err(Exit::Failed
@@ -104,6 +107,18 @@ impl Member {
             }
         }
         Ok(())
+    }
+}
+
+/// The members, by the leader if one can be found. A list with no leader may be from a member that was removed long ago.
+async fn find_members(client: &Client) -> Result<Vec<members::Member>, client::Error> {
+    let listed = client.call(&ListMembers).await?;
+    let has_leader = listed.iter().any(|member| member.role == Role::Leader);
+    let search = runtime::timeout(LEADER_SEARCH_TIMEOUT, client.call(&GetMembersRevision));
+    if !has_leader && matches!(search.await, Ok(Ok(_))) {
+        client.call(&ListMembers).await
+    } else {
+        Ok(listed)
     }
 }
 

@@ -69,3 +69,19 @@ fn restarted_coordinators_wait_for_a_missing_one_until_it_is_forgotten() {
     await_member(&cluster, &missing, "unreachable", false);
     assert_serves(&cluster);
 }
+
+#[test]
+fn a_removed_coordinator_is_not_believed_about_who_the_members_are() {
+    let (mut cluster, addrs) = three_coordinators();
+    let change = |cluster: &Cluster, verb, nth: usize| {
+        cluster.tallyfs(&format!("member {verb} {}", addrs[nth])).run().ok()
+    };
+    // The first leaves while the third is out, and doesn't hear of its return.
+    for (verb, nth) in [("remove", 2), ("remove", 0), ("add", 2), ("remove", 1)] {
+        change(&cluster, verb, nth);
+    }
+    cluster.kill(1);
+    let listing = cluster.tallyfs("member list").run().ok();
+    assert!(listing.contains(&addrs[2]) && !listing.contains(&addrs[1]), "{listing}");
+    cluster.tallyfs(&format!("member remove {}", addrs[2])).run().fails(1, "too few coordinators");
+}

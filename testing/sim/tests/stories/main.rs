@@ -49,6 +49,7 @@ mod starved_coordinators;
 mod times;
 mod tokens;
 mod traps;
+mod true_reports;
 mod unreadable_frames;
 mod upgrades;
 mod witnesses;

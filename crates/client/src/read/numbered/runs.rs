@@ -72,11 +72,13 @@ impl Runs {
     }
 
     fn pass_gap(&self, number: RecordNumber, end: RecordNumber, tolerance: Tolerance) -> Result<Next, Error> {
+        // Leaps and withdrawn numbers can follow each other, and a reader that is told where to go on must clear them all.
+        let to = if number < self.numbers.trimmed_below { number } else { end };
         let leap = self.leaps.iter().find(|leap| number < leap.numbers.end);
         if let Some(&Leap { ref numbers, cause }) = leap.filter(|leap| leap.numbers.start <= number) {
             // The records that follow a reopening are checked one by one.
             let may_pass = tolerance.leaps || cause.is_harmless() || cause == LeapCause::Reopened;
-            let leapt = Error::Leapt { from: numbers.start, to: numbers.end, cause };
+            let leapt = Error::Leapt { from: numbers.start, to: to.max(numbers.end), cause };
             return may_pass.then_some(Next::SkipTo(numbers.end)).ok_or(leapt);
         }
         let end = leap.map_or(end, |leap| leap.numbers.start.min(end));
@@ -90,7 +92,7 @@ impl Runs {
         // The numbers were withdrawn, and a read may well end before the leap that follows them.
         let is_lost_history = leap.is_some_and(|leap| leap.cause == LeapCause::LostHistory);
         let cause = if is_lost_history { LeapCause::LostHistory } else { LeapCause::GivenUp };
-        tolerance.leaps.then_some(Next::SkipTo(end)).ok_or(Error::Leapt { from: number, to: end, cause })
+        tolerance.leaps.then_some(Next::SkipTo(end)).ok_or(Error::Leapt { from: number, to, cause })
     }
 }
 

@@ -6,6 +6,7 @@ use protocol::Refusal;
 use protocol::level::{Added, Feature};
 use protocol::messages::chunkserver_control::SetAside;
 use protocol::messages::housekeeping::GiveUp;
+use protocol::messages::upgrade::GetLevel;
 
 use crate::catalog::Command;
 use crate::recovery::unreadable_frames::{Expendable, Objection};
@@ -17,6 +18,15 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let judged =
         leader.read(|catalog| leader.repair.unreadable_frames.lock().judge_giving_up(catalog, &request));
     let Expendable { frame, disk: number, prefix } = judged.map_err(|it| refusal(&request, it))?;
+    // The loss has to be noted before the disk acts, and noting it renumbers records. So the server must be there first.
+    if !*frame.is_past_old_image {
+        chunkserver_calls::call(&leader, &frame.addr, number, &GetLevel).await.map_err(|error| {
+            Refusal::Unavailable(format!(
+                "nothing was given up, since {} doesn't answer: {error}",
+                frame.addr
+            ))
+        })?;
+    }
     let log_position = leader.read(|catalog| catalog.log_position());
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     // A commit mark can show that the frame was acknowledged, but nothing can show that it wasn't.
@@ -25,14 +35,20 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
         false => Command::NoteLoss(handle.lease.file),
     };
     leader.propose(note).await?;
+    let unfinished = |error: &dyn std::fmt::Display| {
+        tracing::warn!(%handle, server = %frame.addr, %error, "a loss has been noted, but its frame may not be given up");
+        Refusal::InDoubt
+    };
     if *frame.is_past_old_image {
-        return leader.propose(Command::TrustOldImages(Added, handle.lease)).await.map(drop);
+        return leader
+            .propose(Command::TrustOldImages(Added, handle.lease))
+            .await
+            .map(drop)
+            .map_err(|error| unfinished(&error));
     }
     let request = SetAside { log_position, disk, handle, after: prefix };
     let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request).await;
-    reply.map_err(|error| {
-        Refusal::Unavailable(format!("{} hasn't set its replica aside: {error}", frame.addr))
-    })
+    reply.map_err(|error| unfinished(&error))
 }
 
 fn refusal(GiveUp { handle, disk, .. }: &GiveUp, objection: Objection) -> Refusal {

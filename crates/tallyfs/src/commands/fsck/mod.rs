@@ -7,8 +7,11 @@ use anyhow::Result;
 use client::{ChunkState, Client, Location};
 use futures::{StreamExt, stream};
 use protocol::coding::piece_bytes;
+use protocol::level::{Added, Feature};
+use protocol::messages::housekeeping::{CheckTrash, TrashFault};
 use protocol::messages::namespace::ListFiles;
 use protocol::messages::snapshots::SnapshotInfo;
+use protocol::messages::upgrade::GetLevel;
 use protocol::{Addr, ChunkIndex, ChunkSize, FileId, FilePath, Handle, LeaseId};
 use serde::Serialize;
 use serde_json::json;
@@ -27,6 +30,7 @@ const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Read every replica and piece from its disk, and compare them with each other and with the coordinator
 ///
 /// It decodes coded chunks, unpacks every pack, and includes the chunks that only snapshots have.
+/// It doesn't read the files in the trash, but names those that the coordinator knows to lack a copy.
 /// Exits 0 if all is well, and 3 if not. The cluster repairs any damage that this finds.
 #[derive(clap::Args)]
 pub struct Fsck {
@@ -78,6 +82,7 @@ impl Fsck {
             checker.check_file(&file).await?;
         }
         checker.check_snapshots(&self.path, chunk_size).await?;
+        checker.check_trash(&self.path).await?;
         let Checker { report, progress, .. } = checker;
         drop(progress);
         let printed = report.print(global.json);
@@ -169,6 +174,32 @@ impl Checker<'_> {
                     .await?;
             }
         }
+        Ok(())
+    }
+
+    /// Asks the leader about the files in the trash, if the caller may see those.
+    async fn check_trash(&mut self, top: &FilePath) -> Result<()> {
+        if !self.client.call(&GetLevel).await?.has(Feature::TrashChecks) {
+            return Ok(());
+        }
+        let deadline = runtime::now() + self.seal_timeout;
+        let faults = loop {
+            match self.client.call(&CheckTrash { added: Added, within: top.clone() }).await {
+                Err(client::Error::Forbidden(_)) => return Ok(()),
+                // A removal ends the file's leases, and their seals take a moment.
+                Ok(faults) if !faults.is_empty() && runtime::now() < deadline => {
+                    runtime::sleep(SEAL_POLL_INTERVAL).await
+                }
+                faults => break faults?,
+            }
+        };
+        self.report.problems.extend(faults.into_iter().map(|TrashFault { path, index, problem }| Problem {
+            path,
+            snapshot: None,
+            index,
+            server: None,
+            problem: format!("the file is in the trash, and {problem}"),
+        }));
         Ok(())
     }
 

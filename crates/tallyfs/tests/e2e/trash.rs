@@ -1,0 +1,43 @@
+//! The trash counts as stored data in every command.
+
+use crate::harness::{Cluster, eventually};
+
+#[test]
+fn a_purge_reaches_a_file_that_was_removed_with_its_directory() {
+    let cluster = Cluster::small();
+    for name in ["a", "b", "kept"] {
+        cluster.tallyfs(&format!("append /users/{name}")).feed("one\n").ok();
+    }
+    cluster.tallyfs("rm -r /users").run().ok();
+    for (purge, path) in [("rm -f --purge", "/users/a"), ("trash empty", "/users/b")] {
+        cluster.tallyfs(&format!("{purge} {path} --yes")).run().ok();
+        cluster.tallyfs(&format!("undelete {path}")).run().fails(1, "isn't in the trash");
+    }
+    cluster.tallyfs("undelete /users").run().ok();
+    assert_eq!(cluster.tallyfs("cat /users/kept").run().ok(), "one\n");
+}
+
+#[test]
+fn fsck_names_a_file_in_the_trash_whose_chunks_are_out_of_reach() {
+    let mut cluster = Cluster::small();
+    cluster.tallyfs("append /logs/old").feed("one\n").ok();
+    cluster.tallyfs("rm -r /logs").run().ok();
+    eventually("the trash is whole", || (cluster.tallyfs("fsck").run().code == Some(0)).then_some(()));
+    cluster.kill_together(&[1, 2, 3]);
+    let checked =
+        eventually("fsck fails", || Some(cluster.tallyfs("fsck").run()).filter(|it| it.code == Some(3)));
+    assert!(String::from_utf8_lossy(&checked.stdout).contains("/logs/old"));
+}
+
+#[test]
+fn what_a_snapshot_keeps_of_a_purged_file_is_not_called_trash() {
+    let cluster = Cluster::small();
+    cluster.tallyfs("append /logs/old").feed("one\n").ok();
+    for command in ["snapshot create /logs nightly", "rm --purge --yes /logs/old"] {
+        cluster.tallyfs(command).run().ok();
+    }
+    eventually("the bytes are the snapshot's", || {
+        let usage = &cluster.tallyfs("du -s /logs --json").run().json()[0];
+        (usage["trash_bytes"] == 0 && usage["held_bytes"].as_u64().unwrap() > 0).then_some(())
+    });
+}

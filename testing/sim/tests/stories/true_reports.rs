@@ -1,0 +1,147 @@
+//! A command that fails has changed nothing, and what a node or an alarm reports is so.
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+
+use chunkserver::{Chunkserver, StartOptions};
+use client::{Error, ReadOptions, Start};
+use protocol::RecordNumber;
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{GetRepairInfo, Keep, Retention, Trim};
+use protocol::stats::{ChunkserverStats, StatsSource};
+use runtime::sleep;
+use sim_runtime::Hang;
+use tallyfs_sim::{Settings, Stop, Story};
+
+use crate::hidden_losses::story::*;
+use crate::rolled_back_coordinators::accept_loss;
+
+fn from_number(number: RecordNumber) -> ReadOptions {
+    ReadOptions { from: Start::Number(number), ..ReadOptions::default() }
+}
+
+#[test]
+fn a_restored_lease_whose_first_chunks_were_trimmed_keeps_the_rest() {
+    usual().tell(async |cluster, client| {
+        let (lease, _) = append(cluster, &client, "ab").await;
+        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        append(cluster, &client, "cdefghijklmn").await;
+        let start = cluster.chunk_size().start_of(lease.first + 2);
+        cluster.release(&cluster.files()[0], start);
+        client.trim(PATH, &client::Stop::Offset(start)).await.unwrap();
+        sleep(2 * SECOND).await;
+        cluster.restore_coordinators(&backup);
+        sleep(10 * SECOND).await;
+        accept_loss(&client).await;
+        append(cluster, &client, "opqrs").await;
+        sleep(30 * SECOND).await;
+
+        let alarms = client.call(&Status).await.unwrap().alarms.join("\n");
+        assert!(
+            alarms.contains(&format!("trim {PATH} --before {start}")) && !alarms.contains("corrupt"),
+            "{alarms}"
+        );
+        let keep = Keep::Within(Retention::new(Some(SECOND), None));
+        client.change(&Trim { path: PATH.parse().unwrap(), file: lease.id.file, keep }).await.unwrap();
+        assert_eq!(client.trim(PATH, &client::Stop::Seek(start)).await, Ok(start));
+        expect_a_healthy_file(&client, "ijklmnopqrs").await;
+        let first = client.numbers(PATH).await.unwrap().start;
+        assert_eq!(read_with(&client, from_number(first)).await, ("ijklmnopqrs".to_owned(), None));
+    });
+}
+
+#[test]
+fn giving_up_changes_nothing_if_the_server_has_just_stopped_and_later_names_a_number_that_reads() {
+    usual().tell(async |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abc").await;
+        sleep(3 * SECOND).await;
+        while_down(&replicas, || {
+            rot(&replicas[0], lease.id.handle(lease.first), 1);
+            replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
+        });
+        sleep(60 * SECOND).await;
+        let mut give_up = client.call(&GetRepairInfo).await.unwrap().unreadable_frames[0].give_up();
+        give_up.even_if_acknowledged = true;
+        let amended = || cluster.leaders_catalog().live_file(lease.id.file).unwrap().amended();
+        let (before, server) =
+            (amended(), cluster.servers.iter().find(|it| it.disk_named(give_up.disk).is_some()).unwrap());
+        server.stop(Stop::Crash);
+        client.change(&give_up).await.unwrap_err();
+        assert_eq!(amended(), before);
+
+        server.restart();
+        sleep(30 * SECOND).await;
+        client.change(&give_up).await.unwrap();
+        sleep(30 * SECOND).await;
+        let (_, Some(Error::Leapt { to, .. })) = read_with(&client, from_number(RecordNumber(0))).await
+        else {
+            panic!("the numbers don't leap");
+        };
+        assert_eq!(read_with(&client, from_number(to)).await, ("c".to_owned(), None));
+    });
+}
+
+#[test]
+fn a_leader_that_is_checking_its_history_is_not_called_unreachable() {
+    Story::on(Settings { secured: true, ..Settings::plain(CHUNK_BYTES) }).tell(async |cluster, _| {
+        cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+        while_down(&cluster.coordinators, || {});
+        sleep(3 * SECOND).await;
+        assert_eq!(cluster.client().reach().await, Ok(()));
+        cluster.servers.iter().for_each(|server| server.restart());
+    });
+}
+
+#[test]
+fn a_disk_that_is_still_opening_gets_its_grace_period() {
+    Story::on(Settings { disks_by_server: vec![2; 6], ..Settings::plain(CHUNK_BYTES) }).tell(
+        async |cluster, client| {
+            let (lease, [server, ..]) = append(cluster, &client, ALPHABET).await;
+            sleep(120 * SECOND).await;
+            let copies = async || client.call(&GetRepairInfo).await.unwrap().totals.copies;
+            let (before, disk) = (copies().await, &server.disk_named(lease.primary().disk).unwrap().1);
+            while_down(std::slice::from_ref(&server), || disk.hang(Hang::AllCalls));
+            sleep(cluster.settings.cluster.repair_delay / 2).await;
+            assert_eq!(copies().await, before);
+            disk.end_hang();
+        },
+    );
+}
+
+#[test]
+fn a_server_is_not_healthy_while_a_disk_opens_and_labels_a_replaced_disk_as_before() {
+    thread_local!(static SOURCE: RefCell<Option<StatsSource<ChunkserverStats>>> = const { RefCell::new(None) });
+    Story::on(Settings::plain(CHUNK_BYTES)).tell(async |cluster, _| {
+        let (machine, dirs) = (cluster.world.machine("extra"), ["/quick", "/slow"].map(PathBuf::from));
+        let [_, slow] = dirs.each_ref().map(|dir| machine.mount(dir));
+        let options = StartOptions {
+            credentials: None,
+            listen: "extra:7000".into(),
+            advertise: None,
+            rack: Some("rack0".to_owned()),
+            disks: dirs.to_vec(),
+            coordinators: cluster.coordinator_addrs(),
+            config: cluster.settings.chunkserver.clone(),
+        };
+        slow.hang(Hang::AllCalls);
+        let _running = machine.spawn(async {
+            let server = Chunkserver::start_monitored(options, |_, source| SOURCE.set(Some(source))).await;
+            server.unwrap().failed().await
+        });
+        let stats_later = async || {
+            sleep(30 * SECOND).await;
+            machine.run(async { SOURCE.with_borrow(|source| source.as_ref().unwrap()()) }).await
+        };
+        assert_eq!(stats_later().await.health, Err("a disk is still opening"));
+        slow.end_hang();
+        assert_eq!(stats_later().await.health, Ok(()));
+
+        slow.hang(Hang::AllCalls);
+        machine.unmount(Path::new("/slow"));
+        machine.mount("/slow");
+        sleep(90 * SECOND).await;
+        assert!(cluster.world.coverage()["a disk that failed to open comes back"] > 1);
+        assert_eq!(Vec::from_iter(stats_later().await.stores.into_iter().map(|(dir, _)| dir)), dirs);
+        machine.run(async { drop(SOURCE.take()) }).await;
+    });
+}
