@@ -1999,6 +1999,10 @@ It excuses a pool's dropped resend if a trim took the first copy and the pool wa
 **An independent check** read the change and ran both. The old tests were wrong, since they demanded that retention drop a provisional chunk, which is L204. The new ones are **as strict**.
 The first still demands the exact second, counted from the seal. The second still demands the same chunks, and its refusal can now come only from the rule on failed leases. Both also pass with L204's fix taken out, so they lean on nothing in it.
 
+## A purged file in a snapshot (W336)
+
+`neither_a_snapshot_nor_the_trash_hides_bytes_from_a_quota` demanded that such a file's bytes count as trash, which was the bug. It now demands the same amount as held, and none in any other column.
+
 ## A forgotten Kafka producer (L221)
 
 `a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again` makes a trim forget a producer, which level 2 refuses. It now runs at level 1, with the same steps and demands.

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
@@ -56,6 +57,17 @@ pub struct Server {
     pub listener: Since<2, Option<u64>>,
     /// Those of its earlier processes that have certainly stopped, and may still have unsealed leases.
     pub stopped: Since<2, Vec<Incarnation>>,
+    /// When its maintenance ends, by a clock that no step of the time of day can move.
+    pub maintenance_ends: Since<2, Option<crate::Uptime>>,
+}
+
+impl Server {
+    /// `None` unless it is under maintenance. One that began below level 2 goes by the time of day.
+    pub fn maintenance_left(&self, now: crate::Uptime, time_of_day: SystemTime) -> Option<Duration> {
+        let Mode::Maintenance { until } = self.mode else { return None };
+        let left = self.maintenance_ends.map_or(until.duration_since(time_of_day).ok(), |end| end.since(now));
+        left.filter(|left| !left.is_zero())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,6 +308,7 @@ impl Catalog {
         let mut stopped = before.as_ref().map(|before| before.stopped.clone()).unwrap_or_default();
         stopped.extend(before.as_ref().filter(|_| is_same_machine).map(|before| before.incarnation));
         stopped.retain(|process| *process != incarnation && self.lease_count_on(*process) > 0);
+        let maintenance_ends = before.map(|before| before.maintenance_ends).unwrap_or_default();
         self.put_server(
             number,
             Server {
@@ -307,6 +320,7 @@ impl Catalog {
                 mode,
                 listener: listener.into(),
                 stopped,
+                maintenance_ends,
             },
         );
         Ok(())

@@ -204,6 +204,10 @@ pub enum Feature {
     #[error("bringing back directories' rules")]
     UndeletedRules,
 
+    /// A server's maintenance is timed by the cluster's uptime.
+    #[error("timing maintenance by uptime")]
+    MaintenanceByUptime,
+
     /// `fsck` names the files in the trash that lack a copy.
     #[error("checking the trash")]
     TrashChecks,
@@ -279,6 +283,7 @@ impl Feature {
             | Self::KafkaTokens
             | Self::BinaryHeaderNames
             | Self::UndeletedRules
+            | Self::MaintenanceByUptime
             | Self::TrashChecks
             | Self::PurgesInsideTheTrash
             | Self::TrimsOfAbandonedLeases

@@ -28,6 +28,13 @@ impl Catalog {
         }
         let mut server = self.take_server(number).expect("it was just found");
         server.mode = mode;
+        *server.maintenance_ends = match mode {
+            Mode::Maintenance { until } if self.has(Feature::MaintenanceByUptime) => {
+                let length = until.duration_since(self.now()).unwrap_or_default();
+                Some(crate::Uptime(self.uptime().0.saturating_add(length)))
+            }
+            _ => None,
+        };
         self.put_server(number, server);
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use protocol::level::Feature;
 use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
 use protocol::{ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal};
 

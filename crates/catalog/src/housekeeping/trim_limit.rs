@@ -48,7 +48,7 @@ impl Catalog {
             if last_of_lease.is_none_or(|last| last.lease != row.lease) {
                 last_of_lease = self.last_row_below(file, barrier, |other| other.lease <= row.lease);
             }
-            // An exact offset comes from a preview or a cursor, which have allowed for resends, or from a seek, which insists.
+            // An exact offset comes from a preview or a cursor, which have allowed for resends, or from a user who chose it.
             let is_exact = matches!(keep, Keep::From(_));
             if is_exact || last_of_lease.is_none_or(|last| self.may_cut_after(file, row, last, trimmer, now))
             {

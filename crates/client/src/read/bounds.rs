@@ -101,9 +101,7 @@ impl Client {
         if matches!(before, Stop::Cursor(_)) && !window.is_zero() {
             offset = offset.min(self.call(&FindResendHorizon { file: source.file, offset, window }).await?);
         }
-        let is_bare =
-            matches!(before, Stop::Offset(_)) && self.shared.identity.level().has(Feature::GuardedTrims);
-        let keep = if is_bare { Keep::InOrderFrom(Added, offset) } else { Keep::From(offset) };
+        let keep = Keep::From(offset);
         Ok(Trim { path: path.parse()?, file: source.file, keep })
     }
 

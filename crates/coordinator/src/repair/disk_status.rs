@@ -242,7 +242,11 @@ fn liveness(
         state.last_heard.is_none() && silence < clocks.rediscovery_timeout && !has_grace_ended;
     match mode {
         _ if may_be_finding_leader => Liveness::Unknown,
-        Mode::Maintenance { until } if clocks.wall < until => Liveness::InGrace,
+        Mode::Maintenance { .. }
+            if state.server.maintenance_left(catalog.uptime(), clocks.wall).is_some() =>
+        {
+            Liveness::InGrace
+        }
         Mode::InService
             if !has_failed && state.may_be_opening_a_disk(clocks.now, catalog.settings().repair_delay) =>
         {

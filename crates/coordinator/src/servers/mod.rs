@@ -96,6 +96,7 @@ pub struct ServerState {
     /// Its process has said that it is stopping.
     pub leaving: bool,
     pub failed_disks: Vec<FailedDisk>,
+    is_opening_a_disk: bool,
     /// Named as the suspect of a failed lease, and not heard from since.
     pub suspected: bool,
     /// Its rack seems to have failed, and it has not been heard from since.
@@ -257,7 +258,11 @@ impl ServerRegistry {
                 left_out.clear();
                 let predecessor = earlier.as_ref().map(|state| state.server.incarnation);
                 let history = earlier.map(|state| state.history).unwrap_or_default();
-                ServerState { predecessor, ..ServerState::new(server, history, now) }
+                ServerState {
+                    predecessor,
+                    is_opening_a_disk: predecessor.is_some(),
+                    ..ServerState::new(server, history, now)
+                }
             }
         };
         for disk in state.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
@@ -297,6 +302,11 @@ impl ServerRegistry {
         };
         state.leaving = heartbeat.leaving;
         state.failed_disks.clone_from(&heartbeat.failed_disks);
+        // A disk that has just opened is reported before it is registered.
+        let registered =
+            state.server.disks.iter().filter(|disk| self.disk_entries.get(disk).is_some()).count();
+        state.is_opening_a_disk = heartbeat.failed_disks.iter().any(|disk| *disk.is_opening)
+            || (state.is_opening_a_disk && registered < heartbeat.disks.len());
         for disk in &state.server.disks {
             if let Some(entry) = self.disk_entries.get_mut(disk) {
                 let report = heartbeat.disks.iter().find(|report| report.disk == entry.id);
@@ -414,13 +424,9 @@ impl ServerRegistry {
 }
 
 impl ServerState {
-    /// Whether its process began within `grace`, and has yet to report that each of its disks has opened or failed.
+    /// Whether its process began within `grace`, and has a disk that has yet to be registered or to fail.
     pub fn may_be_opening_a_disk(&self, now: Instant, grace: Duration) -> bool {
-        let is_unreported =
-            self.predecessor.is_some() && self.disks_last_up.is_empty() && self.failed_disks.is_empty();
-        self.is_up()
-            && now < self.known_since + grace
-            && (is_unreported || self.failed_disks.iter().any(|disk| *disk.is_opening))
+        self.is_opening_a_disk && !self.missing && now < self.known_since + grace
     }
 
     fn new(server: Arc<Server>, history: FailureHistory, now: Instant) -> Self {
@@ -437,6 +443,7 @@ impl ServerState {
             reach: Reach::default(),
             leaving: false,
             failed_disks: Vec::new(),
+            is_opening_a_disk: false,
             suspected: false,
             in_failed_rack: false,
             history,

@@ -50,7 +50,9 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
 async fn end_maintenance(leader: &Arc<Leader>) {
     let ending: Vec<_> = leader.read(|catalog| {
         let ending = catalog.servers().filter_map(|(_, server)| match server.mode {
-            Mode::Maintenance { until } if until <= runtime::wall_time() => {
+            Mode::Maintenance { until }
+                if server.maintenance_left(leader.clock.uptime(), runtime::wall_time()).is_none() =>
+            {
                 Some(Housekeeping::EndMaintenance { addr: server.addr.clone(), until })
             }
             _ => None,

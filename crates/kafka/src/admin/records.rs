@@ -8,8 +8,10 @@ use kafka_protocol::messages::delete_records_response::{
 };
 use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use protocol::RecordNumber;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
+use protocol::messages::housekeeping::Keep;
 use protocol::messages::numbers::{ListRuns, RUNS_PER_PAGE_MAX};
+use protocol::messages::upgrade::GetLevel;
 
 use crate::fetch::log_start;
 use crate::session::Session;
@@ -79,8 +81,11 @@ async fn trim(
         from = page.until;
     }
     if let Some(chunk) = lowest {
-        let trim =
-            client.prepare_trim(path.as_str(), &Stop::Offset(opened.chunk_size.start_of(chunk))).await?;
+        let offset = opened.chunk_size.start_of(chunk);
+        let mut trim = client.prepare_trim(path.as_str(), &Stop::Offset(offset)).await?;
+        if client.call(&GetLevel).await?.has(Feature::GuardedTrims) {
+            trim.keep = Keep::InOrderFrom(Added, offset);
+        }
         if trim.file != opened.file {
             return Err(Error::Replaced(path.clone()));
         }

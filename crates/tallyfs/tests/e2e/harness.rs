@@ -286,13 +286,14 @@ impl Drop for Cluster {
     }
 }
 
+pub fn get(addr: &str, path: &str) -> io::Result<String> {
+    let mut socket = TcpStream::connect(addr)?;
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    io::read_to_string(socket)
+}
+
 pub fn is_healthy(addr: &str) -> bool {
-    let ask = || {
-        let mut socket = TcpStream::connect(addr)?;
-        socket.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
-        io::read_to_string(socket)
-    };
-    ask().is_ok_and(|answer| answer.ends_with("\r\n\r\nok\n"))
+    get(addr, "/health").is_ok_and(|answer| answer.ends_with("\r\n\r\nok\n"))
 }
 
 /// For a test that fills chunks with repeated bytes, which have to take their full size.

@@ -344,6 +344,8 @@ fn a_rack_is_drained_and_then_a_disk_is_drained_and_swapped_beneath_its_running_
     fs::create_dir(&first).unwrap();
     eventually("the new disk is filled", || disk_in(&first).filter(|it| it["replicas"] != 0));
     assert_eq!((id_of(&pulled), disk_in(&pulled)), (Some(old), None));
+    let metrics = crate::harness::get(&addr, "/metrics").unwrap();
+    assert!(metrics.contains(first.to_str().unwrap()) && !metrics.contains("/../"), "{metrics}");
     cluster.run(&format!("server resume --rack {rack}"));
     cluster.await_repair("all is done", |it| it["done"] == true);
     cluster.run("status");

@@ -64,7 +64,7 @@ fn neither_a_snapshot_nor_the_trash_hides_bytes_from_a_quota() {
     log.remove("/team/file", false).unwrap();
     log.purge_all();
     let usage = log.usage("/team");
-    assert!(usage.size.charged_bytes() == 0 && usage.trash_bytes >= stored, "{usage:?}");
+    assert!(usage.size.stored_bytes + usage.trash_bytes == 0 && usage.size.held_bytes >= stored, "{usage:?}");
 
     log.remove_snapshot("/team", snapshot);
     log.purge_all();
