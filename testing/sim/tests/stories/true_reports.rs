@@ -144,6 +144,7 @@ fn a_server_is_not_healthy_while_a_disk_opens() {
 fn a_step_of_the_clock_neither_ends_a_maintenance_nor_lengthens_it() {
     for step_seconds in [3600, -3600] {
         Story::on(Settings::plain(CHUNK_BYTES)).tell(async move |cluster, client| {
+            sleep(3 * SECOND).await;
             let mode = Mode::Maintenance { until: runtime::wall_time() + 60 * SECOND };
             client.change(&SetMode { addr: cluster.servers[0].addr.clone(), mode }).await.unwrap();
             cluster.coordinators.iter().for_each(|node| node.machine.step_wall_time(step_seconds));
