@@ -6,3 +6,12 @@
 - **Fix.** The disk stays closed if the log is to change devices and the old one is missing. At level 2 it also records the device's mount point, and stays closed while that is bare. The file `log-is-lost` overrides both. Keeping the old session valid wouldn't do, since the stand-in may take appends.
 - **Cost.** A server that starts before its SSD is mounted serves nothing until it starts again. Giving a log up for a directory elsewhere takes one more command.
 - **Test.** In `separate_log`, `a_move_that_misses_the_old_device_can_be_undone`, `a_log_whose_device_missed_one_start_is_whole` and `a_log_whose_device_is_away_is_given_up_only_on_the_operators_word`.
+
+## What an independent test of the fix found
+
+- **How it showed.** Three servers gave 0 of 10 records in two more cases. In one the SSD reached the server through a bind mount, and missed a start. In the other the log had begun beneath the mount point, and the SSD was then mounted over it.
+- **Cause.** Only a mount point further up counted as a missing device. A bind mount of a bare directory has the same mount point, and a mount that hides the log has one further down.
+- **Fix.** `log-mount` also has the mount's root within its file system. A missing log counts as lost only if both are as recorded. A file system's id wouldn't do, since a replacement has a new one too.
+- **Cost.** A replacement that is mounted in another way, such as a container's new volume, needs `log-is-lost`.
+- **Limit.** Another device that is mounted just as the old one was still counts as its replacement. Nothing is recorded before level 2.
+- **Test.** `testing/interop/test_log_mounts.py`.

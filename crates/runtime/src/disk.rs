@@ -144,6 +144,8 @@ pub struct Mount {
     pub path: PathBuf,
     /// Where the file system that has it is mounted.
     pub point: PathBuf,
+    /// The directory of that file system which is seen at `point`. A bind mount may show another than `/`.
+    pub root: PathBuf,
 }
 
 pub fn open(path: &Path, mode: Mode) -> Io<Arc<dyn File>> {

@@ -27,7 +27,7 @@ pub enum OpenError {
     #[error("{path} is in disk format {format}, which this program doesn't know; upgrade the program")]
     UnknownFormat { path: PathBuf, format: u32 },
     #[error(
-        "the log of {dir} isn't in {home}; mount its device and name it with --log-dir, \
+        "the log of {dir} isn't in {home}; mount its device as it was, with nothing mounted over the log, and name it with --log-dir, \
          or only if the device is gone for good, run `touch {dir}/{}` and name an empty directory",
         crate::log_home::LOG_IS_LOST
     )]

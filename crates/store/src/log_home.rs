@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use protocol::DiskId;
 use protocol::level::{Feature, Level};
-use runtime::disk::{self, BLOCK_BYTES, Mode};
+use runtime::disk::{self, BLOCK_BYTES, Mode, Mount};
 
 use crate::layout::{FREE, LOG, QUARANTINE, RESERVE, SUMS, SegmentId};
 use crate::log::LEAD_BYTES;
@@ -22,7 +22,7 @@ use crate::{OpenError, stamp};
 const POINTER_NUMBER: u32 = u32::MAX - 1;
 const SESSION_PREFIX: &str = "session-";
 const PROBE: &str = "probe";
-/// A file in the disk's directory that says where the log's device was last mounted.
+/// A file in the disk's directory that says where the log's device was last mounted. See [`encode_mount`].
 const LOG_MOUNT: &str = "log-mount";
 /// An operator makes this file in the disk's directory to say that the log's device won't come back.
 pub const LOG_IS_LOST: &str = "log-is-lost";
@@ -78,15 +78,15 @@ pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), Open
         }
         let old_home = if pointer.home.as_os_str().is_empty() { home } else { &pointer.home };
         let (old, new) = (disk::mount_of(old_home).await.ok().flatten(), disk::mount_of(home).await?);
-        // A bare mount point is on a file system further up.
-        let former = disk::read(&dir.join(LOG_MOUNT)).await.ok().flatten().unwrap_or_default();
-        let former = Path::new(OsStr::from_bytes(&former));
-        let is_unmounted =
-            old.as_ref().is_some_and(|it| it.path.starts_with(former) && !it.point.starts_with(former));
+        // A bare mount point is on a file system further up, so a bind mount of it has another root. A mount further down may
+        // hide the log.
+        let former = disk::read(&dir.join(LOG_MOUNT)).await?;
+        let is_mounted_otherwise =
+            former.is_some_and(|former| old.as_ref().is_none_or(|old| encode_mount(old) != former));
         let is_same_device =
             old.zip(new).is_some_and(|(old, new)| old.point == new.point && new.point.parent().is_some());
         let changes_device = old_home != home && !is_same_device;
-        Ok(is_unmounted || (changes_device && disk::list(&old_home.join(LOG)).await.is_err()))
+        Ok(is_mounted_otherwise || (changes_device && disk::list(&old_home.join(LOG)).await.is_err()))
     };
     match is_away.await.map_err(failed)? {
         true => Err(OpenError::MissingLog { dir: dir.to_owned(), home: pointer.home }),
@@ -98,9 +98,9 @@ pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), Open
 pub async fn record_mount(dir: &Path, home: &Path, level: Level) {
     let recording = async {
         let (path, Some(mount)) = (dir.join(LOG_MOUNT), disk::mount_of(home).await?) else { return Ok(()) };
-        let point = mount.point.as_os_str().as_bytes();
-        if disk::read(&path).await.ok().flatten().is_none_or(|former| *former != *point) {
-            disk::replace(&path, Bytes::copy_from_slice(point)).await?;
+        let encoded = encode_mount(&mount);
+        if disk::read(&path).await.ok().flatten().is_none_or(|former| former != encoded) {
+            disk::replace(&path, encoded).await?;
         }
         io::Result::Ok(())
     };
@@ -110,6 +110,11 @@ pub async fn record_mount(dir: &Path, home: &Path, level: Level) {
     {
         tracing::warn!(dir = %dir.display(), %error, "can't record where the log's device is mounted");
     }
+}
+
+/// The mount's point, a zero byte, and its root. A device that replaces another has the same two.
+fn encode_mount(mount: &Mount) -> Bytes {
+    [&mount.point, &mount.root].map(|path| path.as_os_str().as_bytes()).join(&0).into()
 }
 
 pub fn unmounted(mount_point: &Path) -> io::Error {

@@ -1,5 +1,6 @@
 //! Telling a disk that isn't mounted from an empty one, by fstab(5) and proc_pid_mountinfo(5).
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
@@ -9,8 +10,9 @@ pub fn mount_of(path: &Path) -> Option<Mount> {
     let mounted = mounted_points(&read_table("/proc/self/mountinfo")?);
     let path = resolve(&std::path::absolute(path).ok()?)?;
     // The root of a chroot needn't be listed.
-    let point = path.ancestors().find(|dir| dir.parent().is_none() || mounted.iter().any(|it| it == dir))?;
-    Some(Mount { point: point.to_owned(), path })
+    let point = path.ancestors().find(|dir| dir.parent().is_none() || mounted.contains_key(*dir))?;
+    let root = mounted.get(point).map_or("/".into(), PathBuf::clone);
+    Some(Mount { point: point.to_owned(), root, path })
 }
 
 /// A mount point at or above `path` that fstab lists, and that has nothing mounted on it. If either table can't be read,
@@ -19,7 +21,7 @@ pub fn missing_above(path: &Path) -> Option<PathBuf> {
     // mount(8) takes the same variable.
     let fstab = env::var_os("LIBMOUNT_FSTAB").unwrap_or_else(|| "/etc/fstab".into());
     let listed = listed_points(&read_table(fstab)?);
-    let Mount { path, point } = mount_of(path)?;
+    let Mount { path, point, .. } = mount_of(path)?;
     // A mount further down hides whatever is missing above it.
     let mut above = path.ancestors().take_while(|dir| *dir != point);
     // Only an entry of the same name is looked up, since another may be a network mount that hangs.
@@ -51,8 +53,8 @@ fn listed_points(fstab: &[Vec<String>]) -> Vec<PathBuf> {
 }
 
 /// The mount points of proc_pid_mountinfo(5), but for those that only show what was there already. A systemd unit's
-/// `ReadWritePaths` makes such a mount, by binding a directory onto itself.
-fn mounted_points(mountinfo: &[Vec<String>]) -> Vec<PathBuf> {
+/// `ReadWritePaths` makes such a mount, by binding a directory onto itself. Each has the root of its last mount.
+fn mounted_points(mountinfo: &[Vec<String>]) -> BTreeMap<PathBuf, PathBuf> {
     let point = |line: &Vec<String>| {
         let [id, parent, device, root, point, ..] = &line[..] else { return None };
         let is_bound_onto_itself = |above: &Vec<String>| {
@@ -62,7 +64,7 @@ fn mounted_points(mountinfo: &[Vec<String>]) -> Vec<PathBuf> {
             is_same_file_system
                 && within.is_ok_and(|within| Path::new(above_root).join(within) == Path::new(root))
         };
-        (!mountinfo.iter().any(is_bound_onto_itself)).then(|| point.into())
+        (!mountinfo.iter().any(is_bound_onto_itself)).then(|| (point.into(), root.into()))
     };
     mountinfo.iter().filter_map(point).collect()
 }
@@ -88,6 +90,9 @@ mod tests {
             "6 2 8:3 / /srv/bound/disk",
         ];
         let points = mounted_points(&mountinfo.map(|line| line.split(' ').map(str::to_owned).collect()));
-        assert_eq!(points, ["/", "/srv/moved", "/srv/disk", "/srv/bound/disk"].map(PathBuf::from));
+        assert_eq!(
+            Vec::from_iter(points.into_keys()),
+            ["/", "/srv/bound/disk", "/srv/disk", "/srv/moved"].map(PathBuf::from)
+        );
     }
 }
