@@ -48,7 +48,7 @@ fn needs(method: u16) -> Needs {
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
-        160 => Needs::AnyRightSomewhere,
+        160 | 280 | 281 => Needs::AnyRightSomewhere,
         161 | 240 | 310 => Needs::ReadTarget,
         230..=233 | 236..=238 | 715 => Needs::ReadTarget,
         234 | 235 => Needs::AdminTarget,
