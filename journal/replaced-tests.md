@@ -2038,3 +2038,8 @@ On the defaults, the time limits of seven allow for the lease's 11.25 s, and one
 The lab's two scenarios with a dead server, the probe `site_power_cut`, the model and the coordinator's tests of the timer have both forms too. A quarter of the seeds have a timeout and no operator, and the rest have the operator.
 
 `a_batch_that_only_the_primary_has_is_not_taken_for_stored` expected the number 1 after a seal without a forgotten disk. Numbers now leap there, so it demands that the acknowledged number is the one that readers see, and the file's last.
+
+## A bound on repeats behind a socket
+
+The test of L219, `test_a_cursor_never_passes_unread_output`, at first allowed 30,000 repeats after a socket's reader had left. One run had 50,000, since `cat` had filled the socket before its first save, and saves nothing while a write is blocked.
+No promise bounds the repeats, so that case now demands only that nothing is skipped. A pipe still allows none. This is **looser**, and has had no independent check.

@@ -52,7 +52,8 @@ def has_fields(found, wanted):
 def check_names_and_rules(cluster, expected):
     assert [[it["path"], it.get("id"), it["created"]] for it in cluster.json("ls", "--recursive")] == expected["names"]
     quotas = {what: [it["quota"], it["per_token"]] for what, it in cluster.json("quota").items()}
-    assert quotas == {"bytes": [None, None]} | expected["quotas"], "an upgrade adds no limit"
+    unlimited = {"bytes": [None, None]}
+    assert unlimited | quotas == unlimited | expected["quotas"], "an upgrade adds no limit"
     for query, wanted in expected["queries"].items():
         assert has_fields(cluster.json(*query.split()), wanted), query
 

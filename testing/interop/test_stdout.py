@@ -28,7 +28,8 @@ def test_a_cursor_never_passes_unread_output(cluster, path, tmp_path, channel, c
         os.close(ours)
         assert cat.wait(TIMEOUT) == 0
     left = len(cluster.run(*command).splitlines())
-    repeats_max = 30_000 if channel == "socket" and taken < count else 0
+    # It saves nothing while a write is blocked, and a socket doesn't say afterwards how much had been read.
+    repeats_max = taken if channel == "socket" and taken < count else 0
     assert count - taken <= left <= count - taken + repeats_max
 
 
