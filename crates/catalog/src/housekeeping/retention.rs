@@ -132,10 +132,10 @@ impl Catalog {
         let (Keep::From(offset) | Keep::InOrderFrom(_, offset)) = keep else { return None };
         let lease = &self.leases_of(file).next().filter(|grant| self.is_trimmable_in_part(grant))?.lease;
         let until = self.chunk_size().index_of(offset);
-        let is_first =
+        let is_front =
             self.untrimmed_rows(file, ChunkIndex(0)).next().is_none_or(|row| row.index >= lease.limit);
         let is_inside = lease.unrecorded < until && until < lease.limit;
-        (is_first && is_inside && !self.pins.cover(file, lease.unrecorded)).then(|| (lease.clone(), until))
+        (is_front && is_inside && !self.pins.cover(file, lease.unrecorded)).then(|| (lease.clone(), until))
     }
 
     fn oldest_droppable_chunk(
