@@ -181,6 +181,8 @@ pub enum Command {
     SaveRoster(protocol::messages::kafka_rosters::SaveRoster),
     /// Takes a snapshot, unless it would have a file that the leader hasn't waited for (T13).
     CreateAwaitedSnapshot(Added<2>, protocol::messages::snapshots::CreateSnapshot, super::AwaitedFiles),
+    /// Records that a server has shown this position, which isn't in our history (S19).
+    NoteLostHistory(Added<2>, protocol::LogPosition),
 }
 
 impl Command {
@@ -344,6 +346,7 @@ impl Catalog {
             Command::RevokeToken(id) => self.revoke_token(id)?,
             Command::AcceptLoss(newest_seen) => self.accept_loss(newest_seen)?,
             Command::AcceptLossOf(_, newest) => self.accept_loss_of(newest)?,
+            Command::NoteLostHistory(_, shown) => self.note_lost_history(shown)?,
             Command::Resume(Resume(_, what)) => self.resume(what),
             Command::ForgetUnknown(_) => *self.head.lost_history.unknown_servers = 0,
             Command::RecordStamps(_, stamps) => {

@@ -41,6 +41,8 @@ pub(super) struct LostHistory {
     /// The first and last id of each run that a lost history may have used.
     files: Vec<(FileId, FileId)>,
     pub suspensions: Since<1, Suspensions>,
+    /// The newest position outside our history that a server has shown, until its loss is accepted.
+    shown: Since<2, Option<LogPosition>>,
 }
 
 impl Catalog {
@@ -97,13 +99,31 @@ impl Catalog {
         self.head.lost_history.files.iter().any(|(first, last)| (first..=last).contains(&&id))
     }
 
-    pub(super) fn accept_loss(&mut self, newest_seen: LogIndex) -> Result<(), Refusal> {
+    pub fn lost_position(&self) -> Option<LogPosition> {
+        *self.head.lost_history.shown
+    }
+
+    /// A position whose loss could never be accepted is refused, or one bad report would stop the cluster for good.
+    pub(super) fn note_lost_history(&mut self, shown: LogPosition) -> Result<(), Refusal> {
+        self.entries_to_skip(shown.index)?;
+        *self.head.lost_history.shown =
+            self.lost_position().max(Some(shown).filter(|it| !self.is_in_history(*it)));
+        Ok(())
+    }
+
+    fn entries_to_skip(&self, newest_seen: LogIndex) -> Result<u64, Refusal> {
         let entries = newest_seen.0.saturating_sub(self.head.applied.0).saturating_add(MARGIN_ENTRIES);
         if entries.saturating_mul(VERSIONS_PER_ENTRY) >= u64::from(u32::MAX - u32::MAX / 8) {
             return Err(Refusal::Invalid(format!(
                 "{entries} entries are too many to skip; restore a newer backup"
             )));
         }
+        Ok(entries)
+    }
+
+    pub(super) fn accept_loss(&mut self, newest_seen: LogIndex) -> Result<(), Refusal> {
+        let entries = self.entries_to_skip(newest_seen)?;
+        *self.head.lost_history.shown = None;
         let files: Vec<_> =
             self.namespace.nodes().map(|(id, _)| id).filter(|id| self.file(*id).is_some()).collect();
         files.into_iter().for_each(|id| self.skip_file_ahead(id, entries as u32));

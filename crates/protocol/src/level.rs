@@ -148,6 +148,10 @@ pub enum Feature {
     #[error("telling restarts from clones")]
     ProvedStops,
 
+    /// The alarm for lost history is in the catalog, and so outlasts its leader (S19).
+    #[error("recording the alarm for lost history")]
+    RecordedAlarm,
+
     /// A consumer can be run only by the token that it belongs to (T11).
     #[error("consumers that belong to a token")]
     OwnedConsumers,
@@ -290,6 +294,7 @@ impl Feature {
             | Self::LogMounts
             | Self::TakenBackPieces
             | Self::GuardedTrims
+            | Self::RecordedAlarm
             | Self::InheritedLimits
             | Self::EmptyRestoredLeases
             | Self::ProvedStops

@@ -77,7 +77,7 @@ impl Leader {
         if !doubts.is_empty() && !accept.without_silent {
             return Err(Refusal::Invalid(doubts.join("; also, ")));
         }
-        let newest_shown = self.latch_alarm();
+        let newest_shown = self.newest_shown();
         self.raise_level_to_servers().await?;
         let command = match newest_shown {
             Some(newest) if self.read(|catalog| catalog.has(Feature::Witnesses)) => {

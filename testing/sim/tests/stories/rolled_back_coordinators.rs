@@ -167,7 +167,7 @@ fn the_alarm_outlasts_the_servers_that_raised_it() {
 }
 
 #[test]
-fn one_stray_report_does_not_stop_the_cluster_for_good() {
+fn the_alarm_of_one_witness_outlasts_it_and_the_leader_until_the_loss_is_accepted() {
     usual().tell(async |cluster, client| {
         let others = &cluster.servers[1..];
         sleep(3 * SECOND).await;
@@ -180,7 +180,18 @@ fn one_stray_report_does_not_stop_the_cluster_for_good() {
             server.restart();
         }
         sleep(120 * SECOND).await;
-        assert!(!has_lost_history(&client).await);
+        assert!(has_lost_history(&client).await, "the alarm has lapsed");
+
+        let has_alarm_after_restart = async || {
+            cluster.coordinators.iter().for_each(|node| node.stop(Stop::PowerCut));
+            cluster.coordinators.iter().for_each(|node| node.restart());
+            sleep(30 * SECOND).await;
+            has_lost_history(&client).await
+        };
+        assert!(has_alarm_after_restart().await, "the alarm has ended with its leader");
+        accept_loss(&client).await;
+        assert!(!has_alarm_after_restart().await);
+        client.make_directory("/new").await.unwrap();
     });
 }
 
