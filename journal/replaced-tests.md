@@ -2043,3 +2043,19 @@ The lab's two scenarios with a dead server, the probe `site_power_cut`, the mode
 
 The test of L219, `test_a_cursor_never_passes_unread_output`, at first allowed 30,000 repeats after a socket's reader had left. One run had 50,000, since `cat` had filled the socket before its first save, and saves nothing while a write is blocked.
 No promise bounds the repeats, so that case now demands only that nothing is skipped. A pipe still allows none. This is **looser**, and has had no independent check.
+## Tests that relied on too few witnesses
+
+[L210](bugs/L210-too-few-witnesses.md) made a fixed count of witnesses necessary. These await an independent check.
+
+| Test | Change |
+|---|---|
+| `lost_history_goes_unnoticed_only_until_a_witness_is_running`, `one_stray_report_does_not_stop_the_cluster_for_good` | Each demanded the bug, and now demands the opposite under a new name |
+| The fault `run_on_old_images` | It no longer spares a witness, and may kill them all. With too few servers up, it starts another if the leader hasn't confirmed the change in 10 s |
+| `the_check_waits_for_the_last_server…` | One server can't confirm a change, so the others now lose it by old images |
+| `a_change_with_no_witness_is_confirmed_only_by_four…` | It forgets the servers first. A new story demands a refusal while they are only down |
+| `an_append_across_the_kill_of_its_primary_waits_for_six_syncs` | **Its limit rose** to eight syncs, which is the fix's cost |
+| `nothing_is_copied_while_servers_boot…` | Its last boot has **seven of nine servers, and had four**, which can't pass the check |
+| `a_hand_over_whose_drain_stops…` | It watches for the drain while the change is being confirmed. On its slow disks the drain could otherwise end before the fault |
+| `a_disk_that_opens_after_the_log…` | It waits 100 ms after the change, so that the server whose disk it opens is a witness |
+| `a_last_chunk_that_is_cut_after…` | It forgets two servers while all are down, and now demands that the outcome be unknown |
+| `a_pool_that_dropped_a_resend…` | It notes records' numbers all along, as the seeds do. Without the first copy's number the checker passed only by the luck of the worker's draws |

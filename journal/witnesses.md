@@ -2,6 +2,8 @@
 
 **Chosen:** four chunkservers sync the log position of each change before it is confirmed (S19). Because a lost change then shows, a majority of restarted coordinators may go on without the rest (S18).
 
+[L210](bugs/L210-too-few-witnesses.md) later replaced the choice of witnesses by a panel, and removed "The limit" below.
+
 ## The problem
 
 A rollback shows only to somebody outside it who has saved a later position. In 0.1.0 a chunkserver saved only the positions of grants, and of commands that it had carried out.

@@ -183,6 +183,8 @@ pub enum Command {
     CreateAwaitedSnapshot(Added<2>, protocol::messages::snapshots::CreateSnapshot, super::AwaitedFiles),
     /// Records that a server has shown this position, which isn't in our history (S19).
     NoteLostHistory(Added<2>, protocol::LogPosition),
+    /// Names the servers that witness changes. The leader has had the last such entry witnessed (S19).
+    SetWitnessPanel(Added<2>, super::WitnessPanel),
 }
 
 impl Command {
@@ -347,6 +349,7 @@ impl Catalog {
             Command::AcceptLoss(newest_seen) => self.accept_loss(newest_seen)?,
             Command::AcceptLossOf(_, newest) => self.accept_loss_of(newest)?,
             Command::NoteLostHistory(_, shown) => self.note_lost_history(shown)?,
+            Command::SetWitnessPanel(_, panel) => self.set_witness_panel(panel),
             Command::Resume(Resume(_, what)) => self.resume(what),
             Command::ForgetUnknown(_) => *self.head.lost_history.unknown_servers = 0,
             Command::RecordStamps(_, stamps) => {

@@ -54,6 +54,7 @@ mod tokens;
 mod topics;
 mod uptime;
 mod width;
+mod witness_panel;
 #[cfg(test)]
 mod work_tests;
 
@@ -95,6 +96,7 @@ pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use tallies::Numbering;
 pub use uptime::Uptime;
 pub use width::Succession;
+pub use witness_panel::{WitnessPanel, WitnessPanels, WitnessState};
 
 /// What all members must agree on. Given to `init`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,6 +207,7 @@ struct Head {
     /// The latest disks to have moved, oldest first, each with the silent process that it was taken from.
     displaced: Since<1, VecDeque<(DiskId, Incarnation)>>,
     clock_differences: Since<1, times::ClockDifferences>,
+    witness_panels: Since<2, WitnessPanels>,
 }
 
 /// Marks a visit to a node or a lease, so that tests can count the work of a request.

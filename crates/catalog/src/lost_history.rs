@@ -124,6 +124,8 @@ impl Catalog {
     pub(super) fn accept_loss(&mut self, newest_seen: LogIndex) -> Result<(), Refusal> {
         let entries = self.entries_to_skip(newest_seen)?;
         *self.head.lost_history.shown = None;
+        // The lost history may have replaced and retired every member.
+        self.head.witness_panels = Default::default();
         let files: Vec<_> =
             self.namespace.nodes().map(|(id, _)| id).filter(|id| self.file(*id).is_some()).collect();
         files.into_iter().for_each(|id| self.skip_file_ahead(id, entries as u32));

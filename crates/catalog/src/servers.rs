@@ -253,6 +253,16 @@ impl Catalog {
             && self.new_mount_points(&register.details).is_empty()
     }
 
+    /// Whether `register`, from a server whose directories have all opened, would leave every disk that it had destroyed.
+    pub fn would_replace_every_disk(&self, register: &Register) -> bool {
+        let Some(server) = self.server_at(&register.addr).and_then(|it| self.server(it)) else {
+            return false;
+        };
+        let mut after = self.clone();
+        after.register(register.clone(), false).is_ok()
+            && server.disks.iter().all(|disk| after.disk(*disk).state == DiskState::Destroyed)
+    }
+
     pub(super) fn register(&mut self, register: Register, has_unopened_disk: bool) -> Result<(), Refusal> {
         self.validate_registration(&register)?;
         self.recognise_unknown_server(&register);

@@ -152,6 +152,10 @@ pub enum Feature {
     #[error("recording the alarm for lost history")]
     RecordedAlarm,
 
+    /// The catalog names the few servers that witness changes (S19).
+    #[error("panels of witnesses")]
+    WitnessPanels,
+
     /// A consumer can be run only by the token that it belongs to (T11).
     #[error("consumers that belong to a token")]
     OwnedConsumers,
@@ -295,6 +299,7 @@ impl Feature {
             | Self::TakenBackPieces
             | Self::GuardedTrims
             | Self::RecordedAlarm
+            | Self::WitnessPanels
             | Self::InheritedLimits
             | Self::EmptyRestoredLeases
             | Self::ProvedStops

@@ -193,12 +193,14 @@ def lose_a_grant(p, witnesses):
     time.sleep(15)
     rc, got = read(c, "/f")
     case = f"the coordinators go back to before a lease, and {witnesses} of the servers that witnessed it are up"
-    judge = p.expect if witnesses else p.limit
-    judge(26, rc in LOUD or got == [0], f"{case}. cat exits {rc} with {len(got)} of 1")
+    p.expect(26, rc in LOUD or got == [0], f"{case}. cat exits {rc} with {len(got)} of 1")
 
     def alarmed():
         return "lost history" in str(c.json("status").get("alarms"))
-    judge(75, until(alarmed, 15), f"{case}. There is no alarm")
+
+    def waiting():
+        return "can't tell whether they have their newest data" in " ".join(c.json("status").get("alarms", []))
+    p.expect(75, until(alarmed if witnesses else waiting, 15), f"{case}. There is no alarm")
     c.start(seeing[:1])
     p.expect(75, until(alarmed, 30), f"{case}. There is no alarm 30 s after one has started")
     p.expect(26, (got := read(c, "/f"))[0] in LOUD, f"{case}. After one has started, cat gives {got}")
@@ -206,7 +208,7 @@ def lose_a_grant(p, witnesses):
 
 @probe
 def no_witness(p):
-    """Lost history is detected only if a server that witnessed it is running."""
+    """With no witness running, a reader gets every record or an error, and `status` says what the leader waits for."""
     lose_a_grant(p, 0)
 
 

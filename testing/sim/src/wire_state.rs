@@ -23,10 +23,6 @@ pub(crate) struct WireState {
     pub leader: Arc<str>,
     /// When a coordinator first said that it had lost history (S19).
     pub alarm: Option<Duration>,
-    /// For each server, when it was sent the last log position that it has witnessed (S19).
-    pub witnessed: BTreeMap<Arc<str>, Duration>,
-    /// From the request for the newest directory to its confirmation.
-    pub last_mkdir: Range<Duration>,
     pub epochs: BTreeMap<LogIndex, LeaderEpoch>,
     pub leases: BTreeMap<LeaseId, Lease>,
     pub chunks: BTreeMap<Handle, ReplicatedChunk>,
@@ -156,8 +152,6 @@ impl WireState {
             chunk_size,
             leader: Arc::default(),
             alarm: None,
-            witnessed: BTreeMap::new(),
-            last_mkdir: Range::default(),
             epochs: BTreeMap::new(),
             leases: BTreeMap::new(),
             chunks: BTreeMap::new(),

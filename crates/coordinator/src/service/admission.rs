@@ -6,11 +6,10 @@
 use std::any::Any;
 
 use protocol::messages::admin::{FailOver, Status};
-use protocol::messages::batches::{ClaimBatch, FinishBatch};
+use protocol::messages::batches::FinishBatch;
 use protocol::messages::changes::{GetRevision, Once};
-use protocol::messages::consumers::{ChangeConsumer, ClaimRange, CommitRange, GetLagReport, RenewClaim};
+use protocol::messages::consumers::{GetLagReport, RenewClaim};
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers};
-use protocol::messages::kafka_rosters::SaveRoster;
 use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach, DeclareRetryTime};
 use protocol::messages::namespace::{Open, Stat};
 use protocol::messages::quotas::GetQuotas;
@@ -35,8 +34,6 @@ pub enum Rule {
     Read,
     /// It waits for the check of the history, and its answer waits for witnesses.
     Change,
-    /// The same for a change that comes with every batch of records, for which enough coordinators will do instead.
-    FrequentChange,
 }
 
 impl Rule {
@@ -68,8 +65,6 @@ impl Rule {
                 Self::Read
             }
             RenewClaim::METHOD | RegisterGateway::METHOD => Self::Read,
-            ChangeConsumer::METHOD | ClaimRange::METHOD | CommitRange::METHOD => Self::FrequentChange,
-            ClaimBatch::METHOD | SaveRoster::METHOD => Self::FrequentChange,
             _ => Self::Change,
         }
     }
@@ -83,7 +78,7 @@ impl Leader {
         // An old catalog takes tokens that have since been revoked. An operator's certificate needs no catalog. The
         // refusal is the alarm's own text, so a monitor that has only a token still learns of it.
         let needs_token = principal.token().is_some() && request.access() != Access::Anyone;
-        if needs_token || matches!(rule, Rule::Read | Rule::Change | Rule::FrequentChange) {
+        if needs_token || matches!(rule, Rule::Read | Rule::Change) {
             self.await_checked_history().await?;
         }
         if rule == Rule::Always { Ok(()) } else { self.confirm().await }
@@ -93,7 +88,6 @@ impl Leader {
     pub(super) async fn release_answer(&self, rule: Rule) -> Result<(), Refusal> {
         match rule {
             Rule::Change | Rule::UncheckedChange => self.await_witnesses().await,
-            Rule::FrequentChange => self.await_coordinators_or_witnesses().await,
             Rule::Always | Rule::UncheckedRead | Rule::Read => Ok(()),
         }
     }

@@ -13,7 +13,9 @@ use protocol::{Addr, LogIndex, Refusal};
 use tokio::sync::SetOnce;
 
 use super::Leader;
-use crate::catalog::{Catalog, DiskState};
+use super::witness_panel::describe_remedy;
+use crate::catalog::{Catalog, DiskState, ServerNumber, WitnessState};
+use crate::servers::ServerRegistry;
 
 /// With no more servers silent than this, one of every lease's three servers has reported.
 pub(super) const UNREPORTED_SERVERS_MAX: usize = 2;
@@ -22,12 +24,18 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct HistoryCheck {
     /// The servers that have shown a log position in our history, until the check is done.
     heard: Mutex<BTreeSet<Addr>>,
+    /// Those that have come back with a blank disk in place of each that they had.
+    replaced: Mutex<BTreeSet<Addr>>,
     done: SetOnce<()>,
 }
 
 impl HistoryCheck {
     pub fn new(is_done: bool) -> Self {
-        Self { heard: Mutex::default(), done: SetOnce::new_with(is_done.then_some(())) }
+        Self {
+            heard: Mutex::default(),
+            replaced: Mutex::default(),
+            done: SetOnce::new_with(is_done.then_some(())),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -37,14 +45,53 @@ impl HistoryCheck {
     pub fn note_heard(&self, server: Option<Addr>) {
         self.heard.lock().extend(server);
     }
-}
 
-fn unchecked() -> Refusal {
-    Refusal::NotYet(
-        "no chunkserver has been heard from since the coordinators restarted, so they can't tell whether they have \
-         their newest data; start the chunkservers, or if all their disks are destroyed, `tallyfs server forget` each"
-            .to_owned(),
-    )
+    pub async fn until_done(&self) {
+        self.done.wait().await;
+    }
+
+    fn state_of(&self, catalog: &Catalog, member: ServerNumber) -> WitnessState {
+        let heard = self.heard.lock();
+        match catalog.server(member) {
+            Some(server) if heard.contains(&server.addr) => WitnessState::Answered,
+            // Blank servers alone never end the check.
+            Some(server) if heard.is_empty() || !self.replaced.lock().contains(&server.addr) => {
+                WitnessState::Silent
+            }
+            _ => WitnessState::Gone,
+        }
+    }
+
+    fn has_heard_panel(&self, catalog: &Catalog) -> bool {
+        !catalog.has(Feature::Witnesses)
+            || catalog.witness_panel().has_checked(|member| self.state_of(catalog, member))
+    }
+
+    /// Refuses if the check can't end without some server that is missing.
+    pub fn refuse_if_stuck(&self, catalog: &Catalog, registry: &ServerRegistry) -> Result<(), Refusal> {
+        if self.is_done() {
+            return Ok(());
+        }
+        let at_best = |member| match self.state_of(catalog, member) {
+            WitnessState::Silent if registry.state_of(member).is_some_and(|it| !it.missing) => {
+                WitnessState::Answered
+            }
+            state => state,
+        };
+        let panel = catalog.witness_panel();
+        let may_end = panel.has_checked(at_best)
+            || (!catalog.has(Feature::Witnesses)
+                && panel.0.iter().any(|it| at_best(*it) == WitnessState::Answered));
+        if may_end { Ok(()) } else { Err(self.refusal(catalog)) }
+    }
+
+    fn refusal(&self, catalog: &Catalog) -> Refusal {
+        Refusal::NotYet(format!(
+            "too few chunkservers have been heard from since the coordinators restarted, so they can't tell whether they \
+             have their newest data; {}",
+            describe_remedy(catalog, &catalog.witness_panel(), |member| self.state_of(catalog, member))
+        ))
+    }
 }
 
 /// How far the sender of a heartbeat or a registration knows the log to have gone. It is `None` for any other request.
@@ -73,13 +120,11 @@ impl Leader {
         self.check_history()
     }
 
-    /// While every server is missing the caller does the waiting, so that it can say why when it gives up.
+    /// While too many servers are missing the caller does the waiting, so that it can say why when it gives up.
     pub(super) async fn until_servers_have_reported(&self) -> Result<(), Refusal> {
         let done = &self.history_check.done;
         while !done.initialized() {
-            if self.history_check.heard.lock().is_empty() && self.are_all_servers_missing() {
-                return Err(unchecked());
-            }
+            self.read(|catalog| self.history_check.refuse_if_stuck(catalog, &self.registry.read()))?;
             let _ = runtime::timeout(self.config.heartbeat_interval, done.wait()).await;
         }
         Ok(())
@@ -87,27 +132,31 @@ impl Leader {
 
     /// Refuses, without waiting, unless the servers have had their say and raised no alarm.
     pub(super) fn require_checked_history(&self) -> Result<(), Refusal> {
-        self.history_check.done.get().ok_or_else(unchecked)?;
+        self.history_check
+            .done
+            .get()
+            .ok_or_else(|| self.read(|catalog| self.history_check.refusal(catalog)))?;
         self.check_history()
     }
 
     /// Keeps a blank server out until the check is done, since it would agree with any history.
-    pub(super) fn hold_back_if_blank(&self, register: &Register) -> Result<(), Refusal> {
+    pub(super) fn hold_back_if_blank(&self, register: &Register, is_partial: bool) -> Result<(), Refusal> {
         let is_held_back = |catalog: &Catalog| catalog.has(Feature::Witnesses) && is_blank(catalog, register);
         if !self.history_check.is_done() && self.read(is_held_back) {
             runtime::cover("a blank server waits for the check of the history");
-            return Err(unchecked());
+            let replaced = &self.history_check.replaced;
+            if !is_partial && self.read(|catalog| catalog.would_replace_every_disk(register)) {
+                replaced.lock().insert(register.addr.clone());
+            }
+            return Err(self.read(|catalog| self.history_check.refusal(catalog)));
         }
         Ok(())
     }
 
-    fn are_all_servers_missing(&self) -> bool {
-        let registry = self.registry.read();
-        registry.states().next().is_some() && registry.states().all(|(_, state)| state.missing)
-    }
-
-    /// Waits for every server to be heard, since any may be the only witness that is running, or for the alarm. It makes do
-    /// with fewer once the others are missing, and have had as long since the first was heard. It never makes do with none.
+    /// Waits for the alarm, or until so many of the panel have been heard that one has witnessed each confirmed change.
+    ///
+    /// That witness may be on an old image itself, so the check also waits for every other server, unless it is missing and
+    /// has had as long since the first was heard.
     pub(super) async fn finish_history_check(self: Arc<Self>) {
         let has_witnesses = self.read(|catalog| catalog.has(Feature::Witnesses));
         let unheard_max = if has_witnesses { 0 } else { UNREPORTED_SERVERS_MAX };
@@ -119,7 +168,10 @@ impl Leader {
                 || first_heard.get_or_insert_with(runtime::now).elapsed() < self.config.heartbeat_timeout;
             unheard().count() > unheard_max && (is_early || unheard().any(|(_, state)| !state.missing))
         };
-        while !self.history_check.is_done() && self.check_history().is_ok() && is_waiting() {
+        while !self.history_check.is_done()
+            && self.check_history().is_ok()
+            && (is_waiting() || !self.read(|catalog| self.history_check.has_heard_panel(catalog)))
+        {
             runtime::sleep(POLL_INTERVAL).await;
         }
         let alarm = self.history_alarm.lock();

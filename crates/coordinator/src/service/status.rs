@@ -104,7 +104,12 @@ impl Leader {
         members: &[Member],
     ) -> Alarms {
         let (mut alarms, now) = (Alarms::default(), runtime::now());
-        let refusals = [self.check_history(), registry.can_place()].into_iter().filter_map(Result::err);
+        let refusals = [
+            self.check_history().and_then(|()| self.check_witnesses(catalog, registry)),
+            registry.can_place(),
+        ]
+        .into_iter()
+        .filter_map(Result::err);
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         let mut frames = self.repair.unreadable_frames.lock().list(catalog);
         alarms.add_missing_starts(catalog, &self.repair.strays.lock(), &mut frames);
@@ -126,7 +131,8 @@ impl Leader {
         alarms.add_failed_disks(registry);
         alarms.add_slow_servers(registry);
         alarms.add_files_short_of_indices(catalog);
-        let is_history_whole = catalog.has(Feature::Witnesses) && self.require_checked_history().is_ok();
+        let is_history_whole =
+            catalog.has(Feature::Witnesses) && self.history_check.is_done() && self.check_history().is_ok();
         alarms.add_coordinators(members, is_history_whole);
         alarms.add_stalled_coordinators(&self.leadership.stalled_members());
         alarms.warnings.extend(self.clone_alarms());

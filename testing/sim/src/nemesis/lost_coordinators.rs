@@ -13,8 +13,9 @@ use crate::liveness::eventually;
 use crate::promises::one_history;
 use crate::{Cluster, Node, Stop, workload};
 
-/// How many servers save a change, if that many are up.
-const WITNESSES: usize = 4;
+/// How many servers a change needs at most, and the size of the panel that they come from.
+const WITNESSES: usize = 3;
+const PANEL_SIZE: usize = 9;
 /// How long a cluster that may have lost history is questioned. It is well past the time in which one elects and serves.
 const QUESTIONING: Duration = Duration::from_secs(60);
 const DIR: &str = "/confirmed";
@@ -38,7 +39,7 @@ impl Cluster {
     }
 
     /// Confirms some changes, and cuts the site's power. Some or all of the coordinators return on images from before the
-    /// changes, and a minority may not return at all. Nor do some servers, but one witness of each change does.
+    /// changes, and a minority may not return at all. Nor do some servers, which may be all the witnesses.
     pub(crate) async fn run_on_old_images(self: &Rc<Self>) {
         self.until_all_coordinators_vote().await;
         let cluster = self.clone();
@@ -50,17 +51,28 @@ impl Cluster {
         let any_minority = || self.some_of(members, random.between(0..=members.len() / 2));
         let mut servers = self.some_of(&self.servers, self.servers.len());
         servers.retain(|server| !self.loss_budget.borrow().destroyed.contains(&server.addr));
-        let (unaware, present) = servers.split_at(random.below(servers.len()));
-        let away = [unaware, &any_minority()].concat();
+        let mut unaware_count = random.below(servers.len());
+        let away = any_minority();
+        cut_power(&servers[..unaware_count]);
         cut_power(&away);
 
         let old_count = *random.pick(&[members.len(), random.between(1..=members.len())]);
         let old =
             Vec::from_iter(self.some_of(members, old_count).into_iter().map(|node| (node.images(), node)));
         let confirmed = Vec::from_iter((0..random.between(1..=3)).map(|number| number.to_string()));
+        let enough = WITNESSES + self.servers.len().saturating_sub(PANEL_SIZE);
         for name in &confirmed {
-            eventually("a change", async || client.make_directory(&format!("{DIR}/{name}")).await).await;
+            let change = async || client.make_directory(&format!("{DIR}/{name}")).await;
+            // While too few servers are up, another starts, but only if the leader won't confirm the change without it.
+            while unaware_count > servers.len().saturating_sub(enough)
+                && !matches!(runtime::timeout(Duration::from_secs(10), change()).await, Ok(Ok(())))
+            {
+                unaware_count -= 1;
+                servers[unaware_count].restart();
+            }
+            eventually("a change", change).await;
         }
+        let (unaware, present) = servers.split_at(unaware_count);
         self.expect_no_alarm();
 
         runtime::cover("coordinators return from a power cut on old images");
@@ -69,31 +81,12 @@ impl Cluster {
         self.wire_state.borrow_mut().epochs.clear();
         self.may_have_lost_history.set(true);
         old.iter().for_each(|(images, node)| node.restore(images));
-        away.iter().for_each(|node| node.restart());
+        unaware.iter().chain(&away).for_each(|node| node.restart());
         cut_power(&any_minority());
-        let (doomed, returning) = present.split_at(random.below(present.len().min(WITNESSES)));
-        cut_power(&self.without_last_witness(doomed, returning));
+        cut_power(&present[..random.between(0..=present.len().min(WITNESSES))]);
         // A witness that took longer to boot than the check waits wouldn't count as running.
         servers.iter().for_each(|server| server.restart());
         futures::join!(self.boot(members, Duration::from_secs(10)), self.question(client, &confirmed));
-    }
-
-    /// Spares one of `doomed` if the last change has no other witnesses, but only if the leader waited its full time for more.
-    /// A leader that settles for too few any sooner gets no such help.
-    fn without_last_witness(&self, doomed: &[Rc<Node>], returning: &[Rc<Node>]) -> Vec<Rc<Node>> {
-        let wire_state = self.wire_state.borrow();
-        let (change, witnessed) = (&wire_state.last_mkdir, &wire_state.witnessed);
-        let asked_at = |node: &Rc<Node>| witnessed.get(node.name()).filter(|at| change.contains(*at));
-        let mut doomed = doomed.to_vec();
-        if change.end.saturating_sub(change.start) >= self.settings.coordinator.notify_timeout
-            && returning.iter().all(|node| asked_at(node).is_none())
-            && let Some((_, index)) =
-                doomed.iter().enumerate().filter_map(|(index, node)| Some((asked_at(node)?, index))).max()
-        {
-            let spared = doomed.remove(index);
-            tracing::info!(?change, ?witnessed, "{} returns as the only witness", spared.name());
-        }
-        doomed
     }
 
     /// An error will do, and so will the right answer.

@@ -47,12 +47,11 @@ use std::collections::BTreeMap;
 use protocol::Offset;
 use protocol::frame::Header;
 use protocol::messages::amendments::ListAmendments;
-use protocol::messages::chunkserver_control::{Adopt, Discard, Witness};
+use protocol::messages::chunkserver_control::{Adopt, Discard};
 use protocol::messages::consumers::{ClaimRange, Claimed, CommitRange};
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;
-use protocol::messages::namespace::MakeDirectory;
 use protocol::messages::relay::Relayed;
 use protocol::messages::replication::Replicate;
 
@@ -109,10 +108,6 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
             cluster,
             discard.replicas.iter().map(|(handle, _)| *handle).chain(pieces),
         );
-    } else if exchange.granted::<Witness>().is_some() {
-        one_history::on_witness(cluster, exchange);
-    } else if exchange.granted::<MakeDirectory>().is_some() {
-        cluster.wire_state.borrow_mut().last_mkdir = exchange.asked_at..cluster.world.now();
     } else if let Some(refusal) = exchange
         .refusal::<Heartbeat>()
         .or(exchange.refusal::<Register>())

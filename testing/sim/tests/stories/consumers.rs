@@ -431,6 +431,7 @@ fn a_lone_consumers_resent_commit_is_confirmed_after_another_has_taken_its_name(
 #[test]
 fn a_pool_that_dropped_a_resend_is_told_when_a_trim_takes_the_first_copy_from_an_unfinished_batch() {
     Story::on(plain()).tell(async |cluster, client| {
+        cluster.keep_checking_numbers();
         let file = cluster.files().remove(0);
         let (lease, [_, secondaries @ ..]) = story::append(cluster, &client, "a").await;
         secondaries.iter().for_each(|node| node.machine.pause());

@@ -10,9 +10,9 @@ use crate::hidden_losses::story::{PATH, SECOND, append};
 /// Much longer than all the round trips together.
 const SYNC: Duration = Duration::from_millis(20);
 
-/// One ends the lease, one seals it, one names the new replicas' files, and a disk's first commit group takes three.
+/// One ends the lease, one seals it, two witness its successor, one names the new replicas' files, and a disk's first commit group takes three.
 #[test]
-fn an_append_across_the_kill_of_its_primary_waits_for_six_syncs() {
+fn an_append_across_the_kill_of_its_primary_waits_for_eight_syncs() {
     let mut settings = Settings::plain(1 << 20);
     settings.disk.sync = SYNC..=SYNC;
     Story::on(settings).tell_each(0..3, async |cluster, client| {
@@ -25,6 +25,6 @@ fn an_append_across_the_kill_of_its_primary_waits_for_six_syncs() {
         primary.stop(Stop::Crash);
         let killed = runtime::now();
         cluster.append(&appender, "c".into()).await.unwrap().await.unwrap();
-        assert!(killed.elapsed() < 7 * SYNC, "the append took {:?}", killed.elapsed());
+        assert!(killed.elapsed() < 9 * SYNC, "the append took {:?}", killed.elapsed());
     });
 }

@@ -163,7 +163,6 @@ fn a_hand_over_whose_drain_stops_is_fenced_within_five_seconds() {
             let (lease, victim) = (scene.lease(), scene.replica(slot));
             let set_mode = |mode| SetMode { addr: lease.replicas[2].addr.clone(), mode };
             let watching = async {
-                scene.client.change(&set_mode(Mode::Draining)).await.unwrap();
                 // A primary refuses readers while it drains.
                 let tail = Tail { lease: lease.id, from: Offset(0), max_bytes: 0, wait: false };
                 let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
@@ -186,7 +185,8 @@ fn a_hand_over_whose_drain_stops_is_fenced_within_five_seconds() {
             });
             futures::join!(join_all(writers), async {
                 sleep(SECOND).await;
-                watching.await;
+                let draining = set_mode(Mode::Draining);
+                futures::join!(scene.client.change(&draining), watching).0.unwrap();
             });
             disks().for_each(|disk| disk.set_latency(DiskLatency::default()));
             scene.client.change(&set_mode(Mode::InService)).await.unwrap();

@@ -187,7 +187,8 @@ fn nothing_is_copied_while_servers_boot_one_after_another_but_last_copies_are_on
         boot(&cluster.servers, 6 * SECOND).await;
         assert_eq!(await_repair(client, is_settled).await.totals.copies, 0);
 
-        boot(&cluster.servers[..4], 4 * SECOND).await;
+        // Nothing is repaired before the check of the history, which needs all but two servers.
+        boot(&cluster.servers[..7], 4 * SECOND).await;
         await_repair(client, |info| info.replication.one_copy > 0).await;
         await_repair(client, |info| info.replication.one_copy == 0).await;
     });

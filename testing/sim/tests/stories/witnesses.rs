@@ -1,11 +1,12 @@
-//! Lost history is always detected if one server that witnessed it is running (S19).
+//! Coordinators that have lost a confirmed change raise the alarm, or wait for the servers that could show the loss (S19).
 
 use std::rc::Rc;
 
 use client::{Client, Error};
 use protocol::Rights;
+use protocol::level::Level;
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{Mode, Retention, SetMode, SetRetention};
+use protocol::messages::housekeeping::{Forget, ListServers, Mode, Retention, SetMode, SetRetention};
 use protocol::messages::members::RemoveMember;
 use protocol::messages::tokens::RevokeToken;
 use runtime::sleep;
@@ -116,17 +117,80 @@ async fn read_after_a_grant_that_three_saw(cluster: &Cluster, returning: &[Rc<No
     Ok(entry?.file.unwrap().records)
 }
 
-/// This is the limit. Every running node holds just what it would if the record had never been appended, and the cluster
-/// has to serve in that case.
+/// Every running node holds just what it would if the record had never been appended.
 #[test]
-fn lost_history_goes_unnoticed_only_until_a_witness_is_running() {
+fn a_leader_that_can_hear_no_witness_answers_nothing_and_names_the_servers_that_it_needs() {
+    for level in [Level(1), Level::NEWEST] {
+        let mut settings = Settings::plain(1 << 20);
+        settings.cluster.level = level.into();
+        Story::on(settings).tell(async |cluster, client| {
+            expect_it_waited(read_after_a_grant_that_three_saw(cluster, &cluster.servers[3..]).await);
+            sleep(600 * SECOND).await;
+            let error = client.stat(PATH).await.unwrap_err().to_string();
+            let are_named = Vec::from_iter(cluster.servers.iter().map(|it| error.contains(&*it.addr)));
+            assert_eq!(are_named, [true, true, true, false, false, false], "{error}");
+            assert!(error.contains("server forget"), "{error}");
+            let alarms = client.call(&Status).await.unwrap().alarms;
+            assert!(alarms.iter().any(|alarm| error.contains(alarm)), "{alarms:?}");
+            cluster.servers[0].restart();
+            sleep(2 * SECOND).await;
+            assert!(has_lost_history(&client).await);
+        });
+    }
+}
+
+#[test]
+fn forgetting_one_witness_does_not_end_the_wait_for_the_others() {
     usual().tell(async |cluster, client| {
-        assert_eq!(read_after_a_grant_that_three_saw(cluster, &cluster.servers[3..]).await, Ok(0));
-        assert!(!has_lost_history(&client).await);
-        cluster.servers[0].restart();
-        sleep(2 * SECOND).await;
+        expect_it_waited(read_after_a_grant_that_three_saw(cluster, &cluster.servers[3..]).await);
+        for server in &cluster.servers[..3] {
+            expect_it_waited(client.stat(PATH).await);
+            let _ = client.change(&Forget { addr: server.addr.clone(), disk: None }).await;
+        }
+        client.make_directory("/new").await.unwrap();
+    });
+}
+
+fn with_servers(count: usize, racks: usize) -> Story {
+    Story::on(Settings { disks_by_server: vec![1; count], racks, ..Settings::plain(1 << 20) })
+}
+
+/// The panel has moved to other servers by the time of the change, and the old images know only the first panel.
+#[test]
+fn the_panel_follows_the_running_servers_and_its_old_members_show_that_it_has() {
+    with_servers(18, 3).tell(async |cluster, client| {
+        sleep(5 * SECOND).await;
+        let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        let (early, last) = cluster.servers.split_at(15);
+        for server in early {
+            server.stop(Stop::PowerCut);
+            sleep(6 * SECOND).await;
+        }
+        client.make_directory("/kept").await.unwrap();
+        cut_power(last);
+        cluster.restore_coordinators(&old);
+        restart(early);
+        sleep(30 * SECOND).await;
         assert!(has_lost_history(&client).await);
     });
+}
+
+#[test]
+fn a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator() {
+    for (servers, racks) in [(4, 4), (6, 6), (6, 3), (20, 5)] {
+        with_servers(servers, racks).tell(async |cluster, client| {
+            sleep(5 * SECOND).await;
+            let listed = client.call(&ListServers).await.unwrap();
+            let is_dead =
+                |node: &Node| listed.iter().any(|it| it.addr == node.addr && it.rack == listed[0].rack);
+            cut_power(&cluster.servers);
+            cut_power(&cluster.coordinators);
+            cluster.servers.iter().filter(|node| !is_dead(node)).for_each(|node| node.restart());
+            restart(&cluster.coordinators[1..]);
+            sleep(35 * SECOND).await;
+            append_one(&client).await;
+        });
+    }
 }
 
 #[test]
@@ -142,9 +206,9 @@ fn the_check_waits_for_the_last_server_since_that_may_be_the_only_witness() {
     usual().tell(async |cluster, client| {
         sleep(3 * SECOND).await;
         let (witness, others) = cluster.servers.split_first().unwrap();
-        cut_power(others);
+        let old = Vec::from_iter(others.iter().map(|server| server.images()));
         roll_back_unseen(cluster, async { client.make_directory("/kept").await.unwrap() }).await;
-        restart(others);
+        others.iter().zip(&old).for_each(|(server, images)| server.restore(images));
         restart(others);
         let returning_late = async {
             sleep(2 * SECOND).await;
@@ -168,6 +232,30 @@ fn blank_servers_do_not_vouch_for_an_old_history() {
     });
 }
 
+async fn is_change_confirmed(client: &Client) -> bool {
+    match client.make_directory("/new").await {
+        Ok(()) => true,
+        Err(Error::Unknown(why)) if why.contains("could yet be undone") => false,
+        Err(other) => panic!("a change that was made is reported as {other:?}"),
+    }
+}
+
+#[test]
+fn a_change_is_confirmed_only_by_three_witnesses_or_by_two_of_four_servers() {
+    for (servers, needed) in [(4, 2), (6, 3)] {
+        with_servers(servers, 3).tell(async move |cluster, client| {
+            sleep(3 * SECOND).await;
+            cut_power(&cluster.servers);
+            sleep(10 * SECOND).await;
+            for server in &cluster.servers[..needed] {
+                assert!(!is_change_confirmed(&client).await);
+                server.restart();
+            }
+            assert!(is_change_confirmed(&client).await);
+        });
+    }
+}
+
 #[test]
 fn a_change_with_no_witness_is_confirmed_only_by_four_coordinators_or_all() {
     for (coordinators, down, is_confirmed) in [(3, 0, true), (3, 1, false), (5, 1, true), (5, 2, false)] {
@@ -175,17 +263,17 @@ fn a_change_with_no_witness_is_confirmed_only_by_four_coordinators_or_all() {
             async move |cluster, client| {
                 sleep(3 * SECOND).await;
                 cut_power(&cluster.servers);
+                sleep(10 * SECOND).await;
+                for server in &cluster.servers {
+                    let _ = client.change(&Forget { addr: server.addr.clone(), disk: None }).await;
+                }
                 cut_power(&cluster.coordinators[..down]);
                 sleep(10 * SECOND).await;
-                match client.make_directory("/new").await {
-                    Ok(()) => {
-                        assert!(is_confirmed, "{down} of {coordinators} lack a change that has no witness")
-                    }
-                    Err(Error::Unknown(why)) => {
-                        assert!(!is_confirmed && why.contains("could yet be undone"), "{why}")
-                    }
-                    Err(other) => panic!("a change that was made is reported as {other:?}"),
-                }
+                assert_eq!(
+                    is_change_confirmed(&client).await,
+                    is_confirmed,
+                    "{down} of {coordinators} are down"
+                );
                 cluster.servers[0].restart();
                 client.make_directory("/new").await.unwrap();
             },
@@ -230,6 +318,10 @@ async fn lose_a_change_beside_late_disks(cluster: &Cluster, client: &Client, is_
         sleep(5 * SECOND).await;
     }
     client.make_directory("/confirmed").await.unwrap();
+    if !is_on_second_disks {
+        // Two witnesses confirm it, and the story needs the first server to be one.
+        sleep(SECOND / 10).await;
+    }
     cut_power(&cluster.servers);
     cluster.restore_coordinators(&old);
     restart_without(0);

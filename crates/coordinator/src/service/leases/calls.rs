@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::level::{Added, Feature};
 use protocol::messages::chunkserver_control::{Fence, FenceLeases, FenceReply, NotifyLease, NotifyLeases};
-use protocol::{Addr, DiskId, LeaseId, Version};
+use protocol::{Addr, DiskId, LeaseId};
 use rpc::CallError;
 use runtime::Task;
 use rustc_hash::FxHashMap;
@@ -159,26 +159,14 @@ async fn fence(leader: Arc<Leader>, addr: Addr, requests: Vec<Fence>) -> Vec<Opt
     replies.ok().filter(|replies| replies.len() == count).unwrap_or_else(|| vec![None; count])
 }
 
-/// Returns whether the server has acknowledged each lease. A notification that fails needn't wait for the witnesses.
+/// Returns whether the server has acknowledged each lease.
 async fn announce(leader: Arc<Leader>, addr: Addr, leases: Vec<LeaseId>, timeout: Duration) -> Vec<bool> {
-    let witnesses = async {
-        // After a failover, writers have waited already. Their first append takes two syncs or more, and a witness takes two.
-        if leases.iter().all(|lease| follows_failover(&leader, *lease)) {
-            leader.call_witnesses();
-        } else {
-            leader.await_witnesses_of_grant().await;
-        }
-    };
-    match futures::try_join!(witnesses.map(Ok), notify(&leader, &addr, &leases, timeout)) {
-        Ok(((), are_held)) if are_held.len() == leases.len() => are_held,
+    // The offer waits for the witnesses, which can sync meanwhile.
+    leader.call_witnesses_of_grant();
+    match notify(&leader, &addr, &leases, timeout).await {
+        Ok(are_held) if are_held.len() == leases.len() => are_held,
         _ => vec![false; leases.len()],
     }
-}
-
-fn follows_failover(leader: &Leader, lease: LeaseId) -> bool {
-    let was_fenced =
-        |&version: &Version| leader.leases.manager().was_fenced(LeaseId { version, ..lease }) == Some(true);
-    leader.read(|catalog| catalog.lease(lease).is_some_and(|grant| grant.predecessors.iter().any(was_fenced)))
 }
 
 /// The server needs the reply to a heartbeat, and gives up if that is slow to come. So a leader that is behind asks again,

@@ -68,7 +68,7 @@ async fn await_offers(
             })
         });
         let (answer, retry_at) = match next? {
-            Next::Answer(offers) => return Ok(offers),
+            Next::Answer(offers) => return leader.await_witnesses_of_grant().await.map(|()| offers),
             Next::Wait(until) => (Ok(()), until.unwrap_or(deadline)),
             // No file's watchers are notified when a server turns healthy, so this has to poll.
             Next::Grant(follows, version) => match grant(&leader, follows, version, token).await {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use client::Client;
 use protocol::Handle;
+use protocol::messages::housekeeping::Forget;
 use runtime::disk::{self, Mode};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Stop};
@@ -108,7 +109,11 @@ fn a_last_chunk_that_is_cut_after_it_took_a_seals_version_does_not_end_early_in_
             cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
             heal_and_lose_heartbeats(cluster);
             sleep(10 * SECOND).await;
-            forget(&client, &replicas[1..]).await;
+            for server in &replicas[1..] {
+                // It takes effect, but no witness is up to confirm it.
+                let outcome = client.change(&Forget { addr: server.addr.clone(), disk: None }).await;
+                assert!(matches!(outcome, Err(client::Error::Unknown(_))), "{outcome:?}");
+            }
             replicas[0].restart();
             sleep(600 * SECOND).await;
             assert!(replicas[0].stored_replica(chunk).unwrap().name.version > chunk.lease.version);

@@ -1,0 +1,46 @@
+# L210: too few witnesses, and an alarm that lapsed
+
+**Found by** the probe `no_witness` and seed 900818, which were then taken for a limit, and by an independent reading of the limits and of the alarm.
+
+## How it showed
+
+Three of six servers saw a file's only lease. The coordinators went back to images from before it, and only the other three servers started. `cat` exited 0 with none of the records, and there was no alarm.
+An undone `retention --forever` or revocation would be hidden in the same way. If one witness did start, and then died, its alarm ended a minute later.
+
+## Cause
+
+Timers let both sides settle for less. A change was confirmed by whichever witnesses answered in 300 ms, or by the coordinators alone. A grant waited 20 ms, and after a failover not at all. The check did without any number of missing servers after 3 s.
+The old argument that no rule could do better assumed that three servers of six must serve after a restart.
+
+## Fix
+
+- A change or an offered lease needs three servers of a panel, and the check needs all but two of it. A panel of three or four needs two, and all but one. Claims and consumers' commits are no longer an exception.
+- The catalog names the panel, which has up to nine servers. The old panel witnesses the entry that names a new one.
+- A forgotten member doesn't count as heard. Otherwise forgetting one of three silent witnesses would end the wait for the other two.
+- The alarm never lapses, and is committed to the log. A position too far ahead for `accept-loss` isn't committed, since nothing could then end the alarm.
+
+| Option | Outcome |
+|---|---|
+| Any three servers witness, and the check needs all but two of the cluster | Used below level 2, since it needs no format. A large site would need an operator after every power cut |
+| Three witnesses in a cluster of four | Dropped by reasoning: no change could be confirmed with two servers down |
+| Drop missing members from a small cluster's panel | Dropped by reasoning: three running servers could then be too few for a lease |
+| Wait for a grant's witnesses while announcing it, as before | Dropped by reasoning: with no limit on the wait, the announcement's timeout would blame the lease's servers. The offer waits instead |
+
+## Tests
+
+`a_leader_that_can_hear_no_witness_answers_nothing_and_names_the_servers_that_it_needs` and its neighbours in `stories/witnesses.rs`, `the_alarm_of_one_witness_outlasts_it_and_the_leader_until_the_loss_is_accepted`, and the probe `no_witness`.
+`every_check_hears_a_witness_of_every_change_that_has_one_left` tries every pair of sets for each size of panel. Changes of the panel have a story, and no model.
+
+## Cost
+
+- After most coordinators restart, nothing is served or repaired while three of the panel are down, or two in a cluster of three or four. In a large site with four racks or fewer, one dead rack can be enough.
+- Changes and leases wait while fewer than three of the panel are up. With over nine servers, that takes seven members failing within seconds.
+- A failover takes eight syncs in a row, and took six. With simulated syncs of 20 ms, an append across a kill takes 166 ms, and took under 140. Claims and consumers' commits also wait for two more syncs.
+- The same nine servers make all these syncs. None of this was measured on real disks.
+- One false report of lost history now needs `accept-loss`.
+
+## What is left
+
+- A witness that is itself on an old image, or whose only disk with the position hasn't opened, counts as heard. The loss is then missed if the other witnesses are down.
+- A catalog from before the first panel, as at level 1, knows nothing of servers that joined later. Below level 2, a forgotten server also leaves the panel at once.
+- Members are known by address, so two machines that swap addresses answer for each other.
