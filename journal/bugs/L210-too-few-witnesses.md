@@ -44,3 +44,12 @@ The old argument that no rule could do better assumed that three servers of six 
 - A witness that is itself on an old image, or whose only disk with the position hasn't opened, counts as heard. The loss is then missed if the other witnesses are down.
 - A catalog from before the first panel, as at level 1, knows nothing of servers that joined later. Below level 2, a forgotten server also leaves the panel at once.
 - Members are known by address, so two machines that swap addresses answer for each other.
+
+## Failures seen beside the fix
+
+Each of these failed on one commit, and none was traced to its cause. The stories passed on other commits with this fix, whose random draws differ.
+
+- `a_starved_server_takes_back_replicas_however_few_fit_in_a_log_entry` took 140 s on one seed, and about 73 s on four.
+- `repair_neither_swamps_appends_nor_is_starved_by_them` took 2.7 times its minimum on one seed, against a limit of 2.5. Three others took about 2.1.
+- `empty_servers_are_filled_from_disks_that_are_full` got no alarm for space, and `a_drain_moves_pieces…` was left with 13 chunks to code.
+- Seed 67 left a segment in a separate log's directory.
