@@ -2035,6 +2035,7 @@ It stops judging a file that has a trim, a void or a reopening, where a window c
 
 Seals now [wait for every disk](waiting-for-every-disk.md). About 70 stories needed the old rule, and are now told twice by `Story::twins`: unchanged under `third_disk_timeout`, and on the defaults with an operator who runs only the `server forget` that an alarm prints.
 On the defaults, the time limits of seven allow for the lease's 11.25 s, and one asks for its snapshot again. Two run only under the timeout: `the_third_disk_has_fifteen_seconds…`, and `the_scrubber_leaves_a_disk_to_its_seals`, whose disk is otherwise idle while the lease runs out.
+Twenty more, which would pass merely because the seal now waits, are told twice too.
 The lab's two scenarios with a dead server, the probe `site_power_cut`, the model and the coordinator's tests of the timer have both forms too. A quarter of the seeds have a timeout and no operator, and the rest have the operator.
 
 `a_batch_that_only_the_primary_has_is_not_taken_for_stored` expected the number 1 after a seal without a forgotten disk. Numbers now leap there, so it demands that the acknowledged number is the one that readers see, and the file's last.
@@ -2059,3 +2060,7 @@ No promise bounds the repeats, so that case now demands only that nothing is ski
 | `a_disk_that_opens_after_the_log…` | It waits 100 ms after the change, so that the server whose disk it opens is a witness |
 | `a_last_chunk_that_is_cut_after…` | It forgets two servers while all are down, and now demands that the outcome be unknown |
 | `a_pool_that_dropped_a_resend…` | It notes records' numbers all along, as the seeds do. Without the first copy's number the checker passed only by the luck of the worker's draws |
+## Tests that expected evidence against a seal to be ignored
+
+[W302](bugs/W302-evidence-against-a-seal.md) made two tests stricter. `a_commit_mark_that_races_the_seal…` expected a late mark to leave a healthy file of 2 of 26 records, and now demands an error and an alarm.
+`an_unknown_producer_starts_at_zero…` expected a gateway to append past batches that the leader can't have forgotten and doesn't find, and now demands a refusal.

@@ -21,8 +21,7 @@ impl File {
 impl Catalog {
     /// Adds an amendment under the file's version, which the caller has just raised.
     ///
-    /// An ordinary power cut can only add a reopening that proves no commit, and those are forgotten once they are trimmed.
-    /// Each of the others takes an operator or two old images, and is kept for the sake of old cursors.
+    /// Each is kept for the sake of old cursors. Below level 2, a reopening that proves no commit is forgotten once it is trimmed.
     pub(super) fn amend(
         &mut self,
         id: FileId,
@@ -33,9 +32,10 @@ impl Catalog {
         if !self.has(Feature::Amendments) {
             return;
         }
+        let keeps_all = self.has(Feature::ShortSeals);
         let file = self.file_mut(id);
         let is_routine = |kind| matches!(kind, AmendmentKind::Reopened { was_committed: false, .. });
-        file.amendments.retain(|it| !is_routine(it.kind) || file.start < it.offsets.end);
+        file.amendments.retain(|it| keeps_all || !is_routine(it.kind) || file.start < it.offsets.end);
         let retried = if matches!(kind, AmendmentKind::Reopened { .. }) {
             let overlaps =
                 |it: &&RetriedBatch| offsets.start < it.offsets.end && it.offsets.start < offsets.end;
@@ -70,7 +70,7 @@ impl Catalog {
         }
     }
 
-    fn amend_once(&mut self, file: FileId, offset: Offset, kind: AmendmentKind) {
+    pub(super) fn amend_once(&mut self, file: FileId, offset: Offset, kind: AmendmentKind) {
         let is_same = |it: &Amendment| it.kind == kind && it.offsets.start == offset;
         if self.file(file).is_some_and(|file| !file.amendments.iter().any(is_same)) {
             self.note_loss_in_pins(file, offset);

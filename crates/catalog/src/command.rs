@@ -185,6 +185,8 @@ pub enum Command {
     NoteLostHistory(Added<2>, protocol::LogPosition),
     /// Names the servers that witness changes. The leader has had the last such entry witnessed (S19).
     SetWitnessPanel(Added<2>, super::WitnessPanel),
+    /// A writer has shown this commit mark, which is beyond its lease's seal (S11).
+    NoteShortSeal(Added<2>, LeaseId, protocol::Offset),
 }
 
 impl Command {
@@ -373,6 +375,7 @@ impl Catalog {
                 return self.apply_once(nonce, |catalog| catalog.apply_over(seen, *command?, execute));
             }
             Command::RefuseClone(addr, incarnation, disk) => self.refuse_clone(addr, incarnation, disk),
+            Command::NoteShortSeal(_, lease, mark) => self.note_short_seal(lease, mark),
             Command::NoteLoss(file) => self.note_loss(file),
             Command::NoteAcknowledgedLoss(_, handle, prefix) => self.note_acknowledged_loss(handle, &prefix),
             Command::Numbering(_, command) => self.apply_numbering(command)?,

@@ -8,7 +8,7 @@ use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::chunkserver_control::LateFrames;
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::messages::width::MAX_WIDTH;
-use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Offset, Refusal, Version};
+use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Incarnation, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::leases::index_after;
@@ -35,12 +35,19 @@ pub struct SealEnd {
     /// The end of the lease's range, which is never given out again (S12).
     limit: ChunkIndex,
     disks: [DiskNumber; 3],
+    /// The process that tagged the lease's commit marks.
+    pub primary: Since<2, Option<Incarnation>>,
 }
 
 impl SealEnd {
     /// The end of a seal that has nothing from chunk `index` on.
-    pub(super) fn new(index: ChunkIndex, limit: ChunkIndex, disks: [DiskNumber; 3]) -> Self {
-        Self { index, digest: ChunkDigest::default(), limit, disks }
+    pub(super) fn new(
+        index: ChunkIndex,
+        limit: ChunkIndex,
+        disks: [DiskNumber; 3],
+        primary: Option<Incarnation>,
+    ) -> Self {
+        Self { index, digest: ChunkDigest::default(), limit, disks, primary: primary.into() }
     }
 
     /// The end of the same lease, if its last chunks are these, from chunk `first` on.

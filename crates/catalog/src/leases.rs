@@ -278,7 +278,8 @@ impl Catalog {
         if decision.keeps_range {
             let witnesses = grant.disks.iter().filter(|disk| !self.is_destroyed(**disk)).count();
             let chunks = Vec::from_iter(decision.chunks.iter().map(|chunk| chunk.digest));
-            let end = SealEnd::new(from, limit, grant.disks).after(from, &chunks);
+            let primary = self.has(Feature::ShortSeals).then_some(grant.lease.primary().incarnation);
+            let end = SealEnd::new(from, limit, grant.disks, primary).after(from, &chunks);
             self.note_disk_seal(id, witnesses, Some(end));
             self.note_cut_batches(id.file, decision.end..self.chunk_size().start_of(limit));
         }

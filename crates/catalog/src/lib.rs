@@ -45,6 +45,7 @@ mod revisions;
 mod rules;
 mod seal_decision;
 mod servers;
+mod short_seals;
 mod sizes;
 mod snapshot;
 mod suspensions;
@@ -208,6 +209,8 @@ struct Head {
     displaced: Since<1, VecDeque<(DiskId, Incarnation)>>,
     clock_differences: Since<1, times::ClockDifferences>,
     witness_panels: Since<2, WitnessPanels>,
+    /// The highest commit mark that a writer has shown beyond each seal.
+    short_seals: Since<2, BTreeMap<protocol::LeaseId, protocol::Offset>>,
 }
 
 /// Marks a visit to a node or a lease, so that tests can count the work of a request.

@@ -155,6 +155,9 @@ pub enum Feature {
     /// The catalog names the few servers that witness changes (S19).
     #[error("panels of witnesses")]
     WitnessPanels,
+    /// A writer's commit mark counts even after a seal, and no reopening is forgotten (S11).
+    #[error("keeping evidence against seals")]
+    ShortSeals,
 
     /// A consumer can be run only by the token that it belongs to (T11).
     #[error("consumers that belong to a token")]
@@ -303,6 +306,7 @@ impl Feature {
             | Self::InheritedLimits
             | Self::EmptyRestoredLeases
             | Self::ProvedStops
+            | Self::ShortSeals
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
         }

@@ -90,9 +90,11 @@ pub async fn examine_late(
     {
         let digest = match examine_rest(disk, handle, sealed, u32::MAX).await {
             Ok(digest) if digest != sealed => digest,
-            Err(error @ StoreError::Exhausted(_)) => return Err(error),
             // A replica with a bad frame here goes to quarantine, and is reported, before it is cut.
-            Ok(_) | Err(_) => break,
+            Ok(_) | Err(StoreError::Lost { .. } | StoreError::Erased) => break,
+            // A read error may pass. The frames before it are put back first, and the disk is then asked again.
+            Err(_) if !late.chunks.is_empty() => break,
+            Err(error) => return Err(error),
         };
         late.was_committed = late.was_committed || has_commit_beyond(disk, handle, sealed, key).await?;
         note_kafka_writers(disk, handle, sealed, digest.length, &mut late.kafka_writers).await?;

@@ -25,6 +25,7 @@ const COPIES: usize = 2;
 /// After a write the disk rests this many times as long as that took, so that stamps take little of a slow disk's time.
 const REST_FACTOR: u32 = 15;
 const REST_MAX: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Stamper {
     progress: Mutex<Progress>,
@@ -59,8 +60,8 @@ impl Stamper {
         }
     }
 
-    /// The watchdog isn't told of these writes, since one that returned would hide a commit group that hadn't. A failure is
-    /// only logged, because the disk goes on reporting the stamp that it has.
+    /// The watchdog isn't told of these writes, since one that returned would hide a commit group that hadn't. A disk whose
+    /// stamp can't be saved takes no writes until it can, or an image of any age would pass for new.
     pub async fn save_changes(self: Arc<Self>, disk: Arc<Disk>) {
         let mut is_name_durable = false;
         loop {
@@ -71,10 +72,14 @@ impl Stamper {
                 Ok(()) => {
                     self.progress.lock().saved = stamp;
                     is_name_durable = true;
+                    disk.state().is_stamp_stuck = false;
                 }
                 Err(error) => {
                     tracing::debug!(dir = %disk.dir.display(), %error, "can't save the disk's stamp");
-                    self.progress.lock().raised_at = None;
+                    disk.state().is_stamp_stuck = true;
+                    disk.write_failed(&error);
+                    self.wanted.notify_one();
+                    runtime::sleep(RETRY_DELAY).await;
                 }
             }
             runtime::sleep(REST_MAX.min(began.elapsed() * REST_FACTOR)).await;

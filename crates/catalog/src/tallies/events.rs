@@ -109,6 +109,11 @@ impl Catalog {
         self.tell_tally(id.file, |tally, file, work| tally.trim_start(id.version, until, file, work));
     }
 
+    pub(crate) fn tally_short_seal(&mut self, file: FileId) {
+        self.tell_tally(file, |tally, _, _| tally.warn_of_loss());
+        self.number_file(file);
+    }
+
     pub(crate) fn tally_lost_entries(&mut self, file: FileId, entries: u32) {
         self.tell_tally(file, |tally, file, _| {
             tally.accept_loss(u64::from(entries) * NUMBERS_PER_LOST_ENTRY, file)

@@ -304,6 +304,11 @@ impl Tally {
         }
     }
 
+    /// Stops numbered readers, since a seal has been shown to lack acknowledged records.
+    pub fn warn_of_loss(&mut self) {
+        self.leap(LeapCause::DestroyedLease, 1);
+    }
+
     fn renumber_from(&mut self, nth: usize, place: ChunkOrdinal, file: &impl FileView) {
         let had_numbers = self.withdraw(nth, place, file);
         match &mut self.unsettled[nth].turn {

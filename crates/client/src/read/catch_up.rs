@@ -179,14 +179,12 @@ impl CatchUp {
                 Err(error) if self.options.follow && error.is_transient() => {
                     runtime::sleep(self.source.client.config().backoff_max).await;
                 }
-                // Without proof of a commit, this is what an ordinary power cut and a routine trim leave.
-                Err(Error::Trimmed { start })
-                    if !self.reopened.was_committed || self.options.allow_repeats =>
-                {
+                Err(Error::Trimmed { start }) if self.options.allow_repeats => {
                     tracing::warn!(offsets = ?self.reopened.offsets, "records that were put back have been trimmed");
                     self.reopened.offsets.start = start;
                     self.scan.skip_to(start);
                 }
+                // An acknowledged last batch has no proof of its commit, so these may have been acknowledged.
                 Err(Error::Trimmed { .. }) => return Err(self.missed()),
                 outcome => return outcome,
             }

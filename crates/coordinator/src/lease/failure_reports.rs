@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use protocol::level::{Added, Feature};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Cause, ReportFailure};
 use protocol::messages::layout::TaggedCommit;
@@ -79,12 +80,20 @@ impl LeaseManager {
         TaggedCommit { mark, tag }: TaggedCommit,
         cx: Context,
     ) {
-        self.step(lease, cx, |lifecycle, grant| {
-            let primary = grant.lease.primary().incarnation;
-            if cx.catalog.frame_key().is_some_and(|key| key.commit_tag(lease, primary, mark) == tag) {
-                lifecycle.handle_writers_commit(mark);
-            }
-        });
+        let unsealed = cx.catalog.lease(lease).map(|grant| grant.lease.primary().incarnation);
+        let Some(primary) = unsealed.or_else(|| *cx.catalog.seal_end(lease)?.primary) else { return };
+        if cx.catalog.frame_key().is_some_and(|key| key.commit_tag(lease, primary, mark) == tag) {
+            self.step(lease, cx, |lifecycle, _| lifecycle.handle_writers_commit(mark));
+            self.check_seal_against(lease, mark, cx);
+        }
+    }
+
+    /// Records a genuine commit mark that has come too late to bind its seal.
+    pub(super) fn check_seal_against(&mut self, lease: LeaseId, mark: protocol::Offset, cx: Context) {
+        if cx.catalog.has(Feature::ShortSeals) && cx.catalog.proves_new_loss(lease, mark) {
+            runtime::cover("a writer proves that a seal is short");
+            self.actions.push_back(super::Action::Propose(Command::NoteShortSeal(Added, lease, mark)));
+        }
     }
 
     /// Returns the command that moves a lease whose primary a client can't reach. That is a hand-over, since the fault

@@ -256,6 +256,9 @@ impl LeaseManager {
         entry.listing.inspect(|listing| self.by_disk.remove(listing));
         self.sealed.insert(id, entry.lifecycle.failover().is_some());
         self.sealed_until.push_back((cx.now + SEAL_MEMORY, id));
+        if let Some(failover) = entry.lifecycle.failover() {
+            self.check_seal_against(id, failover.writers_commit, cx);
+        }
         // A seal at a chunk's edge has nothing to finalize, but may leave replicas of the chunk beyond it.
         if entry.lifecycle.failover().is_some() && cx.catalog.provisional(id).is_none() {
             self.actions.push_back(Action::Lease(id, LeaseAction::Audit(entry.disks)));

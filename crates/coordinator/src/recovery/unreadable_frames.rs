@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use protocol::messages::housekeeping::{GiveUp, UnreadableFrame};
-use protocol::{ChunkDigest, Handle, Holder};
+use protocol::{ChunkDigest, Handle, Holder, LeaseId};
 
 use super::denials::{self, Source};
 use crate::catalog::{Catalog, DiskNumber};
@@ -12,7 +12,11 @@ const LISTED_MAX: usize = 1000;
 
 /// What each chunk's seal is waiting for. It is only in memory: a new leader asks the disks again.
 #[derive(Default)]
-pub struct UnreadableFrames(BTreeMap<Handle, Awaited>);
+pub struct UnreadableFrames {
+    awaited: BTreeMap<Handle, Awaited>,
+    /// The late disks that can't read what they have after a seal, which would be reopened for it (S11).
+    late: BTreeMap<(Handle, DiskNumber), Awaited>,
+}
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Awaited {
@@ -39,6 +43,8 @@ pub struct Expendable {
     pub disk: DiskNumber,
     /// The frames before it.
     pub prefix: ChunkDigest,
+    /// The seal has been made without it already.
+    pub is_late: bool,
 }
 
 /// Why an operator may not give up on a frame.
@@ -57,9 +63,19 @@ impl UnreadableFrames {
         }
         runtime::cover("a seal waits for a frame that can't be read");
         let position = found.prefix.length;
-        if self.0.insert(handle, found.clone()) != Some(found) {
+        if self.awaited.insert(handle, found.clone()) != Some(found) {
             tracing::error!(%handle, position, "a seal waits for a frame that no disk can read");
         }
+    }
+
+    pub fn note_late(&mut self, handle: Handle, disk: DiskNumber, prefix: ChunkDigest) {
+        let awaited =
+            Awaited { prefix, disks: vec![disk], cause: Cause::ReadError, silent_copies: Vec::new() };
+        self.late.insert((handle, disk), awaited);
+    }
+
+    pub fn forget_late(&mut self, lease: LeaseId, disk: DiskNumber) {
+        self.late.retain(|(handle, late), _| (handle.lease, *late) != (lease, disk));
     }
 
     /// Whether a lease may end in this chunk after `prefix`, since none of `disks` has more. If not, the next frame is awaited.
@@ -75,7 +91,7 @@ impl UnreadableFrames {
         // No operator can end a lease below its commit mark, and the lease's own alarm says so.
         let can_give_up = !is_credible && catalog.is_committed_after(handle, &prefix) == Some(false);
         let image = disks.iter().copied().find(|disk| can_give_up && source(disk) == Source::OldImage);
-        self.0.retain(|later, _| later.lease != handle.lease || later.index <= handle.index);
+        self.awaited.retain(|later, _| later.lease != handle.lease || later.index <= handle.index);
         let disks = Vec::from_iter(image);
         self.note(handle, Awaited { prefix, disks, cause: Cause::OldImage, silent_copies: Vec::new() });
         is_credible
@@ -83,35 +99,39 @@ impl UnreadableFrames {
 
     /// A walk has met no obstacle, and has ended after `prefix`. That leaves open whether the chunk may end there.
     pub fn handle_walk_end(&mut self, handle: Handle, prefix: ChunkDigest) {
-        if self.0.get(&handle).is_some_and(|it| it.cause != Cause::OldImage || it.prefix != prefix) {
+        if self.awaited.get(&handle).is_some_and(|it| it.cause != Cause::OldImage || it.prefix != prefix) {
             self.forget(handle);
         }
     }
 
     pub fn forget(&mut self, handle: Handle) {
-        self.0.remove(&handle);
+        self.awaited.remove(&handle);
     }
 
     /// Forgets a chunk, and the later ones of its lease.
     pub fn forget_from(&mut self, first: Handle) {
-        self.0.retain(|handle, _| handle.lease != first.lease || handle.index < first.index);
+        self.awaited.retain(|handle, _| handle.lease != first.lease || handle.index < first.index);
     }
 
     pub fn is_awaited(&self, handle: Handle) -> bool {
-        self.0.contains_key(&handle)
+        self.awaited.contains_key(&handle)
     }
 
     /// Also forgets the chunks that have since been sealed or trimmed.
     pub fn list(&mut self, catalog: &Catalog) -> Vec<UnreadableFrame> {
-        self.0.retain(|handle, awaited| catalog.is_committed_after(*handle, &awaited.prefix).is_some());
-        let frames = self.0.iter().flat_map(|(handle, awaited)| {
+        self.awaited.retain(|handle, awaited| catalog.is_committed_after(*handle, &awaited.prefix).is_some());
+        let frames = self.awaited.iter().flat_map(|(handle, awaited)| {
             awaited.disks.iter().filter_map(|disk| describe(catalog, *handle, awaited, *disk))
         });
-        frames.take(LISTED_MAX).collect()
+        self.late.retain(|(handle, _), awaited| is_end_of_seal(catalog, *handle, awaited.prefix));
+        let late = self.late.iter().filter(|((handle, _), _)| !self.awaited.contains_key(handle));
+        let late = late.filter_map(|((handle, disk), awaited)| describe(catalog, *handle, awaited, *disk));
+        frames.chain(late).take(LISTED_MAX).collect()
     }
 
     pub fn judge_giving_up(&self, catalog: &Catalog, request: &GiveUp) -> Result<Expendable, Objection> {
-        let awaited = self.0.get(&request.handle).ok_or(Objection::NotAwaited)?;
+        let late = || self.late.get(&(request.handle, catalog.disk_number(request.disk)?));
+        let awaited = self.awaited.get(&request.handle).or_else(late).ok_or(Objection::NotAwaited)?;
         let disk = awaited.disks.iter().copied().find(|disk| catalog.disk(*disk).id == request.disk);
         let disk = disk.ok_or(Objection::NotAwaited)?;
         let frame = describe(catalog, request.handle, awaited, disk).filter(|it| it.offset == request.offset);
@@ -122,8 +142,12 @@ impl UnreadableFrames {
         if frame.is_committed && !request.even_if_acknowledged {
             return Err(Objection::Acknowledged(frame));
         }
-        Ok(Expendable { frame, disk, prefix: awaited.prefix })
+        Ok(Expendable { frame, disk, prefix: awaited.prefix, is_late: !self.is_awaited(request.handle) })
     }
+}
+
+fn is_end_of_seal(catalog: &Catalog, handle: Handle, prefix: ChunkDigest) -> bool {
+    catalog.reopenable_end(handle.lease).is_some_and(|end| (end.index, end.digest) == (handle.index, prefix))
 }
 
 fn describe(
@@ -139,7 +163,9 @@ fn describe(
         offset,
         addr: holder.addr,
         disk: holder.disk,
-        is_committed: catalog.is_committed_after(handle, prefix)?,
+        is_committed: catalog
+            .is_committed_after(handle, prefix)
+            .or(is_end_of_seal(catalog, handle, *prefix).then_some(false))?,
         is_rotten: *cause == Cause::Rot,
         is_past_old_image: (*cause == Cause::OldImage).into(),
     })

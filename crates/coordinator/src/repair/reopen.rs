@@ -26,7 +26,15 @@ pub async fn check_seal(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle) 
     };
     let handle = lease.handle(end.index);
     let request = ExamineLate { disk: holder.disk, handle, sealed: end.digest, frame_key, added: Added };
-    let late = chunkserver_calls::call(leader, &holder.addr, disk, &request).await?;
+    let late = chunkserver_calls::call(leader, &holder.addr, disk, &request).await;
+    match late {
+        Ok(_) => leader.repair.unreadable_frames.lock().forget_late(lease, disk),
+        Err(CallError::Refused(protocol::Refusal::DiskFailed(_))) => {
+            leader.repair.unreadable_frames.lock().note_late(handle, disk, end.digest);
+        }
+        Err(_) => {}
+    }
+    let late = late?;
     if late.chunks.is_empty() {
         return Ok(());
     }

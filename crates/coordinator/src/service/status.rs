@@ -123,6 +123,7 @@ impl Leader {
             grant.stage == Stage::Skipped
                 || fenced.is_some_and(|at| now - at >= self.config.heartbeat_timeout)
         });
+        alarms.add_short_seals(catalog);
         alarms.add_late_replicas(catalog, registry);
         alarms.add_quotas(catalog);
         alarms.warnings.extend(catalog.suspended().map(describe_suspended));

@@ -111,8 +111,8 @@ impl Sequences {
 
     /// Begins a session with what the leader has found (K2). Whatever was in flight and wasn't found is no longer in flight.
     pub fn handle_found(&mut self, found: FoundBatches) {
-        // The leader may have forgotten what this gateway saw committed.
-        if found.next >= self.committed {
+        // The leader may have forgotten what this gateway saw committed. If it can't have, a seal has lost those batches.
+        if found.next >= self.committed || !found.may_have_forgotten {
             self.committed = found.next;
             self.batches = found.batches.into();
         }
@@ -195,7 +195,11 @@ mod tests {
             known_here.handle_found(nothing);
             assert_eq!(judge(&new, 0, 0, 1), Next);
             assert_eq!(judge(&new, 0, 10, 1), verdict);
-            assert_eq!(judge(&known_here, 0, 10, 1), Next);
+            let [retry, later] = match may_have_forgotten {
+                true => [Stored(Some(RecordNumber(77))), Next],
+                false => [Next, Refused(OutOfOrderSequenceNumber)],
+            };
+            assert_eq!([judge(&known_here, 0, 0, 10), judge(&known_here, 0, 10, 1)], [retry, later]);
         }
     }
 }

@@ -42,6 +42,6 @@ impl<W> State<W> {
     /// Returns whether writes were being refused.
     pub fn handle_probe_passed(&mut self) -> bool {
         self.has_read_error = false;
-        self.write_error.take().is_some()
+        !self.is_stamp_stuck && self.write_error.take().is_some()
     }
 }

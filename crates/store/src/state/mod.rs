@@ -133,6 +133,8 @@ pub struct State<W> {
     write_error: Option<(StoreError, String)>,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     has_read_error: bool,
+    /// The last write of the stamp failed, so no probe passes.
+    pub is_stamp_stuck: bool,
     /// Rot has been found, so the rest of the disk is to be scrubbed.
     pub wants_scrub: bool,
     /// Something was written or removed since the last health check.
@@ -190,6 +192,7 @@ impl<W> State<W> {
             space,
             write_error: None,
             has_read_error: false,
+            is_stamp_stuck: false,
             wants_scrub: false,
             is_active: false,
             quarantine_grew: false,

@@ -152,13 +152,14 @@ impl<'a> FileReader<'a> {
                 let file = wire_state.file(self.file.id);
                 released_below > Offset(0) || !file.given_up.is_empty() || !file.provisional.is_empty()
             }
-            // A follower in offset order is stopped even by a record that was never acknowledged.
+            // A follower in offset order is stopped even by a record that was never acknowledged. So is any
+            // reader, if a trim takes that record before it has caught up.
             Error::Missed { from, to } => {
                 let mut wire_state = self.cluster.wire_state.borrow_mut();
                 wire_state.file(self.file.id).amendments.values().any(|(it, _)| {
                     it.offsets == (*from..*to)
                         && matches!(it.kind, AmendmentKind::Reopened { was_committed, .. }
-                            if was_committed || self.is_in_offset_order.get())
+                            if was_committed || self.is_in_offset_order.get() || *from < released_below)
                 })
             }
             Error::Lost { from, .. } => {

@@ -17,7 +17,7 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let GiveUp { handle, disk, .. } = request;
     let judged =
         leader.read(|catalog| leader.repair.unreadable_frames.lock().judge_giving_up(catalog, &request));
-    let Expendable { frame, disk: number, prefix } = judged.map_err(|it| refusal(&request, it))?;
+    let Expendable { frame, disk: number, prefix, is_late } = judged.map_err(|it| refusal(&request, it))?;
     // The loss has to be noted before the disk acts, and noting it renumbers records. So the server must be there first.
     if !*frame.is_past_old_image {
         chunkserver_calls::call(&leader, &frame.addr, number, &GetLevel).await.map_err(|error| {
@@ -34,7 +34,8 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
         true => Command::NoteAcknowledgedLoss(Added, handle, prefix),
         false => Command::NoteLoss(handle.lease.file),
     };
-    leader.propose(note).await?;
+    // What a seal never had leaves no void, and has no number to withdraw.
+    leader.propose(if is_late { Command::NoteLoss(handle.lease.file) } else { note }).await?;
     let unfinished = |error: &dyn std::fmt::Display| {
         tracing::warn!(%handle, server = %frame.addr, %error, "a loss has been noted, but its frame may not be given up");
         Refusal::InDoubt

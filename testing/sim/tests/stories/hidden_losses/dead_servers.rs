@@ -36,7 +36,7 @@ fn two_restarted_disks_seal_without_a_third_that_stays_down() {
 fn a_cluster_that_is_not_finalized_waits_for_the_third_disk() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.cluster.level = Level::OLDEST.into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+    Story::on(settings).damaging_disks().tell_twins(async |cluster, client| {
         let (_, servers) = append_unreported(cluster, &client).await;
         cut_the_sites_power(cluster, &servers[2..], || {});
         sleep(60 * SECOND).await;
@@ -85,7 +85,7 @@ fn one_restarted_disk_waits_beside_a_silent_one_and_another_that_is_silent_or_wi
 
 #[test]
 fn a_known_old_image_is_not_one_of_the_two() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let Imaged { servers, images, .. } = append_after_images(cluster, &client, KNOWN_AGE).await;
         cut_the_sites_power(cluster, &servers[2..], || servers[0].restore(&images[0]));
         sleep(120 * SECOND).await;
@@ -97,7 +97,7 @@ fn a_known_old_image_is_not_one_of_the_two() {
 
 #[test]
 fn nobody_is_asked_to_give_up_on_a_frame_that_the_third_disk_may_have() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (handle, servers) = append_unreported(cluster, &client).await;
         cut_the_sites_power(cluster, &servers[2..], || servers[..2].iter().for_each(|it| rot(it, handle, 2)));
         sleep(120 * SECOND).await;

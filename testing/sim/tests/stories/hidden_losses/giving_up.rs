@@ -53,7 +53,7 @@ fn one_rotten_frame_in_the_last_open_replica_does_not_take_later_chunks_in_silen
 /// Only one replica is ever damaged. The other two servers start with their disks unmounted, and have them back a minute later.
 #[test]
 fn one_rotten_frame_and_two_disks_that_are_mounted_late_lose_nothing() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (chunk, replicas) = append_unreported(cluster, &client).await;
         let (late, images) = (&replicas[1..], [replicas[1].images(), replicas[2].images()]);
         while_down(&replicas, || {

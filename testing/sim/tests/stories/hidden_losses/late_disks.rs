@@ -17,7 +17,7 @@ use crate::hidden_losses::story::*;
 /// Until they return, nothing tells the leader that the two empty disks aren't replacements, or that the third is an old image.
 #[test]
 fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (_, replicas, old) = append_after_an_image(cluster, &client).await;
         let (late, images) = (&replicas[1..], [replicas[1].images(), replicas[2].images()]);
         while_down(&replicas, || {
@@ -34,7 +34,7 @@ fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back
 /// One disk goes back to an old image, and the other two aren't mounted. Nothing shows that the lease went further.
 #[test]
 fn a_seal_that_rests_on_disks_alone_gives_no_offset_out_again() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (first, replicas, images) = append_after_an_image(cluster, &client).await;
         while_down(&replicas, || {
             replicas[0].restore(&images);
@@ -240,7 +240,7 @@ fn a_seal_that_waits_for_a_missing_disk_of_a_running_server_names_the_disk_and_t
 #[test]
 fn an_image_from_before_a_lease_does_not_end_it() {
     for old_images in [1, 3] {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             append(cluster, &client, "ab").await;
             sleep(600 * SECOND).await;
             let old = Vec::from_iter(cluster.servers.iter().map(|it| (it.addr.clone(), it.images())));

@@ -76,7 +76,7 @@ fn three_losses_raise_an_alarm_unless_the_images_are_from_the_last_three_seconds
 
 #[test]
 fn an_old_image_stays_one_through_restarts_until_the_real_disk_is_back() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let imaged = append_after_images(cluster, &client, KNOWN_AGE).await;
         let real = imaged.servers[1].images();
         imaged.go_back(cluster, 3, wipe).await;
@@ -137,7 +137,7 @@ fn every_reader_is_told_of_what_was_given_up_on_after_an_old_image() {
 #[test]
 fn one_old_disk_is_known_beside_its_servers_sound_one() {
     let settings = Settings { disks_by_server: vec![2; 6], ..Settings::plain(CHUNK_BYTES) };
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+    Story::on(settings).damaging_disks().tell_twins(async |cluster, client| {
         let Imaged { lease, servers, images } = append_after_images(cluster, &client, KNOWN_AGE).await;
         while_down(&servers, || {
             for ((server, images), replica) in servers.iter().zip(&images).zip(&lease.replicas) {
@@ -159,7 +159,7 @@ fn one_old_disk_is_known_beside_its_servers_sound_one() {
 /// Nothing happens in the cluster between the images and the lease, and the power fails before the lease's first heartbeat.
 #[test]
 fn an_image_of_an_idle_disk_is_known_after_35_seconds() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         sleep(600 * SECOND).await;
         let old = Vec::from_iter(cluster.servers.iter().map(|server| server.images()));
         sleep(35 * SECOND).await;
@@ -173,7 +173,7 @@ fn an_image_of_an_idle_disk_is_known_after_35_seconds() {
 
 #[test]
 fn an_image_that_cannot_register_does_not_answer_the_fence() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let Imaged { lease, servers, images } = append_after_images(cluster, &client, KNOWN_AGE).await;
         while_down(&servers, || servers.iter().zip(&images).for_each(|(it, images)| it.restore(images)));
         heal_and_lose_heartbeats(cluster);
@@ -191,7 +191,7 @@ fn an_image_that_cannot_register_does_not_answer_the_fence() {
 fn old_images_do_not_cut_a_sealed_chunk_that_has_lost_its_only_holder() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.coordinator.repair.finalize_delay = 20 * SECOND;
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+    Story::on(settings).damaging_disks().tell_twins(async |cluster, client| {
         let (_, servers) = append(cluster, &client, "ab").await;
         let images = servers.each_ref().map(|server| server.images());
         sleep(KNOWN_AGE).await;
@@ -212,7 +212,7 @@ fn old_images_do_not_cut_a_sealed_chunk_that_has_lost_its_only_holder() {
 /// The one disk that is mounted is an image too new to be known for one.
 #[test]
 fn disks_that_are_not_mounted_are_waited_for() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let imaged = append_after_images(cluster, &client, Duration::ZERO).await;
         let late = &imaged.servers[1..];
         imaged.go_back(cluster, 1, |server| server.machine.unmount(&server.disks[0].0)).await;
@@ -226,7 +226,7 @@ fn disks_that_are_not_mounted_are_waited_for() {
 
 #[test]
 fn one_damaged_copy_of_each_stamp_makes_no_old_image() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let imaged = append_after_images(cluster, &client, KNOWN_AGE).await;
         while_down(&imaged.servers, || {
             let [a, b, c] = imaged.servers.each_ref().map(|server| &server.disks[0].1);

@@ -104,7 +104,7 @@ fn a_writer_keeps_a_lease_from_being_sealed_at_two_old_images_beside_a_zeroed_lo
 
 #[test]
 fn a_writers_commit_mark_outlasts_the_writer_and_the_leader() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let outage = Outage::begin(cluster, &client, "cd").await;
         // The lease is skipped meanwhile, and the writer stops reporting it.
         sleep(30 * SECOND).await;
@@ -182,13 +182,20 @@ fn is_in_time(story: &Story, delay: Duration) -> bool {
         sleep(delay).await;
         client.call(&report).await.unwrap();
         sleep(60 * SECOND).await;
-        let is_held = read(&client).await.1.is_some();
+        let is_held = cluster.leaders_catalog().lease(report.lease).is_some();
+        let (letters, error) = read(&client).await;
+        assert!(letters == "ab" && error.is_some(), "a reader gets {letters}, and {error:?}");
+        assert!(read_with(&client, crate::numbered_reads::numbered()).await.1.is_some());
         if is_held {
             expect_no_hidden_loss(&client).await;
-            outage.return_real_disk(1);
+        } else {
+            while_down(&cluster.coordinators, || {});
+            let alarms = client.call(&Status).await.unwrap().alarms;
+            assert!(alarms.iter().any(|alarm| alarm.contains("lacks acknowledged records")), "{alarms:?}");
         }
+        outage.return_real_disk(1);
         append(cluster, &client, "!").await;
-        expect_a_healthy_file(&client, &format!("{}!", if is_held { ALPHABET } else { "ab" })).await;
+        expect_a_healthy_file(&client, &format!("{ALPHABET}!")).await;
         outcome.send(is_held).unwrap();
     });
     was_in_time.recv().unwrap()
@@ -196,7 +203,7 @@ fn is_in_time(story: &Story, delay: Duration) -> bool {
 
 /// The search closes in on the moment at which the seal is proposed.
 #[test]
-fn a_commit_mark_that_races_the_seal_binds_it_or_does_nothing() {
+fn a_commit_mark_that_races_the_seal_binds_it_or_stops_readers() {
     for (story, mut late) in usual().twins().into_iter().zip([8 * SECOND, 20 * SECOND]) {
         let mut early = Duration::ZERO;
         assert!(is_in_time(&story, early) && !is_in_time(&story, late));
@@ -209,7 +216,7 @@ fn a_commit_mark_that_races_the_seal_binds_it_or_does_nothing() {
 
 #[test]
 fn a_trim_gets_rid_of_a_lease_that_only_a_writers_commit_mark_holds_up() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (outage, report) = Outage::begin_unreported(cluster, &client).await;
         client.call(&report).await.unwrap();
         outage.leave_one_old_image();
@@ -227,7 +234,7 @@ fn a_trim_gets_rid_of_a_lease_that_only_a_writers_commit_mark_holds_up() {
 #[test]
 fn the_alarm_of_a_removed_files_lease_lasts_until_the_file_is_purged() {
     for are_servers_back in [true, false] {
-        usual().tell(async move |cluster, client| {
+        usual().tell_twins(async move |cluster, client| {
             let (outage, report) = Outage::begin_unreported(cluster, &client).await;
             client.call(&report).await.unwrap();
             outage.leave_one_old_image();

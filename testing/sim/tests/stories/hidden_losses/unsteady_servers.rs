@@ -130,7 +130,7 @@ fn a_late_disk_that_has_rotted_below_the_seal_still_gives_its_last_frame() {
 
 #[test]
 fn a_known_old_image_does_not_help_to_seal_again_without_the_holder() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let Imaged { lease, servers, images } = append_after_images(cluster, &client, KNOWN_AGE).await;
         while_down(&servers, || (1..3).for_each(|slot| servers[slot].restore(&images[slot])));
         heal_and_lose_heartbeats(cluster);

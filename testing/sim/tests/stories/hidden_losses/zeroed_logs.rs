@@ -60,7 +60,7 @@ pub async fn expect_no_hidden_loss(client: &Client) {
 
 #[test]
 fn one_old_image_does_not_end_a_chunk_beside_a_zeroed_log() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         go_back_on_two_disks(cluster, &client, |handle, servers| {
             servers[1].disks[0].1.wipe();
             zero_log(&servers[2], handle, 2, ALL);
@@ -73,7 +73,7 @@ fn one_old_image_does_not_end_a_chunk_beside_a_zeroed_log() {
 /// Only two disks are harmed. The third is sound, and isn't mounted at first.
 #[test]
 fn a_seal_that_waits_beside_a_zeroed_log_keeps_the_records_of_a_disk_that_is_mounted_late() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (first, servers, old) = append_after_an_image(cluster, &client).await;
         let real = servers[1].images();
         while_down(&servers, || {

@@ -2,6 +2,7 @@
 
 mod batches;
 mod cursors;
+mod evidence;
 mod ranges;
 mod upkeep;
 mod wide;
