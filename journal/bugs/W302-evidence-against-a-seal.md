@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent reading of the code found five places, and a test confirmed each. All need a seal that was made from fresh images or clones.
+An independent reading of the code found five places, and stories confirmed all but the Kafka producer's. All need a seal that was made from fresh images or clones.
 
 ## Causes and fixes
 
