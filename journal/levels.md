@@ -49,3 +49,10 @@ An answer is now measured at the lowest level that can encode it.
 
 Two writes could come first. A witness of the finalization saved its log position in the old format, which the story of power cuts during the migration noticed, since its cuts fell on that write instead.
 And the stamp went by the server's level, which rises a moment before the disk's. A witness now raises the format first, and the stamp goes by the disk's own level.
+
+## Level 2
+
+Level 1 is frozen at 0.2.0, and `testing/interop/releases/0.2.0.tar.xz` is a cluster that its binary stored. Adding a third level showed two places that took "newest" to mean "finalized".
+
+- A primary named its program's newest level in each batch. In a cluster at level 1 every secondary then refused, so no append was acknowledged. Seeds that begin at level 1 found it. A primary now names the level that frames can need.
+- A client that asked for the cluster's level counted as current, but 0.2.0 asks too. A client now names its level in a request of its own. That was first sent on every connection, and is now sent only before a request at an older level, so a finalized cluster rarely sees it.
