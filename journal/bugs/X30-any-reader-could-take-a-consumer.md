@@ -24,3 +24,5 @@ A pool's workers must share a token, and joining a pool with a token takes a log
 
 `a_consumer_is_run_only_by_its_own_token_until_that_ends`, among the catalog's tests. The test of who may move or remove a consumer had asserted that another token could open it, and now asserts the refusal.
 `testing/interop/test_consumer_owners.py` checks the rule on real processes, through Python, the gateway and a handmade commit.
+
+**A fault of the fix.** Secured seeds that begin at level 1, such as 1000000186, found that members' catalogs differed. A remembered answer named the consumer's owner, which a snapshot at that level leaves out. The answer now names it only at level 2.

@@ -38,7 +38,8 @@ impl Catalog {
             known_trim: consumer.known_trim,
             file_start,
             metadata: consumer.metadata.clone(),
-            owner: consumer.owner.into(),
+            // The answer is remembered, and a snapshot at an older level would leave this out.
+            owner: consumer.owner.filter(|_| self.has(Feature::OwnedConsumers)).into(),
             is_with_members: (*consumer.members_epoch == Some(consumer.place.epoch())).into(),
         }))
     }
