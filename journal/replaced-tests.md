@@ -1992,6 +1992,10 @@ Level 2 changed the simulator's random draws, and two stories failed with no fau
 ## The checker `commit_once`, for a first copy that no secondary answered
 
 It excuses a pool's dropped resend if a trim took the first copy and the pool was told. It now finds that copy among the bytes that servers have served, too. [W317](bugs/W317-a-pool-seemed-to-miss-a-record.md) has the trace.
+
+**An independent check** read the change, without running it. The old checker was wrong, since a seal may keep a batch that only the primary stored. The new one is **as strict** in its conditions, and excuses more runs only because it sees more first copies.
+It takes a server's reply for what was stored, but the copy must still have the same record's id, a lower offset, and a trim that passed it.
+
 ## Retention waits for a final seal (L204)
 
 `retention_waits_for_a_seal_and_then_as_long_again_but_at_least_five_minutes` and `retention_takes_a_lease_that_was_failed_over_whole_or_not_at_all` now finalize their seals.
@@ -2003,14 +2007,23 @@ The first still demands the exact second, counted from the seal. The second stil
 
 `neither_a_snapshot_nor_the_trash_hides_bytes_from_a_quota` demanded that such a file's bytes count as trash, which was the bug. It now demands the same amount as held, and none in any other column.
 
+**An independent check** read the change, without running it. The old test was wrong, since the trash no longer has the file. The new one is **as strict**: the amount is the same, both other columns must be zero, and removing the snapshot must still free everything.
+
 ## A forgotten Kafka producer (L221)
 
 `a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again` makes a trim forget a producer, which level 2 refuses. It now runs at level 1, with the same steps and demands.
+
+**An independent check** read the change, without running it. The old test wasn't wrong, and is **as strict** at the level that it always ran at. It doesn't cover level 2, where a trim of an unsealed lease still makes a producer be forgotten (W271).
 
 ## A log device that misses a start (L206, H320)
 
 The two marked tests in `separate_log` stood in for an unmounted device by wiping it and putting its image back. An empty device in the old one's place is how a dead SSD is replaced, which another test demands.
 They now unmount the device, as the finds did. Their demand is the same, and both fail without the fix.
+
+**An independent check** read the change, without running it. The old fault was wrong for H320, since a wiped device is just what a replacement looks like. The demand is **as strict**, but the case is **narrower** in two ways.
+Both tests now raise the store to level 2 first, so neither covers a cluster that isn't finalized. There H320 remains, which the known issues don't say, and L206's fix should hold but isn't shown by this test.
+Nor does either cover a stand-in that is mounted like the real device, which then returns. Both cases deserve a marked test.
+
 ## `a_batch_for_a_removed_file_is_refused`
 
 With the fix of L214, it expects `REQUEST_TIMED_OUT` at the first try, and the refusal at the second.
@@ -2020,17 +2033,27 @@ It allows one more try. Neither version checked that the refused batch isn't sto
 
 ## Kafka's stories, once groups and producers outlive more
 
-These await an independent check.
-
 - The marked `a_groups_place_after_older_records_outlives_its_gateway` demanded that a *new* member get the end as its offset, which would make an `earliest` group skip. `a_member_that_has_committed_nothing_outlives_its_gateway` demands what Kafka gives: the member isn't made to begin again.
 - `Member::join` demanded generation 1, and generations now go on across gateways. It demands that the member be the only one, and gives a rebalance timeout so that an inherited member is dropped.
 - `every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic` demanded the `UNKNOWN_PRODUCER_ID` that was H302. It demands `REQUEST_TIMED_OUT`, and still that the batch isn't stored.
 - `a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end` first kills the other gateway, since the one that is cut off would otherwise send its clients there (H350). Its demand is the same.
 - The test of a decompression bomb expects the new `BadPack::TooLarge`.
 
+**An independent check** read the change, without running it. In the order above:
+
+- The old test was wrong, since Kafka gives a new member no offset there. The new one is **looser** in its workload: nothing is appended while the gateway changes, and nothing is fetched. The case of an empty partition keeps its old demand.
+- Generation 1 was an artefact. The new demand is **as strict** for what these stories test.
+- The old error was the bug. The test is **as strict**, since the next batch's exact offset shows that the refused one wasn't stored.
+- The old test wasn't wrong until H350's fix. Its demand is the same, but the case is **narrower**. With two gateways, the neighbouring story checks only the metadata, and not that the one that is cut off stops giving its old end.
+- The bomb's test is **as strict**, and tells two refusals apart.
+
 ## The simulator's scan by windows
 
 It stops judging a file that has a trim, a void or a reopening, where a window could repeat a record. Such a window now [stops with `MayRepeat`](bugs/W323-silent-windows.md), which is excused wherever the repeat was.
+
+**An independent check** read the change, without running it. The old scan would have failed on the error that the fix adds. The new one is **as strict** about records, since it stops judging under the same condition, and any other error is judged as before.
+It is **looser** about needless errors: any trim, void or reopening in the file excuses `MayRepeat`, wherever it lies. It also still excuses a silent repeat there, so the seeds wouldn't notice if W323's fix were undone.
+
 ## Tests that relied on a seal's timer
 
 Seals now [wait for every disk](waiting-for-every-disk.md). About 70 stories needed the old rule, and are now told twice by `Story::twins`: unchanged under `third_disk_timeout`, and on the defaults with an operator who runs only the `server forget` that an alarm prints.
@@ -2040,13 +2063,28 @@ The lab's two scenarios with a dead server, the probe `site_power_cut`, the mode
 
 `a_batch_that_only_the_primary_has_is_not_taken_for_stored` expected the number 1 after a seal without a forgotten disk. Numbers now leap there, so it demands that the acknowledged number is the one that readers see, and the file's last.
 
+**An independent check** read the change, without running it. The old tests were right about the old promise, whose timer caused L208. Under `third_disk_timeout` the stories are **as strict**.
+On the defaults they are **looser**, as the promise is: an operator helps within a second, and seven limits are longer. That operator forgets only what an alarm names and the story has declared dead, or a disk that no server has.
+The Kafka test is **as strict** about loss and repeats, and allows a leap of any size. The check also found these:
+
+- `on_a_wide_file_every_cursor_of_a_follower…` is **looser by accident**. Both twins add to one counter that ends the loop at four, so it can stop after two seeds, and one twin need never have a primary ahead. Each twin should count its own four.
+- `a_zeroed_log_beside_a_wiped_disk_needs_no_operator` is marked, so its first twin's panic ends it. H63 is **no longer tested on the defaults**. It should be two tests.
+- Two more limits grew on the defaults. `fences_that_were_lost_in_a_power_cut…` sleeps 5 s before it demands appends at once, and the search in `a_commit_mark_that_races_the_seal…` ends at 20 s, and not at 8 s. Both keep the old form under the timeout.
+- `a_lease_need_not_run_out_once_all_its_replicas_have_restarted` holds only under the timeout, and a new test demands the opposite on the defaults.
+- `a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator` and `a_disk_that_answers_its_fence_and_dies_is_not_waited_for` have the operator on the defaults, despite their names.
+- The seeds' operator obeys any such alarm, so three quarters of them would pass a seal that asks for a dead server to be forgotten when it needn't.
+
 ## A bound on repeats behind a socket
 
 The test of L219, `test_a_cursor_never_passes_unread_output`, at first allowed 30,000 repeats after a socket's reader had left. One run had 50,000, since `cat` had filled the socket before its first save, and saves nothing while a write is blocked.
-No promise bounds the repeats, so that case now demands only that nothing is skipped. A pipe still allows none. This is **looser**, and has had no independent check.
+No promise bounds the repeats, so that case now demands only that nothing is skipped. A pipe still allows none. This is **looser**.
+
+**An independent check** read the change, without running it. The old bound was wrong, since it rested on a race with the first save. The new one is **looser**, and isn't a replacement that is as strict: behind a socket it passes a `cat` that saves nothing until the end.
+The demand that nothing is skipped is unchanged, but a cursor that never moved meets it for free. The test should read slowly until the saved place has moved, and then demand that fewer than all the records are left.
+
 ## Tests that relied on too few witnesses
 
-[L210](bugs/L210-too-few-witnesses.md) made a fixed count of witnesses necessary. These await an independent check.
+[L210](bugs/L210-too-few-witnesses.md) made a fixed count of witnesses necessary.
 
 | Test | Change |
 |---|---|
@@ -2060,7 +2098,72 @@ No promise bounds the repeats, so that case now demands only that nothing is ski
 | `a_disk_that_opens_after_the_log…` | It waits 100 ms after the change, so that the server whose disk it opens is a witness |
 | `a_last_chunk_that_is_cut_after…` | It forgets two servers while all are down, and now demands that the outcome be unknown |
 | `a_pool_that_dropped_a_resend…` | It notes records' numbers all along, as the seeds do. Without the first copy's number the checker passed only by the luck of the worker's draws |
+
+**An independent check** read the change, without running it.
+
+| Test | Was the old one wrong? | The new one |
+|---|---|---|
+| The two that were renamed | Yes | **Stricter** about wrong answers. One false report now stops the cluster until `accept-loss` |
+| `run_on_old_images` | Yes, it spared the case of L210 | **Stricter** in its fault. It no longer demands that a change be confirmed with few servers up |
+| `the_check_waits_for_the_last_server…` | Its steps are now impossible | **As strict** |
+| `a_change_with_no_witness…` | Yes, it demanded a confirmation with no witness | **As strict** |
+| `an_append_across_the_kill…` | No | **Looser**: 180 ms, and was 140. The rise is the two added syncs, the slack is the same, and L210 records the cost |
+| `nothing_is_copied_while_servers_boot…` | No | **Looser**. The product no longer copies last replicas when four of nine servers return. The old case should come back, with the operator's `server forget` |
+| `a_hand_over_whose_drain_stops…` | Yes, it could miss the drain | **As strict** |
+| `a_disk_that_opens_after_the_log…` | Yes, it assumed who witnessed | **As strict** in its demand, with a slightly milder fault. Opening a real witness's disk would need no wait |
+| `a_last_chunk_that_is_cut_after…` | Its steps are now impossible | **As strict** |
+| `a_pool_that_dropped_a_resend…` | Yes, its checker lacked the numbers | **As strict** |
+
 ## Tests that expected evidence against a seal to be ignored
 
 [W302](bugs/W302-evidence-against-a-seal.md) made two tests stricter. `a_commit_mark_that_races_the_seal…` expected a late mark to leave a healthy file of 2 of 26 records, and now demands an error and an alarm.
 `an_unknown_producer_starts_at_zero…` expected a gateway to append past batches that the leader can't have forgotten and doesn't find, and now demands a refusal.
+
+**An independent check** read the change, without running it. Both old tests demanded the bug, and both new ones are **stricter**. The first also demands all 26 records once the real disk is back.
+
+## The seeds' excuse for `Missed` (W302)
+
+A reader now fails if a trim takes records that were put back, even with no proof of their commit. `workload/readers.rs` excuses that error if the range begins below what the workload has released.
+
+**An independent check** read the change, without running it. The old rule would have failed the fix, since an acknowledged last batch has no such proof. The new one is **looser**, and a little more than it need be.
+The range must be exactly a reopening's, but it need only have been released, and not trimmed. A story that judges its own losses releases the whole file.
+
+## The seeds' faults and levels
+
+- On the defaults, a site's power cut with no known old image and no dead server now always tries to restore two fresh images, and keeps the lease's third server away. A server may also stay dead at level 0, or beside an image that turns out to be known.
+- A sixth of the seeds start at level 1, and the checker `old_formats` judges by the level at which a run began.
+
+**An independent check** read the change, without running it. Neither old form was wrong. The demands are **as strict** and the faults harsher, apart from the operator above, but a seed's number no longer gives its old run.
+A late server beside no image at all is now left almost wholly to the quarter of the seeds that have a timeout. At level 1, `old_formats` doesn't check for files with new names.
+
+## The probes' limits
+
+`two_new_images`, `no_witness` and `two_clones` now fail where they reported a limit, and so does a second lease in `three_clones`. `two_images_with_timeout` has the old case.
+
+**An independent check** read the change, without running it. The old probes excused the bugs, and the new ones are **stricter**.
+
+## The tests of released data
+
+`undelete` now gets `--yes`, and the count of numbers allows for one leap in 0.2.0's reopened file. The test of a producer's epoch runs only on 0.1.0's data. The golden test lets method 795 be sent at a released level.
+
+**An independent check** read the change, without running it. The old tests weren't wrong. They are **as strict** about 0.1.0's data, and now cover 0.2.0's too.
+They are **looser** in one point: an earlier release's trash no longer has to come back without consent, and these tests don't check that it is refused without `--yes`.
+
+## A consumer's owner
+
+`only_its_maker_or_an_admin_moves_or_removes_a_consumer…` let another token open the consumer, and now demands a refusal.
+
+**An independent check** read the change, without running it. The old test allowed a takeover, and the new one is **stricter**.
+
+## Five finds' scripts that were said to be wrong
+
+**An independent check** read each script, its bug's file and the fix's tests, and ran nothing. None of those files mentions its script, so these verdicts rest on the scripts themselves.
+A script that stops early hasn't passed, so each needs a corrected form and a run on real processes.
+
+| Bug | Verdict | What a corrected script must demand |
+|---|---|---|
+| W321 | **Wrong.** It needs the second `cat` to exit 0, but promises 27 and 135 allow an error | That error, with no repeat printed, and then nothing missing with `--allow-repeats`. Below level 2 the silent repeat remains |
+| W334 | **Wrong for the fix.** It waits for the false report while two disks are frozen, and so can't set up | No such report while they are frozen, and a leader if two are killed once it comes. Three of five still elect nobody if the two die within the joint step |
+| W335 | **Not shown to be wrong.** Its count includes copies of open chunks, which promise 113 allows, but its control passed with the same writers. Nothing excuses a chunk with no replica in reach | The same, with only sealed chunks counted if the control fails too. Neither new test restarts servers in turn, so until it passes that half of the find is unproved |
+| L206 | **Wrong for the fix**, as is H320's. Each needs `/health` to be ok with the SSD away, which was the bug | A refusal to start, and then every record once the SSD is back |
+| L272, `--open-lease` | **Wrong for the fix.** It needs the drain to end while the lease's servers are neither back nor forgotten, and the drain now rightly waits | That the drain waits and says why, ends once they are forgotten, and leaves all 300 records. The new story doesn't retire the holder and then read |
