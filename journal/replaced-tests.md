@@ -2167,3 +2167,9 @@ A script that stops early hasn't passed, so each needs a corrected form and a ru
 | W335 | **Not shown to be wrong.** Its count includes copies of open chunks, which promise 113 allows, but its control passed with the same writers. Nothing excuses a chunk with no replica in reach | The same, with only sealed chunks counted if the control fails too. Neither new test restarts servers in turn, so until it passes that half of the find is unproved |
 | L206 | **Wrong for the fix**, as is H320's. Each needs `/health` to be ok with the SSD away, which was the bug | A refusal to start, and then every record once the SSD is back |
 | L272, `--open-lease` | **Wrong for the fix.** It needs the drain to end while the lease's servers are neither back nor forgotten, and the drain now rightly waits | That the drain waits and says why, ends once they are forgotten, and leaves all 300 records. The new story doesn't retire the holder and then read |
+## The simulated operator ignored a log that couldn't be moved
+
+A bad sector in a log stops its move to a new `--log-dir`, and the error says to start the server as before. The server used to exit, so the simulator restarted it until it drew the old directory.
+Since [H312](bugs/H312-one-disk-stopped-its-server.md) the server runs on without that disk. Nobody restarted it, the log never drained, and seed 259 failed with "server3 still has".
+The simulator now restarts a server that starts with an I/O error in a log's move, and for no other closed disk. No check has changed.
+The move still refuses, because zeros in place of a segment's bad sector could pass for a torn write. It also refuses for a bad sector in an index, as in seed 259, though it might leave that file behind.
