@@ -2173,3 +2173,10 @@ A bad sector in a log stops its move to a new `--log-dir`, and the error says to
 Since [H312](bugs/H312-one-disk-stopped-its-server.md) the server runs on without that disk. Nobody restarted it, the log never drained, and seed 259 failed with "server3 still has".
 The simulator now restarts a server that starts with an I/O error in a log's move, and for no other closed disk. No check has changed.
 The move still refuses, because zeros in place of a segment's bad sector could pass for a torn write. It also refuses for a bad sector in an index, as in seed 259, though it might leave that file behind.
+
+## Two faults of the lab
+
+Neither change has had an independent check, and neither touches a scenario or its demands.
+
+- The lab's fake chunkservers didn't answer as witnesses, which the leader used to put up with. `ballast` failed once a panel had to answer. They now do.
+- `coding` wipes the server that rotted and a file's primary. It failed once with "it found no target". By reading, that happens whenever those are one server, since the lab then waited for another primary. It now wipes one of that lease's secondaries as the second server.

@@ -27,11 +27,13 @@ struct Candidates {
     candidates: Vec<NodeId>,
     /// How many to pick, or `None` to take them all.
     count: Option<usize>,
+    /// The candidates instead, if another target of the same side has taken them all.
+    stand_ins: Vec<NodeId>,
 }
 
 impl Candidates {
     fn all(nodes: impl IntoIterator<Item = NodeId>) -> Self {
-        Self { candidates: Vec::from_iter(nodes), count: None }
+        Self { candidates: Vec::from_iter(nodes), count: None, stand_ins: Vec::new() }
     }
 
     fn some(count: usize, nodes: impl IntoIterator<Item = NodeId>) -> Self {
@@ -96,7 +98,10 @@ impl FaultScheduler<'_> {
             lease.iter().flat_map(|lease| &lease.replicas).filter_map(|replica| rig.server_at(&replica.addr));
         let leader = || self.tokio.block_on(self.inspector.leader());
         Ok(match target {
-            Target::Primary { .. } => Candidates::some(1, replicas.take(1)),
+            Target::Primary { .. } => Candidates {
+                stand_ins: replicas.clone().skip(1).collect(),
+                ..Candidates::some(1, replicas.take(1))
+            },
             Target::Secondary { .. } => Candidates::some(1, replicas.skip(1)),
             Target::Replicas { count, .. } => Candidates::some(*count, replicas),
             Target::Servers(count) => Candidates::some(*count, rig.servers.clone()),
@@ -150,7 +155,10 @@ impl FaultScheduler<'_> {
         let mut faulted = self.faulted.lock();
         let mut picked = [Vec::new(), Vec::new()];
         for (side, choices) in sides.into_iter().enumerate() {
-            for Candidates { mut candidates, count } in choices {
+            for Candidates { mut candidates, count, stand_ins } in choices {
+                if candidates.iter().all(|node| picked[side].contains(node)) {
+                    candidates = stand_ins;
+                }
                 let offered = candidates.len();
                 candidates.retain(|node| !picked.iter().any(|side| side.contains(node)));
                 if let Some(count) = count {
