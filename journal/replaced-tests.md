@@ -2180,3 +2180,8 @@ Neither change has had an independent check, and neither touches a scenario or i
 
 - The lab's fake chunkservers didn't answer as witnesses, which the leader used to put up with. `ballast` failed once a panel had to answer. They now do.
 - `coding` wipes the server that rotted and a file's primary. It failed once with "it found no target". By reading, that happens whenever those are one server, since the lab then waited for another primary. It now wipes one of that lease's secondaries as the second server.
+
+## A file that was made with two servers up
+
+`too_few_servers_is_given_as_the_reason_and_a_full_queue_pushes_back` made its file while four of six servers were down. Since L210's fix such a change isn't confirmed, so the test now makes the file first.
+Its demands on the appender are the same. This has had no independent check.

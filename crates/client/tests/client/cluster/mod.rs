@@ -183,6 +183,8 @@ fn no_record_follows_one_that_has_failed() {
 #[test]
 fn too_few_servers_is_given_as_the_reason_and_a_full_queue_pushes_back() {
     on_cluster(async |cluster| {
+        // Two servers are too few to witness a new file (S19).
+        cluster.client.open(FILE, true).await.unwrap();
         cluster.servers[..4].iter().for_each(Machine::crash);
         runtime::sleep(10 * SECOND).await;
         let options = AppendOptions {
