@@ -2067,8 +2067,8 @@ The lab's two scenarios with a dead server, the probe `site_power_cut`, the mode
 On the defaults they are **looser**, as the promise is: an operator helps within a second, and seven limits are longer. That operator forgets only what an alarm names and the story has declared dead, or a disk that no server has.
 The Kafka test is **as strict** about loss and repeats, and allows a leap of any size. The check also found these:
 
-- `on_a_wide_file_every_cursor_of_a_follower…` is **looser by accident**. Both twins add to one counter that ends the loop at four, so it can stop after two seeds, and one twin need never have a primary ahead. Each twin should count its own four.
-- `a_zeroed_log_beside_a_wiped_disk_needs_no_operator` is marked, so its first twin's panic ends it. H63 is **no longer tested on the defaults**. It should be two tests.
+- `on_a_wide_file_every_cursor_of_a_follower…` is **looser by accident**. Both twins add to one counter that ends the loop at four, so it can stop after two seeds, and one twin need never have a primary ahead. Each twin should count its own four. **Mended:** each now does, within twelve seeds.
+- `a_zeroed_log_beside_a_wiped_disk_needs_no_operator` is marked, so its first twin's panic ends it. H63 is **no longer tested on the defaults**. It should be two tests. **Mended:** `…needs_only_that_disk_forgotten_on_the_defaults` is the second, and H63 shows in both.
 - Two more limits grew on the defaults. `fences_that_were_lost_in_a_power_cut…` sleeps 5 s before it demands appends at once, and the search in `a_commit_mark_that_races_the_seal…` ends at 20 s, and not at 8 s. Both keep the old form under the timeout.
 - `a_lease_need_not_run_out_once_all_its_replicas_have_restarted` holds only under the timeout, and a new test demands the opposite on the defaults.
 - `a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator` and `a_disk_that_answers_its_fence_and_dies_is_not_waited_for` have the operator on the defaults, despite their names.
@@ -2108,7 +2108,7 @@ The demand that nothing is skipped is unchanged, but a cursor that never moved m
 | `the_check_waits_for_the_last_server…` | Its steps are now impossible | **As strict** |
 | `a_change_with_no_witness…` | Yes, it demanded a confirmation with no witness | **As strict** |
 | `an_append_across_the_kill…` | No | **Looser**: 180 ms, and was 140. The rise is the two added syncs, the slack is the same, and L210 records the cost |
-| `nothing_is_copied_while_servers_boot…` | No | **Looser**. The product no longer copies last replicas when four of nine servers return. The old case should come back, with the operator's `server forget` |
+| `nothing_is_copied_while_servers_boot…` | No | **Looser**. The product no longer copies last replicas when four of nine servers return. The old case should come back, with the operator's `server forget`. **Mended:** a second test boots four, forgets the other five, and makes the old demands. Only the case of seven needs no operator |
 | `a_hand_over_whose_drain_stops…` | Yes, it could miss the drain | **As strict** |
 | `a_disk_that_opens_after_the_log…` | Yes, it assumed who witnessed | **As strict** in its demand, with a slightly milder fault. Opening a real witness's disk would need no wait |
 | `a_last_chunk_that_is_cut_after…` | Its steps are now impossible | **As strict** |
@@ -2148,6 +2148,7 @@ A late server beside no image at all is now left almost wholly to the quarter of
 
 **An independent check** read the change, without running it. The old tests weren't wrong. They are **as strict** about 0.1.0's data, and now cover 0.2.0's too.
 They are **looser** in one point: an earlier release's trash no longer has to come back without consent, and these tests don't check that it is refused without `--yes`.
+**Mended:** they now first demand that refusal, with exit code 2 and its reason, and that the file stays in the trash.
 
 ## A consumer's owner
 

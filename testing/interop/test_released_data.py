@@ -78,6 +78,9 @@ def undelete_trash(cluster, expected):
     assert [[it["path"], it["removed"]] for it in cluster.json("trash", "list")] == expected["trash"]
     for path, _ in expected["trash"]:
         # Earlier releases didn't record the rules that a file had, and its directory has a limit.
+        refused = cluster.attempt("undelete", path, "--timeout", "100s")
+        assert refused.returncode == 2 and "would keep only" in refused.stderr and "--yes" in refused.stderr, refused
+        assert path in [it["path"] for it in cluster.json("trash", "list")]
         cluster.run("undelete", path, "--yes")
 
 

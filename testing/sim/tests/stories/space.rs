@@ -166,9 +166,19 @@ fn repair_leaves_room_for_appends() {
 
 #[test]
 fn nothing_is_copied_while_servers_boot_one_after_another_but_last_copies_are_once_no_more_come() {
+    boot_nine_servers_and_then_only(7, false);
+}
+
+/// Nothing is repaired before the check of the history, which needs all but two servers, or the absent ones forgotten.
+#[test]
+fn nothing_is_copied_while_servers_boot_but_last_copies_are_once_four_have_come_and_the_rest_are_forgotten() {
+    boot_nine_servers_and_then_only(4, true);
+}
+
+fn boot_nine_servers_and_then_only(count: usize, forgets_the_rest: bool) {
     let mut settings = Settings { files: 12, ..settings(9, 4096) };
     settings.cluster.repair_delay = 300 * SECOND;
-    tell(settings, async |cluster, client| {
+    tell(settings, async move |cluster, client| {
         for file in cluster.files() {
             append(cluster, client, &file.path, 9).await;
         }
@@ -187,8 +197,14 @@ fn nothing_is_copied_while_servers_boot_one_after_another_but_last_copies_are_on
         boot(&cluster.servers, 6 * SECOND).await;
         assert_eq!(await_repair(client, is_settled).await.totals.copies, 0);
 
-        // Nothing is repaired before the check of the history, which needs all but two servers.
-        boot(&cluster.servers[..7], 4 * SECOND).await;
+        boot(&cluster.servers[..count], 4 * SECOND).await;
+        if forgets_the_rest {
+            for server in &cluster.servers[count..] {
+                if let Err(error) = client.change(&Forget { addr: server.addr.clone(), disk: None }).await {
+                    assert!(error.to_string().contains("has been made, but could yet be undone"), "{error}");
+                }
+            }
+        }
         await_repair(client, |info| info.replication.one_copy > 0).await;
         await_repair(client, |info| info.replication.one_copy == 0).await;
     });

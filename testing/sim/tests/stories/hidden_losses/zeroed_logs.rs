@@ -173,13 +173,21 @@ async fn wipe_one_disk_and_zero_a_log(cluster: &Cluster, client: &Client) {
     sleep(60 * SECOND).await;
 }
 
+async fn recover_from_one_sound_replica(cluster: &Rc<Cluster>, client: Client) {
+    wipe_one_disk_and_zero_a_log(cluster, &client).await;
+    expect_a_healthy_file(&client, "abc").await;
+}
+
 #[test]
 #[should_panic(expected = "and no other disk can give it")] // Known bug H63
 fn a_zeroed_log_beside_a_wiped_disk_needs_no_operator() {
-    usual().tell_twins(async |cluster, client| {
-        wipe_one_disk_and_zero_a_log(cluster, &client).await;
-        expect_a_healthy_file(&client, "abc").await;
-    });
+    usual().trusting_restarts().tell(recover_from_one_sound_replica);
+}
+
+#[test]
+#[should_panic(expected = "and no other disk can give it")] // Known bug H63
+fn a_zeroed_log_beside_a_wiped_disk_needs_only_that_disk_forgotten_on_the_defaults() {
+    usual().forgetting_what_is_gone().tell(recover_from_one_sound_replica);
 }
 
 #[test]

@@ -9,7 +9,6 @@ mod wide;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::{AppendOptions, Appender, Client, Cursor, Error, ReadOptions, Reader, Start};

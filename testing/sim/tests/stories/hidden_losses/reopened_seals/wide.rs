@@ -25,12 +25,16 @@ async fn read_sequences(client: &Client, options: ReadOptions, mut read: Sequenc
 /// Half of the writers give up during the power cut, and the others resend.
 #[test]
 fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets() {
-    static REOPENED: AtomicU64 = AtomicU64::new(0);
-    for seed in (0..).take_while(|_| REOPENED.load(Relaxed) < 4) {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.client.cursor_writers = 3;
+    Story::on(settings).damaging_disks().twins().iter().for_each(follow_through_four_reopenings);
+}
+
+fn follow_through_four_reopenings(story: &Story) {
+    let (mut seed, mut reopened) = (0, 0);
+    while reopened < 4 {
         assert!(seed < 12, "too few of the power cuts left a primary ahead");
-        let mut settings = Settings::plain(CHUNK_BYTES);
-        settings.client.cursor_writers = 3;
-        Story::on(settings).seed(seed).damaging_disks().tell_twins(async |cluster, client| {
+        let was_ahead = story.clone().seed(seed).tell(async |cluster, client| {
             client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
             let until = runtime::now() + 2 * SECOND;
             let patience = [SECOND / 2, 60 * SECOND].into_iter().cycle();
@@ -77,12 +81,14 @@ fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets
 
             let is_reopened = saved(&follower).to_string().contains("-r");
             assert!(is_reopened || !is_ahead, "no seal was reopened");
-            REOPENED.fetch_add(is_ahead.into(), Relaxed);
             let all = read_sequences(&client, ReadOptions::default(), Sequences::new()).await;
             assert_eq!(had, all);
             for (had, cursor) in cursors {
                 assert_eq!(read_sequences(&client, resuming(&cursor), had).await, all, "from {cursor}");
             }
+            is_ahead
         });
+        reopened += u32::from(was_ahead);
+        seed += 1;
     }
 }
