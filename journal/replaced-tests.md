@@ -2186,3 +2186,6 @@ Neither change has had an independent check, and neither touches a scenario or i
 
 `too_few_servers_is_given_as_the_reason_and_a_full_queue_pushes_back` made its file while four of six servers were down. Since L210's fix such a change isn't confirmed, so the test now makes the file first.
 Its demands on the appender are the same. This has had no independent check.
+**An independent check of e27b62bd, by reading, found it as strict.** It changes no assertion, deadline, fault or loss budget, and its test of a start neither waits nor draws.
+The restart is the one that followed the server's exit before H312, and only `LogMove` with EIO leads to it. A lack of room or any other closed disk gets no help, and a server that restarts forever still fails the liveness phase.
+It costs some coverage. It also matches an EIO that would pass, or that comes from the new device, and it restarts at once. So no seed shows that a server serves its other disks, or retries the move by itself, after an EIO at its start.

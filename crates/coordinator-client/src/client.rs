@@ -122,7 +122,11 @@ impl CoordinatorClient {
 
     /// Hears from the leader, if there is one within `timeout`, so that the caller's identity has the cluster's level.
     pub async fn learn_level(&self, timeout: Duration) {
-        let _ = self.0.call(Purpose::Query, &FindLeader, timeout).await;
+        let from = self.0.members.lock().turn();
+        match self.0.call(Purpose::Query, &FindLeader, timeout).await {
+            Ok(_) => self.0.members.lock().handle_search_succeeded(),
+            Err(_) => self.0.members.lock().handle_search_failed(from),
+        }
     }
 
     pub fn learn_members(&self, addrs: &[Addr]) {
