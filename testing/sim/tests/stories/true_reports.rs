@@ -52,7 +52,7 @@ fn a_restored_lease_whose_first_chunks_were_trimmed_keeps_the_rest() {
 
 #[test]
 fn giving_up_changes_nothing_if_the_server_has_just_stopped_and_later_names_a_number_that_reads() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abc").await;
         sleep(3 * SECOND).await;
         while_down(&replicas, || {
