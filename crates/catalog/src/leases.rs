@@ -49,7 +49,8 @@ pub struct Grant {
     pub succession: Succession,
     /// The other disks that its chunks were copied to while it couldn't be sealed, longest first.
     pub copies: Vec<LeaseCopy>,
-    /// It was still open where history was lost, so whatever it took after its commit mark is part of the accepted loss (S19).
+    /// It reported to a backup that has been restored, so whatever it took after its commit mark is part of the accepted loss
+    /// (S19). Nothing sets this yet, since a backup doesn't record which leases reported (H380).
     pub was_abandoned_open: protocol::level::Since<2, bool>,
 }
 

@@ -204,7 +204,6 @@ impl Catalog {
             replica.incarnation = placeholder;
         }
         grant.lease.limit = limit.unwrap_or(grant.lease.limit);
-        *grant.was_abandoned_open |= grant.stage.is_open() && self.has(Feature::EmptyRestoredLeases);
         grant.stage = Stage::Skipped;
         self.leases.insert(grant);
         self.index_leases_of(id.file);

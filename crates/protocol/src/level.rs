@@ -251,10 +251,6 @@ pub enum Feature {
     #[error("refusing copies onto draining disks")]
     ClosedDrains,
 
-    /// A lease that was open in a backup can be sealed without its disks if no record of it is known (S19).
-    #[error("sealing restored leases that are empty")]
-    EmptyRestoredLeases,
-
     /// Retention waits until a seal is final (W8).
     #[error("holding back retention for provisional seals")]
     RetentionAfterFinalSeals,
@@ -304,7 +300,6 @@ impl Feature {
             | Self::RecordedAlarm
             | Self::WitnessPanels
             | Self::InheritedLimits
-            | Self::EmptyRestoredLeases
             | Self::ProvedStops
             | Self::ShortSeals
             | Self::ClosedDrains

@@ -7,7 +7,7 @@ BREAKS = {
     "W323": [94], "W390": [94],
     "W271": [101], "W272": [101], "W312": [103],
     "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H60": [14, 15], "H63": [67], "H126": [15],
-    "H373": [13], "X10": [89], "X11": [89], "X40": [89],
+    "H373": [13], "H380": [67], "H390": [12], "X10": [89], "X11": [89], "X40": [89],
 }
 # Wrong answers that have no name and no probe, by words from their entries in the known issues.
 UNNAMED = {"the producer is forgotten": 101}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use protocol::level::{Added, Feature};
 
 use super::Leader;
-use crate::catalog::{Catalog, Command, ServerNumber, WitnessPanel, WitnessState};
+use crate::catalog::{Catalog, Command, Mode, ServerNumber, WitnessPanel, WitnessState};
 use crate::servers::ServerRegistry;
 
 /// A cluster that is being set up mustn't come to depend on its first server alone. It has no records until it has this many.
@@ -18,7 +18,8 @@ pub(super) fn choose_panel(registry: &ServerRegistry, current: &WitnessPanel) ->
         let is_new = !current.0.contains(&number);
         let works = state.server.disks.iter().any(|disk| registry.is_up(*disk));
         let may_work = state.last_heard.is_none() && !state.missing;
-        let is_fit = works || (may_work && !is_new);
+        // A server that is being drained is about to be stopped.
+        let is_fit = (works || (may_work && !is_new)) && state.server.mode != Mode::Draining;
         (!is_fit, is_new, number, &state.server.rack)
     }));
     // Servers that joined one after another often share a machine or a power supply.

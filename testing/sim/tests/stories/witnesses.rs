@@ -354,3 +354,35 @@ fn a_disk_that_opens_after_the_log_has_passed_its_position_still_shows_lost_hist
         }
     });
 }
+
+/// Drains half of the servers, stops them without forgetting them, and restarts the coordinators.
+fn retire_half_of(servers: usize) {
+    let settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
+    Story::on(settings).tell(async move |cluster, client| {
+        sleep(5 * SECOND).await;
+        let catalog = cluster.leaders_catalog();
+        let mut retired = cluster.servers.clone();
+        retired.sort_by_key(|it| !catalog.witness_panel().0.contains(&catalog.server_at(&it.addr).unwrap()));
+        retired.truncate(servers / 2);
+        for server in &retired {
+            client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+        }
+        sleep(10 * SECOND).await;
+        cut_power(&retired);
+        cut_power(&cluster.coordinators);
+        restart(&cluster.coordinators);
+        sleep(30 * SECOND).await;
+        client.make_directory("/new").await.expect("drained servers are waited for");
+    });
+}
+
+#[test]
+fn drained_servers_give_their_places_on_the_panel_to_others() {
+    retire_half_of(18);
+}
+
+#[test]
+#[should_panic(expected = "drained servers are waited for")] // Known bug H390
+fn drained_servers_leave_a_panel_that_nobody_else_can_join() {
+    retire_half_of(6);
+}
