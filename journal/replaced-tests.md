@@ -2189,3 +2189,7 @@ Its demands on the appender are the same. This has had no independent check.
 **An independent check of e27b62bd, by reading, found it as strict.** It changes no assertion, deadline, fault or loss budget, and its test of a start neither waits nor draws.
 The restart is the one that followed the server's exit before H312, and only `LogMove` with EIO leads to it. A lack of room or any other closed disk gets no help, and a server that restarts forever still fails the liveness phase.
 It costs some coverage. It also matches an EIO that would pass, or that comes from the new device, and it restarts at once. So no seed shows that a server serves its other disks, or retries the move by itself, after an EIO at its start.
+
+## The fuzzer of packs
+
+Since H305's fix a header's name may be any bytes, and is given as U+FFFD if it isn't UTF-8. The fuzzer's check of a pack's size now counts each name as it is stored. This has had no independent check.

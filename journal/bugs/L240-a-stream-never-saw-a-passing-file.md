@@ -20,3 +20,5 @@ The catalog keeps up to 16 MiB of moves, and each trigger makes one more request
 ## Test
 
 `test_a_stream_has_files_that_came_and_went_between_two_triggers` in `testing/interop/test_rotated_files.py`.
+
+**Open.** An independent test of the fix found a file that is missed if it is moved out with its directory, moved again, and its old parent is removed, all between two triggers. `EarlierTree::taken_from` undoes moves, but not removals.

@@ -17,3 +17,5 @@ Members that outlive a gateway needed two more guards. The catalog notes whether
 A group has a consumer, which counts against its quota on names, on each empty partition that it follows.
 
 **Test.** `a_member_that_has_committed_nothing_outlives_its_gateway`, `a_member_that_outlives_its_gateway_undoes_no_move`, `a_members_commit_that_waited_in_the_network_undoes_no_later_one` and `a_groups_place_in_an_empty_partition_outlives_its_gateway`.
+
+**An independent test of the fix** found two faults. Listing an inherited group's offsets expelled its members if a tool had set one on a topic that they don't follow. That now fences only for a topic that they follow, which only the finder's script has checked. And a group that was running when the upgrade was finalized isn't saved until its next rebalance, which is open.

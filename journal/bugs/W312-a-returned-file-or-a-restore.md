@@ -13,3 +13,5 @@ A client that has dropped its id by then, because it was restarted or its sessio
 **Cost.** After a restore, such a group reads its partitions again from their start, and then stops at the loss.
 
 **Test.** `a_consumer_keeps_its_place_in_a_file_that_returns_to_its_name`, and `a_group_that_is_younger_than_the_restored_backup_skips_nothing`.
+
+**An independent test of the fix** found that a consumer at an earlier offset inside a batch got the whole batch. The first batch of a returned file is now cut. Only the finder's script has checked that.

@@ -91,8 +91,10 @@ impl Outline {
 /// What a consumer can be given.
 #[derive(Clone, Copy)]
 pub struct Recipient {
-    /// Where it began to read. It drops any record below this, so the batch there can be sent whole.
+    /// Where it began to read.
     pub from: RecordNumber,
+    /// It drops any record below `from`, so the batch there can be sent whole.
+    pub drops_earlier: bool,
     /// That of its fetches.
     pub version: i16,
 }
@@ -104,7 +106,7 @@ pub struct Undecodable {
 
 impl Recipient {
     pub fn new(context: &Context, from: RecordNumber) -> Self {
-        Self { from, version: context.version }
+        Self { from, drops_earlier: true, version: context.version }
     }
 
     pub fn hides_markers(self) -> bool {
@@ -161,7 +163,8 @@ impl Recipient {
         if let Some(times) = times {
             outline = Outline { attributes: 0, times, ..outline };
         }
-        let drops_the_rest = *number == self.from && u64::from(wanted.start) <= number.0;
+        let drops_the_rest =
+            self.drops_earlier && *number == self.from && u64::from(wanted.start) <= number.0;
         let may_send_all = (wanted.start == 0 || drops_the_rest) && wanted.end == pack.records;
         // Several clients lack zstd whatever their version says, so a consumer gets only a codec that a Kafka producer chose.
         if !may_send_all || (pack.codec == Codec::Zstd && (!pack.is_kafka || self.version < ZSTD_VERSION)) {
@@ -199,6 +202,8 @@ fn records_of(builder: PackBuilder) -> Bytes {
 
 #[test]
 fn kafka_go_gets_no_marker() {
-    let marker = |version| Recipient { from: RecordNumber(0), version }.marker_before(RecordNumber(3));
+    let marker = |version| {
+        Recipient { from: RecordNumber(0), drops_earlier: true, version }.marker_before(RecordNumber(3))
+    };
     assert_eq!([10, 11].map(|version| marker(version).map(|it| it.end.0)), [None, Some(3)]);
 }

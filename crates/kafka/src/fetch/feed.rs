@@ -120,8 +120,12 @@ impl Feed {
     pub fn open(context: &Context, partition: Partition, from: RecordNumber, is_behind: bool) -> Self {
         let shared = Arc::new(Shared {
             client: context.session.client.clone(),
+            // A consumer may be at an offset that the file had earlier, which is below all those that it has now.
+            recipient: Recipient {
+                drops_earlier: partition.offsets.earlier.is_none(),
+                ..Recipient::new(context, from)
+            },
             partition,
-            recipient: Recipient::new(context, from),
             memory: context.broker.feed_memory.clone(),
             account: context.account(),
             state: Mutex::new(State {

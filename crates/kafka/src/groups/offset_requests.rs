@@ -168,7 +168,7 @@ async fn fetch(
     let fetching = async {
         let found =
             group.context.session.topics.partition(topic, partition).await.map_err(for_coordinator)?;
-        let mut state = group.fetch_offset(found.opened.file).await?;
+        let mut state = group.fetch_offset(topic, found.opened.file).await?;
         if state.is_none() && is_subscribed(group, topic)? {
             state = group.begin(found.opened).await?;
         }
@@ -218,7 +218,7 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
     OffsetDeleteResponse::default().with_topics(topics.await.into_iter().map(topic).collect())
 }
 
-fn is_subscribed(group: &GroupRef, topic: &str) -> Result<bool, ResponseError> {
+pub(super) fn is_subscribed(group: &GroupRef, topic: &str) -> Result<bool, ResponseError> {
     let wants = |member: &Member| {
         member.profile.topics().is_some_and(|all| all.iter().any(|it| it.as_str() == topic))
     };

@@ -42,7 +42,11 @@ pub struct StoredOffset {
 
 impl GroupRef<'_> {
     /// The committed offset. Only a group with members opens the consumer, so that a tool which shows lag fences nobody.
-    pub async fn fetch_offset(&self, file: FileId) -> Result<Option<ConsumerState>, ResponseError> {
+    pub async fn fetch_offset(
+        &self,
+        topic: &str,
+        file: FileId,
+    ) -> Result<Option<ConsumerState>, ResponseError> {
         if self.update_existing(|group| Ok(has_members(group))) != Ok(true) {
             return self.read(file).await;
         }
@@ -52,6 +56,10 @@ impl GroupRef<'_> {
         match (&*open, &stored) {
             (None, None) => Ok(None),
             (None, Some(state)) if self.was_moved_meanwhile(state) => {
+                // No member has a position to give up in a topic that none follows.
+                if !super::offset_requests::is_subscribed(self, topic)? {
+                    return Ok(stored);
+                }
                 Err(self.failed(file, &slot, &Error::Fenced))
             }
             (None, Some(_)) => {

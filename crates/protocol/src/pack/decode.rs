@@ -168,7 +168,8 @@ impl<'a> Headers<'a> {
         self.iter_bytes().map(|(name, value)| (str::from_utf8(name).unwrap_or("\u{fffd}"), value))
     }
 
-    fn iter_bytes(self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
+    /// The same, with each name as it is stored.
+    pub fn iter_bytes(self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
         let mut rest = self.0;
         let _count = take_varint(&mut rest);
         std::iter::from_fn(move || take_header(&mut rest))

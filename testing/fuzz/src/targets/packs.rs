@@ -118,7 +118,11 @@ fn read(claim: Pack, payload: Bytes) -> Option<Vec<Record>> {
         NewRecord { key: it.key.as_deref(), headers: &it.headers, value: &it.value }.appended_bytes()
     };
     assert_eq!(records.len(), claim.records as usize);
-    assert_eq!(records.iter().map(size).sum::<usize>(), claim.appended_bytes as usize);
+    // A name that isn't UTF-8 is given with another length than it is stored with.
+    let given: usize = records.iter().flat_map(|it| &it.headers).map(|(name, _)| name.len()).sum();
+    let stored: usize =
+        unpacked.records().flat_map(|it| it.headers.iter_bytes()).map(|(name, _)| name.len()).sum();
+    assert_eq!(records.iter().map(size).sum::<usize>() - given + stored, claim.appended_bytes as usize);
     Some(records)
 }
 
