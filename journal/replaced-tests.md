@@ -2179,7 +2179,7 @@ The move still refuses, because zeros in place of a segment's bad sector could p
 
 Neither change has had an independent check, and neither touches a scenario or its demands.
 
-- The lab's fake chunkservers didn't answer as witnesses, which the leader used to put up with. `ballast` failed once a panel had to answer. They now do.
+- The lab's fake chunkservers didn't answer as witnesses, which the leader used to put up with. `ballast` failed once a panel had to answer. They now do. And while the fake chunks are loaded, before the run begins, the real servers are now in maintenance instead of being killed, since they are the panel.
 - `coding` wipes the server that rotted and a file's primary. It failed once with "it found no target". By reading, that happens whenever those are one server, since the lab then waited for another primary. It now wipes one of that lease's secondaries as the second server.
 
 ## A file that was made with two servers up

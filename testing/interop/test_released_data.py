@@ -182,16 +182,19 @@ def test_all_that_a_release_stored_is_read_back_after_finalizing_and_a_restart(r
     check_everything(released, expected)
     assert released.json("upgrade", "status")["finalized"]
     for path in expected["records"]:
-        eventually(f"each record of {path} has a number", lambda path=path: is_numbered_from_zero(released, path))
+        eventually(f"each record of {path} has a number", lambda path=path: is_numbered(released, path))
+        # 0.1.0's records are numbered from 0 at the upgrade. Later ones had their numbers before they were trimmed.
+        is_from_zero = "features" not in expected or path != "/queues/trimmed"
+        assert (released.json("stat", path)["first_number"] == 0) == is_from_zero
 
 
-def is_numbered_from_zero(cluster, path):
+def is_numbered(cluster, path):
     stored = sum(frame["kind"] != "pad" for frame in cluster.json_lines("cat", path, "--frames"))
     info = cluster.json("stat", path)
     # A reopened seal leaps over one number (T5).
     stored += path == "/features/reopened"
     # Nobody follows the wide files, so the record that has just been appended to each may be waiting for another lease.
-    return info["first_number"] == 0 and stored - (info["width"] > 1) <= info["next_number"] <= stored
+    return stored - (info["width"] > 1) <= info["next_number"] - info["first_number"] <= stored
 
 
 @pytest.mark.parametrize(("source", "is_finalized"), [("backup", False), ("backup", True), ("directory", False)])

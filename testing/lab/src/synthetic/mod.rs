@@ -1,7 +1,7 @@
 //! Synthetic chunks (`ballast_chunks` in a scenario): chunks that exist only in the coordinators' table, to give it the
 //! size that a large cluster's has.
 //!
-//! They enter the table as any chunk does. While the real servers are down, fake chunkservers take the leases of some
+//! They enter the table as any chunk does. While the real servers take no leases, fake chunkservers take the leases of some
 //! files, and each lease is released with as many finished chunks as it covers. Then the fake chunkservers are put in
 //! maintenance, so that they get nothing new, and go on answering for what they hold.
 
@@ -68,8 +68,6 @@ impl SyntheticChunks {
         if count == 0 {
             return Ok(synthetic);
         }
-        rig.kill(&Vec::from_iter(rig.servers.clone()));
-        tokio.block_on(until_up(client, 0))?;
         let manifest = Manifest::create(&scratch.join(MANIFEST), cluster.ballast_chunks)?;
         for (process, node) in rig.nodes[rig.fake_servers.clone()].iter().enumerate() {
             let options = FakeOptions {
@@ -85,7 +83,10 @@ impl SyntheticChunks {
                 synthetic.start(&options, node.env(), &rig.logs().join(format!("{}.log", node.name)))?;
             synthetic.addrs.extend(addrs);
         }
-        tokio.block_on(until_up(client, count))?;
+        tokio.block_on(until_up(client, count + cluster.servers))?;
+        // The real servers stay up, since they are the witnesses of every change.
+        let real = rig.addrs(rig.servers.clone());
+        tokio.block_on(put_in_maintenance(client, &real))?;
         let chunks_max =
             tokio.block_on(client.call(&GetQuotas))?.chunks.quota.cluster.max(2 * cluster.ballast_chunks);
         tokio.block_on(client.change(&SetQuota {
@@ -94,8 +95,7 @@ impl SyntheticChunks {
             per_token: None,
         }))?;
         tokio.block_on(fill(client, &manifest, cluster.ballast_chunks, count))?;
-        rig.servers.clone().try_for_each(|server| rig.restart(server))?;
-        tokio.block_on(until_up(client, count + cluster.servers))?;
+        tokio.block_on(set_mode(client, &real, Mode::InService))?;
         tokio.block_on(put_in_maintenance(client, &synthetic.addrs))?;
         let chunks = tokio.block_on(client.call(&Status))?.chunks;
         ensure!(chunks == cluster.ballast_chunks, "the table has {chunks} synthetic chunks");
