@@ -2193,3 +2193,8 @@ It costs some coverage. It also matches an EIO that would pass, or that comes fr
 ## The fuzzer of packs
 
 Since H305's fix a header's name may be any bytes, and is given as U+FFFD if it isn't UTF-8. The fuzzer's check of a pack's size now counts each name as it is stored. This has had no independent check.
+
+## A read from inside a cut, in the black box
+
+One run failed because `cat --from` exited 1, just after the fault `lose_witness`. Its random start lay beyond the last frame of a chunk, and it stopped in the next one. That fits W321's fix, after which such a read stops with `MayRepeat`, but the history didn't keep the message.
+It now does. The judge allows exit 1 only with that message, and only if the read started beyond its chunk's last frame. Its other demands on the read are the same. This is **looser** in that case, and has had no independent check.

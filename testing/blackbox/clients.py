@@ -166,14 +166,15 @@ class Load:
         if rng.random() < 0.4:
             start = rng.randint(0, self.newest[path])
             stop = start + rng.randint(1, 2 * self.cluster.chunk_size)
-        began, code = now(), None
+        began, code, error = now(), None, ""
         if rng.random() < 0.3:
             output, complete = self.get(path, f"from={start}" + (f"&to={stop}" if stop else ""), 60)
         else:
             done = self.cluster.run("cat", path, "--format", "json", "--timeout", "5s", "--from", start,
                                     *(["--to", stop] if stop else []))
             output, code, complete = done.stdout, done.returncode, done.returncode == 0
-        self.note("read", path=path, began=began, start=start, stop=stop, complete=complete, code=code,
+            error = done.stderr.decode()
+        self.note("read", path=path, began=began, start=start, stop=stop, complete=complete, code=code, error=error,
                   records=parse_all(output))
 
     def tail(self, path, interrupt):

@@ -110,12 +110,18 @@ class File:
                 yield "order", f"{where}, after number {latest[writer]}"
             latest[writer] = int(number)
 
+    def stopped_after_a_cut(self, read):
+        """A read that starts in what a second seal cut from a chunk's end stops at a resend, which it may have given."""
+        last, size = read["start"] - 1, self.final["chunk_size"]
+        is_past_its_chunks_frames = not any(last <= offset < (last // size + 1) * size for offset in self.frames)
+        return read["code"] == 1 and "is a repeat: it was resent" in read["error"] and is_past_its_chunks_frames
+
     def check_read(self, read):
         """A read has all that was acknowledged before it began, as far as it got; to the end, if it succeeded."""
         who = f"the read of {read['start']}..{read['stop']} at {read['began']:.2f}"
         yield from self.check_stream(who, read["records"])
-        if read["code"] not in (None, 0, 3, 4):
-            yield "exit-codes", f"{self.path}: {who} exited with {read['code']}"
+        if read["code"] not in (None, 0, 3, 4) and not self.stopped_after_a_cut(read):
+            yield "exit-codes", f"{self.path}: {who} exited with {read['code']}: {read['error']}"
         stop = read["stop"] or float("inf")
         if any(not read["start"] <= record[0] < stop for record in read["records"]):
             yield "range", f"{self.path}: {who} went outside it"
