@@ -18,4 +18,10 @@ A group has a consumer, which counts against its quota on names, on each empty p
 
 **Test.** `a_member_that_has_committed_nothing_outlives_its_gateway`, `a_member_that_outlives_its_gateway_undoes_no_move`, `a_members_commit_that_waited_in_the_network_undoes_no_later_one` and `a_groups_place_in_an_empty_partition_outlives_its_gateway`.
 
-**An independent test of the fix** found two faults. Listing an inherited group's offsets expelled its members if a tool had set one on a topic that they don't follow. That now fences only for a topic that they follow, which only the finder's script has checked. And a group that was running when the upgrade was finalized isn't saved until its next rebalance, which is open.
+**An independent test of the fix** found two faults.
+
+- Listing an inherited group's offsets expelled its members if a tool had set one on a topic that they don't follow. So did a member that began to follow such a topic.
+  Only the topics of the inherited roster now count (`an_offset_on_a_topic_that_inherited_members_did_not_follow_expels_nobody`).
+- A group that was running when the upgrade was finalized wasn't saved until its next rebalance. Saving it wasn't enough, since the catalog hadn't noted who opened its consumers, and the next gateway would have taken them for moved.
+  A gateway now keeps the roster, asks for the level twice a second for each token that has groups, and then opens the consumers again and saves it
+  (`a_group_that_runs_while_the_upgrade_is_finalized_outlives_its_gateway_and_undoes_no_move`).

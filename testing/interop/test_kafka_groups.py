@@ -155,3 +155,12 @@ def test_an_idempotent_producer_goes_on_under_a_new_token():
         eventually("the gateway closes the old token's connection", lambda: producer.poll(0.1) and errors)
         send()
         assert reports == [0, 1]
+
+
+def test_librdkafka_parses_the_metadata_of_many_topics_with_short_names():
+    names = [f"t{nth}" for nth in range(20)]
+    with Cluster.start() as cluster:
+        for name in names:
+            cluster.run("append", f"/queues/{name}", input=b"x")
+        admin = AdminClient({"bootstrap.servers": cluster.kafka})
+        assert sorted(admin.list_topics(timeout=TIMEOUT).topics) == sorted(names)

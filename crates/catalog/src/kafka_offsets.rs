@@ -18,6 +18,8 @@ use super::snapshot::{FORMER_OFFSETS, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
 const STRIDE: u64 = 1_000_000_000_000;
 /// Kafka's offsets are signed. A name that has got this far, after four million replacements, begins again at 0.
 const BASE_MAX: u64 = 1 << 62;
+/// A lost history is taken to have given a name at most one range for this many skipped entries. That allows for over 1,000.
+const LOST_ENTRIES_PER_RANGE: u64 = 1000;
 /// This many take about 15 MB.
 const NAMES_MAX: usize = 250_000;
 /// How many of a file's earlier names are remembered.
@@ -62,15 +64,27 @@ pub(super) struct KafkaOffsets {
     floor: u64,
 }
 
+/// A file that is served under a name.
+#[derive(Clone, Copy)]
+struct Partition {
+    name: Name,
+    file: FileId,
+    /// The number of its next record.
+    next: RecordNumber,
+    /// A lost history may have used the name's offsets below this.
+    base_min: u64,
+}
+
 impl KafkaOffsets {
-    /// The range that a file should have under a name, if its next record has the number `next`.
-    fn due(&self, name: Name, file: FileId, next: RecordNumber) -> OffsetRange {
+    /// The range that a partition should have.
+    fn due(&self, Partition { name, file, next, base_min }: Partition) -> OffsetRange {
         let used = self.used.get(&name).copied();
         let held = self
             .ranges
             .get(&file)
             .filter(|(its, range)| *its == name && used.is_none_or(|end| end == range.end));
-        let unused = Some(used.unwrap_or(self.floor)).filter(|base| *base <= BASE_MAX).unwrap_or(0);
+        let unused =
+            Some(used.unwrap_or(self.floor).max(base_min)).filter(|base| *base <= BASE_MAX).unwrap_or(0);
         let base = held.map_or(unused, |(_, range)| range.base);
         // Gateways look a topic up every second, so half a stride is ample room for what is appended meanwhile.
         let end = base.saturating_add((next.0 + STRIDE / 2).next_multiple_of(STRIDE));
@@ -91,8 +105,8 @@ impl KafkaOffsets {
         former.truncate(FORMER_NAMES_MAX);
     }
 
-    fn assign(&mut self, name: Name, file: FileId, next: RecordNumber, names_max: usize) {
-        let range = self.due(name, file, next);
+    fn assign(&mut self, partition @ Partition { name, file, .. }: Partition, names_max: usize) {
+        let range = self.due(partition);
         self.ranges.insert(file, (name, range));
         if !self.used.contains_key(&name)
             && self.used.len() >= names_max
@@ -132,17 +146,17 @@ impl Table for KafkaOffsets {
 impl Catalog {
     /// The files of the topic at `path`, each with its offsets. `None` if offsets must be assigned first.
     pub fn offsets_of_topic(&self, path: &FilePath, node: FileId) -> Option<Vec<(FileId, OffsetRange)>> {
-        let assigned = |(name, file, next)| {
-            let range = self.kafka_offsets.due(name, file, next);
+        let assigned = |partition @ Partition { name, file, .. }| {
+            let range = self.kafka_offsets.due(partition);
             (self.kafka_offsets.ranges.get(&file) == Some(&(name, range))).then_some((file, range))
         };
         self.named_partitions(path, node).into_iter().map(assigned).collect()
     }
 
     pub(super) fn assign_offsets(&mut self, path: &FilePath) -> Result<(), Refusal> {
-        for (name, file, next) in self.named_partitions(path, self.resolve(path)?) {
+        for partition @ Partition { file, .. } in self.named_partitions(path, self.resolve(path)?) {
             let left = self.kafka_offsets.ranges.get(&file).copied();
-            self.kafka_offsets.assign(name, file, next, NAMES_MAX);
+            self.kafka_offsets.assign(partition, NAMES_MAX);
             if let Some(left) = left.filter(|_| self.has(Feature::EarlierOffsets)) {
                 self.kafka_offsets.handle_left(file, left);
             }
@@ -150,9 +164,14 @@ impl Catalog {
         Ok(())
     }
 
-    fn named_partitions(&self, path: &FilePath, node: FileId) -> Vec<(Name, FileId, RecordNumber)> {
-        let files = self.partitions_of(node).into_iter().enumerate();
-        files.map(|(index, file)| (Name::of(path, index), file, self.file_numbers(file).next)).collect()
+    fn named_partitions(&self, path: &FilePath, node: FileId) -> Vec<Partition> {
+        let partition = |(index, file)| {
+            let skipped =
+                if self.has(Feature::EarlierOffsets) { self.entries_skipped_before(file) } else { 0 };
+            let base_min = (skipped / LOST_ENTRIES_PER_RANGE).saturating_mul(STRIDE);
+            Partition { name: Name::of(path, index), file, next: self.file_numbers(file).next, base_min }
+        };
+        self.partitions_of(node).into_iter().enumerate().map(partition).collect()
     }
 }
 
@@ -161,7 +180,9 @@ mod tests {
     use super::*;
 
     fn assign(offsets: &mut KafkaOffsets, name: u64, file: u64, next: u64) -> u64 {
-        offsets.assign(Name(0, name), FileId(file), RecordNumber(next), 2);
+        let partition =
+            Partition { name: Name(0, name), file: FileId(file), next: RecordNumber(next), base_min: 0 };
+        offsets.assign(partition, 2);
         offsets.ranges[&FileId(file)].1.base / STRIDE
     }
 

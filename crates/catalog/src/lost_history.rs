@@ -99,6 +99,12 @@ impl Catalog {
         self.head.lost_history.files.iter().any(|(first, last)| (first..=last).contains(&&id))
     }
 
+    /// How many log entries had been skipped, for lost histories, when a file was made.
+    pub(super) fn entries_skipped_before(&self, id: FileId) -> u64 {
+        let runs = self.head.lost_history.files.iter().filter(|(_, last)| *last < id);
+        runs.map(|(first, last)| (last.0 + 1 - first.0) / FILES_PER_ENTRY).sum()
+    }
+
     pub fn lost_position(&self) -> Option<LogPosition> {
         *self.head.lost_history.shown
     }

@@ -19,6 +19,11 @@ use crate::registry::{Gateway, Gateways};
 use crate::topics::{LOOK_UPS_MAX, Topic};
 use crate::{Context, errors};
 
+/// librdkafka parses a response into four times its length, which a topic with a short name and one replica overflows in
+/// version 9. So the response ends with a tagged field of padding, which clients skip.
+const PADDING_BYTES_PER_TOPIC: usize = 32;
+const PADDING_TAG: i32 = 10_000;
+
 pub fn handle(mut call: Call) -> Result<Reply, Hangup> {
     let response = respond(call.context.clone(), call.decode()?);
     Ok(call.reply_if_any(async { response.await.map(Some) }))
@@ -46,6 +51,7 @@ async fn respond(context: Context, request: MetadataRequest) -> Result<MetadataR
         .with_cluster_id(cluster_id)
         .with_brokers(gateways.all.iter().cloned().map(broker).collect())
         .with_controller_id(context.broker.registry.own.id)
+        .with_unknown_tagged_field(PADDING_TAG, vec![0; PADDING_BYTES_PER_TOPIC * topics.len()].into())
         .with_topics(topics))
 }
 

@@ -48,6 +48,8 @@ struct View {
     /// How many times it has registered anew.
     tenure: u64,
     is_withdrawn: bool,
+    /// By then each other gateway has either heard of this tenure, or let its own registration lapse.
+    known_from: Option<Instant>,
 }
 
 impl Registry {
@@ -80,6 +82,14 @@ impl Registry {
     pub fn tenure(&self) -> Option<u64> {
         let view = self.view.borrow();
         view.is_registered().then_some(view.tenure)
+    }
+
+    /// Returns once no other gateway can still take itself for the coordinator of one of this one's groups.
+    pub async fn until_known_to_others(&self) {
+        let known_from = self.view.borrow().known_from;
+        if let Some(time) = known_from.filter(|it| runtime::now() < *it) {
+            runtime::sleep_until(time).await;
+        }
     }
 
     /// Whether this gateway has left the registry until it reaches a chunkserver again.
@@ -118,7 +128,11 @@ impl View {
     }
 
     fn handle_list(&mut self, list: GatewayList, sent: Instant, is_withdrawn: bool) {
-        self.tenure += u64::from(!self.is_registered() && !is_withdrawn);
+        if !self.is_registered() && !is_withdrawn {
+            self.tenure += 1;
+            let is_alone = list.is_complete && list.addrs.len() == 1;
+            self.known_from = (!is_alone).then(|| runtime::now() + RegisterGateway::TIMEOUT);
+        }
         self.registered_until = (!is_withdrawn).then_some(sent + RegisterGateway::TIMEOUT);
         self.is_withdrawn = is_withdrawn;
         self.cluster = Some(list.cluster);

@@ -3,12 +3,14 @@
 
 mod admin;
 mod joining;
+mod known_offsets;
 mod membership;
 mod offset_requests;
 mod offsets;
 mod store;
 mod table;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -75,7 +77,7 @@ impl<'a> GroupRef<'a> {
         let tenure = tenure_for(&context.broker, &name).ok_or(ResponseError::NotCoordinator)?;
         let this = Self { context, key: GroupKey { name, token: context.session.token }, tenure };
         if this.update_existing(|_| Ok(())).is_err() {
-            let (store, roster) = Store::open(context, &this.key.name).await?;
+            let (store, roster) = Store::open(context, &this.key).await?;
             let inherited = Membership::from_roster(runtime::now(), &roster);
             let bytes = inherited.as_ref().map_or(0, Membership::bytes);
             let mut table = context.broker.groups.lock();
@@ -99,6 +101,11 @@ impl<'a> GroupRef<'a> {
             group.store.as_ref().map(Store::until_saved).ok_or(ResponseError::NotCoordinator)
         })?
         .await
+    }
+
+    /// The topics that the members follow.
+    fn topics(&self) -> Result<BTreeSet<StrBytes>, ResponseError> {
+        self.update(0, |group| Ok(group.membership.topics()))
     }
 
     fn tenure(&self) -> Result<u64, ResponseError> {

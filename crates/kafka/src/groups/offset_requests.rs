@@ -21,7 +21,7 @@ use kafka_protocol::messages::{
 use protocol::FileId;
 use protocol::messages::consumers::METADATA_BYTES_MAX;
 
-use super::membership::{Identity, Member};
+use super::membership::Identity;
 use super::offsets::{for_coordinator, list_offsets};
 use super::{GroupRef, check_connection, error_code};
 use crate::Context;
@@ -112,10 +112,10 @@ async fn commit(
         // Kafka stores any other negative offset, and clients read it back as none.
         place => place,
     };
-    match group.commit_offset(from, file, place, metadata).await {
+    match group.commit_offset(from, topic, file, place, metadata).await {
         // If that was a fence, a member now learns that it is unknown, and anybody else opens the consumer again.
         Err(ResponseError::CoordinatorLoadInProgress | ResponseError::UnknownMemberId) => {
-            group.commit_offset(from, file, place, metadata).await
+            group.commit_offset(from, topic, file, place, metadata).await
         }
         outcome => outcome,
     }
@@ -130,9 +130,14 @@ pub async fn fetch_offsets(context: Context, request: OffsetFetchRequest) -> Off
             Err(error) => return OffsetFetchResponse::default().with_error_code(error.code()),
         },
     };
-    let topics =
-        for_each_partition(topics, |topic, index| async move { (index, fetch(group, &topic, index).await) })
-            .await;
+    let group = &group.as_ref().map_err(|error| *error).and_then(|group| Ok((group, group.topics()?)));
+    let topics = for_each_partition(topics, |topic, index| async move {
+        match group {
+            Ok((group, followed)) => (index, fetch(group, &topic, index, followed.contains(&topic.0)).await),
+            Err(error) => (index, Err(*error)),
+        }
+    });
+    let topics = topics.await;
 
     // Since version 2, most clients look for an error about the whole group only at the top. But aiokafka looks only at the
     // partitions, and takes one that is missing to have no offset.
@@ -160,17 +165,20 @@ async fn committed_partitions(
 
 /// The committed offset, and its metadata.
 async fn fetch(
-    group: &Result<GroupRef<'_>, ResponseError>,
+    group: &GroupRef<'_>,
     topic: &str,
     partition: i32,
+    is_followed: bool,
 ) -> Result<Option<(i64, String)>, ResponseError> {
-    let group = group.as_ref().map_err(|error| *error)?;
     let fetching = async {
         let found =
             group.context.session.topics.partition(topic, partition).await.map_err(for_coordinator)?;
-        let mut state = group.fetch_offset(topic, found.opened.file).await?;
-        if state.is_none() && is_subscribed(group, topic)? {
-            state = group.begin(found.opened).await?;
+        let mut state = match is_followed {
+            true => group.fetch_offset(topic, found.opened.file).await?,
+            false => group.read(found.opened.file).await?,
+        };
+        if state.is_none() {
+            state = group.begin(found.opened, is_followed).await?;
         }
         // A trimmed wide file begins with scattered records below Kafka's log start, where a fetch would be out of range.
         Ok(state.map(|it| (found.offsets.offset_of(it.place.max(it.known_trim.below)), it.metadata)))
@@ -216,11 +224,4 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
     let topic =
         |(name, partitions)| OffsetDeleteResponseTopic::default().with_name(name).with_partitions(partitions);
     OffsetDeleteResponse::default().with_topics(topics.await.into_iter().map(topic).collect())
-}
-
-pub(super) fn is_subscribed(group: &GroupRef, topic: &str) -> Result<bool, ResponseError> {
-    let wants = |member: &Member| {
-        member.profile.topics().is_some_and(|all| all.iter().any(|it| it.as_str() == topic))
-    };
-    group.update(0, |group| Ok(group.membership.members().values().any(wants)))
 }

@@ -5,9 +5,10 @@
 //! paused can't undo what its successor has committed. A gateway that finds itself fenced expels the members, who
 //! join again and resume from the offsets in the catalog.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use client::{Error, ErrorKind, Opened};
+use client::{Client, Error, ErrorKind, Opened};
+use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use protocol::level::Added;
@@ -17,11 +18,12 @@ use protocol::messages::consumers::{
 };
 use protocol::{FileId, Nonce, RecordNumber};
 
-use super::GroupRef;
 use super::membership::Identity;
-use super::table::{Group, SLOT_BYTES};
+use super::table::{Group, GroupKey, SLOT_BYTES};
+use super::{GroupRef, TIMER_INTERVAL};
 use crate::fetch::log_start;
-use crate::{Context, errors};
+use crate::topics::LOOK_UPS_MAX;
+use crate::{Broker, Context, errors};
 
 /// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
 pub type Slot = tokio::sync::Mutex<Option<OpenConsumer>>;
@@ -41,25 +43,18 @@ pub struct StoredOffset {
 }
 
 impl GroupRef<'_> {
-    /// The committed offset. Only a group with members opens the consumer, so that a tool which shows lag fences nobody.
+    /// The committed offset. It is for a topic that members follow, since a tool which shows lag must fence nobody.
     pub async fn fetch_offset(
         &self,
         topic: &str,
         file: FileId,
     ) -> Result<Option<ConsumerState>, ResponseError> {
-        if self.update_existing(|group| Ok(has_members(group))) != Ok(true) {
-            return self.read(file).await;
-        }
-        let slot = self.slot(file)?;
+        let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let stored = self.read(file).await?;
         match (&*open, &stored) {
             (None, None) => Ok(None),
-            (None, Some(state)) if self.was_moved_meanwhile(state) => {
-                // No member has a position to give up in a topic that none follows.
-                if !super::offset_requests::is_subscribed(self, topic)? {
-                    return Ok(stored);
-                }
+            (None, Some(state)) if self.was_moved_meanwhile(topic, state) => {
                 Err(self.failed(file, &slot, &Error::Fenced))
             }
             (None, Some(_)) => {
@@ -79,19 +74,30 @@ impl GroupRef<'_> {
     /// Stores a partition's start as the offset of a group that has none there, in two cases. If the partition is empty, every
     /// reset policy begins there, and a member that had to join again would skip to a later end. If the group's offset may have
     /// been lost, only the start skips nothing, so it is also returned, to be given in place of "no offset".
-    pub async fn begin(&self, opened: Opened) -> Result<Option<ConsumerState>, ResponseError> {
+    pub async fn begin(
+        &self,
+        opened: Opened,
+        is_followed: bool,
+    ) -> Result<Option<ConsumerState>, ResponseError> {
         let file = opened.file;
+        let (predates_loss, mark) =
+            self.update(0, |group| Ok((group.predates_loss, group.history_mark())))?;
+        let was_seen =
+            |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
+        let may_be_lost = (predates_loss && is_followed) || mark.is_some_and(was_seen);
+        if !is_followed && !may_be_lost {
+            return Ok(None);
+        }
         let numbers = self.context.session.client.catalog_numbers_of(opened).await;
         let numbers = numbers.map_err(|error| for_group(&error))?;
-        let may_be_lost = self.update(0, |group| Ok(group.predates_loss))?;
         if log_start(numbers) < numbers.next && !may_be_lost {
             return Ok(None);
         }
-        let slot = self.slot(file)?;
+        let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let change = ConsumerChange::OpenForGroup {
             place: Some(log_start(numbers).min(numbers.next)),
-            has_members: true,
+            has_members: is_followed,
         };
         match self.change(file, None, change).await {
             Ok(made) => {
@@ -108,11 +114,12 @@ impl GroupRef<'_> {
     pub async fn commit_offset(
         &self,
         from: Identity<'_>,
+        topic: &str,
         file: FileId,
         place: Option<RecordNumber>,
         metadata: &str,
     ) -> Result<(), ResponseError> {
-        let slot = self.slot(file)?;
+        let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let failed = |error| self.failed(file, &slot, &error);
         let check = |group: &mut Group| {
@@ -127,7 +134,7 @@ impl GroupRef<'_> {
             let has_members = self.update_existing(check)?;
             let was_moved = match ours {
                 Some(_) => ours != stored.as_ref().map(|it| it.handle),
-                None => stored.as_ref().is_some_and(|it| self.was_moved_meanwhile(it)),
+                None => stored.as_ref().is_some_and(|it| self.was_moved_meanwhile(topic, it)),
             };
             if has_members && was_moved {
                 return Err(failed(Error::Fenced));
@@ -150,7 +157,7 @@ impl GroupRef<'_> {
     }
 
     pub async fn delete_offset(&self, topic: &TopicName, file: FileId) -> Result<(), ResponseError> {
-        let slot = self.slot(file)?;
+        let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let stored = self.read_unused(topic, file).await?;
         self.update_existing(|group| check_slot(group, file, &slot))?;
@@ -181,24 +188,35 @@ impl GroupRef<'_> {
         if stored.is_some() {
             self.change(file, stored, ConsumerChange::Remove).await?;
         }
+        self.context.broker.groups.lock().known_offsets.remove(&self.key, file);
         Ok(())
     }
 
     /// Whether somebody has moved a consumer since an earlier gateway gave this group's members their places.
-    fn was_moved_meanwhile(&self, stored: &ConsumerState) -> bool {
-        !*stored.is_with_members && self.update_existing(|group| Ok(group.is_inherited)) == Ok(true)
+    fn was_moved_meanwhile(&self, topic: &str, stored: &ConsumerState) -> bool {
+        !*stored.is_with_members
+            && self.update_existing(|group| Ok(group.inherited_topics.contains(topic.as_bytes()))) == Ok(true)
     }
 
-    fn slot(&self, file: FileId) -> Result<Arc<Slot>, ResponseError> {
+    /// It waits until the group's previous gateway can begin no change, which could undo one of this gateway's.
+    async fn slot(&self, file: FileId) -> Result<Arc<Slot>, ResponseError> {
+        self.context.broker.registry.until_known_to_others().await;
         match self.update(0, |group| Ok(group.slots.get(&file).cloned()))? {
             Some(slot) => Ok(slot),
             None => self.update(SLOT_BYTES, |group| Ok(group.slots.entry(file).or_default().clone())),
         }
     }
 
-    async fn read(&self, file: FileId) -> Result<Option<ConsumerState>, ResponseError> {
+    pub async fn read(&self, file: FileId) -> Result<Option<ConsumerState>, ResponseError> {
         let request = GetConsumer { added: Added, file, name: self.key.name.clone() };
-        self.context.session.client.call(&request).await.map_err(|error| for_group(&error))
+        let stored = self.context.session.client.call(&request).await.map_err(|error| for_group(&error))?;
+        Ok(stored.inspect(|_| self.note_offset(file)))
+    }
+
+    fn note_offset(&self, file: FileId) {
+        if let Ok(mark) = self.update_existing(|group| Ok(group.history_mark())) {
+            self.context.broker.groups.lock().known_offsets.insert(&self.key, file, mark.unwrap_or(0));
+        }
     }
 
     /// The change is refused if the consumer is no longer as it was `seen`.
@@ -208,15 +226,8 @@ impl GroupRef<'_> {
         seen: Option<ConsumerState>,
         change: ConsumerChange,
     ) -> Result<Option<ConsumerState>, Error> {
-        let request = ChangeConsumer {
-            added: Added,
-            nonce: Nonce(runtime::random()),
-            file,
-            name: self.key.name.clone(),
-            seen: seen.map(|it| it.handle.epoch),
-            change,
-        };
-        self.context.session.client.call(&request).await
+        let request = change_request(&self.key, file, seen.map(|it| it.handle), change);
+        Ok(self.context.session.client.call(&request).await?.inspect(|_| self.note_offset(file)))
     }
 
     fn failed(&self, file: FileId, slot: &Arc<Slot>, error: &Error) -> ResponseError {
@@ -232,6 +243,49 @@ impl OpenConsumer {
     fn new(state: &ConsumerState) -> Self {
         Self { handle: state.handle, highest: state.place }
     }
+}
+
+fn change_request(
+    key: &GroupKey,
+    file: FileId,
+    seen: Option<ConsumerHandle>,
+    change: ConsumerChange,
+) -> ChangeConsumer {
+    let nonce = Nonce(runtime::random());
+    ChangeConsumer {
+        added: Added,
+        nonce,
+        file,
+        name: key.name.clone(),
+        seen: seen.map(|it| it.epoch),
+        change,
+    }
+}
+
+/// Opens the members' consumers again, but for those that have been moved. Below level 2 the catalog didn't note who had opened
+/// one, so the group's next gateway would take them all for moved.
+pub async fn reopen_for_members(broker: Weak<Broker>, client: Client, key: GroupKey) {
+    let slots = broker.upgrade().and_then(|broker| {
+        let mut table = broker.groups.lock();
+        table.find(&key, broker.registry.tenure()?).filter(|it| has_members(it)).map(|it| it.slots.clone())
+    });
+    let reopen = |(file, slot): (FileId, Arc<Slot>)| {
+        let (client, key) = (&client, &key);
+        async move {
+            let mut open = slot.lock().await;
+            let Some(handle) = open.as_ref().map(|it| it.handle) else { return };
+            let change = ConsumerChange::OpenForGroup { place: None, has_members: true };
+            let request = change_request(key, file, Some(handle), change);
+            loop {
+                match client.call(&request).await {
+                    Ok(opened) => return *open = opened.as_ref().map(OpenConsumer::new),
+                    Err(error) if error.is_transient() => runtime::sleep(TIMER_INTERVAL).await,
+                    Err(_) => return,
+                }
+            }
+        }
+    };
+    stream::iter(slots.unwrap_or_default()).for_each_concurrent(LOOK_UPS_MAX, reopen).await;
 }
 
 fn has_members(group: &Group) -> bool {

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use client::Error;
 use kafka_protocol::ResponseError;
 use protocol::level::{Added, Feature};
-use protocol::messages::consumers::ConsumerName;
 use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, PAGE_BYTES, ROSTER_BYTES_MAX, SaveRoster};
 use protocol::{Fingerprint, Nonce};
 use runtime::Task;
 use tokio::sync::watch;
 
 use super::TIMER_INTERVAL;
+use super::offsets::reopen_for_members;
+use super::table::GroupKey;
 use crate::Context;
 use crate::session::Session;
 
@@ -28,9 +29,9 @@ pub struct Store {
 
 impl Store {
     /// Also returns the stored roster. Clients retry the error whichever request it answers.
-    pub async fn open(context: &Context, name: &ConsumerName) -> Result<(Self, Bytes), ResponseError> {
+    pub async fn open(context: &Context, key: &GroupKey) -> Result<(Self, Bytes), ResponseError> {
         let session = context.session.clone();
-        let group = Fingerprint::of(format!("{name}\0{}", context.broker.config.root).as_bytes());
+        let group = Fingerprint::of(format!("{}\0{}", key.name, context.broker.config.root).as_bytes());
         let has_rosters = session.topics.cluster_has(Feature::KafkaRosters).await;
         let has_rosters = has_rosters.or(Err(ResponseError::CoordinatorNotAvailable))?;
         let found = match has_rosters {
@@ -41,9 +42,18 @@ impl Store {
             found.or(Err(ResponseError::CoordinatorNotAvailable))?;
         let unsaved = watch::Sender::new(None);
         let (is_saving, saving) = watch::channel(());
-        let running = Saver { session, group, version }.run(unsaved.clone());
+        let reopening = Box::pin(reopen_for_members(
+            Arc::downgrade(&context.broker),
+            session.client.clone(),
+            key.clone(),
+        ));
+        let saver = Saver { session, group, version, unsaved: unsaved.clone() };
         let _task = Task::spawn(async move {
-            running.await;
+            if !has_rosters {
+                Box::pin(saver.hold_until_upgrade()).await;
+                reopening.await;
+            }
+            saver.run().await;
             drop(is_saving);
         });
         Ok((Self { history_mark: has_rosters.then_some(history_mark), unsaved, saving, _task }, bytes))
@@ -75,18 +85,36 @@ struct Saver {
     session: Arc<Session>,
     group: Fingerprint,
     version: Option<Nonce>,
+    unsaved: watch::Sender<Option<Bytes>>,
 }
 
 impl Saver {
-    async fn run(mut self, unsaved: watch::Sender<Option<Bytes>>) {
-        let mut changes = unsaved.subscribe();
-        while let Ok(roster) = changes.wait_for(Option::is_some).await.map(|it| it.clone()) {
-            match Box::pin(self.session.topics.cluster_has(Feature::KafkaRosters)).await {
-                Ok(false) => {}
-                Ok(true) if Box::pin(self.save(roster.clone().unwrap_or_default())).await.is_ok() => {}
-                _ => return,
+    /// Below level 2 the catalog takes no roster. The newest is kept here, with nobody waiting for it, until the level rises.
+    async fn hold_until_upgrade(&self) {
+        let (topics, mut changes) = (&self.session.topics, self.unsaved.subscribe());
+        let mut held = None;
+        loop {
+            tokio::select! {
+                biased;
+                () = topics.until_cluster_has(Feature::KafkaRosters) => {}
+                _ = changes.wait_for(Option::is_some) => {}
             }
-            unsaved.send_if_modified(|newest| *newest == roster && newest.take().is_some());
+            match topics.cluster_has(Feature::KafkaRosters).await {
+                Ok(true) => break,
+                Ok(false) => held = self.unsaved.send_replace(None),
+                Err(_) => runtime::sleep(TIMER_INTERVAL).await,
+            }
+        }
+        self.unsaved.send_modify(|newest| *newest = newest.take().or(held));
+    }
+
+    async fn run(mut self) {
+        let mut changes = self.unsaved.subscribe();
+        while let Ok(roster) = changes.wait_for(Option::is_some).await.map(|it| it.clone()) {
+            if Box::pin(self.save(roster.clone().unwrap_or_default())).await.is_err() {
+                return;
+            }
+            self.unsaved.send_if_modified(|newest| *newest == roster && newest.take().is_some());
         }
     }
 

@@ -1,16 +1,18 @@
 //! The groups that one gateway holds in memory, the requests that wait on them, and the bound on their size.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use kafka_protocol::protocol::StrBytes;
 use protocol::messages::consumers::ConsumerName;
 use protocol::{FileId, TokenId};
 use runtime::Instant;
 use tokio::sync::oneshot;
 
+use super::known_offsets::KnownOffsets;
 use super::membership::{Answer, Identity, Membership, Ticket};
 use super::offsets::Slot;
 use super::store::Store;
@@ -33,6 +35,8 @@ pub struct Table {
     groups: BTreeMap<GroupKey, Group>,
     bytes: usize,
     bytes_by_token: BTreeMap<Option<TokenId>, usize>,
+    /// These outlast their groups.
+    pub known_offsets: KnownOffsets,
 }
 
 pub struct Group {
@@ -48,8 +52,8 @@ pub struct Group {
     expelled_until: Instant,
     /// It is `None` until the stored roster has been read.
     pub store: Option<Store>,
-    /// Its members came from the roster, and so got their places from another gateway.
-    pub is_inherited: bool,
+    /// The topics of the members that came from the roster, who got their places there from another gateway.
+    pub inherited_topics: BTreeSet<StrBytes>,
     /// It was running in a history that has been lost, so it may have had offsets that the catalog lacks.
     pub predates_loss: bool,
 }
@@ -146,7 +150,7 @@ impl Group {
             used: now,
             expelled_until: Instant::BOOT,
             store: None,
-            is_inherited: false,
+            inherited_topics: BTreeSet::new(),
             predates_loss: false,
         }
     }
@@ -155,8 +159,8 @@ impl Group {
     pub fn handle_loaded(&mut self, store: Store, inherited: Option<Membership>) {
         if self.store.is_none() {
             self.store = Some(store);
-            self.is_inherited = inherited.is_some();
             self.membership = inherited.unwrap_or_default();
+            self.inherited_topics = self.membership.topics();
         }
     }
 
@@ -178,7 +182,7 @@ impl Group {
         if was_empty && !self.membership.members().is_empty() {
             // A first member begins from whatever the catalog has, so no earlier move fences it.
             self.slots.clear();
-            self.is_inherited = false;
+            self.inherited_topics.clear();
             self.expelled_until = Instant::BOOT;
         }
         if let Some((roster, store)) = self.membership.poll_roster().zip(self.store.as_ref()) {

@@ -16,16 +16,19 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use protocol::RecordNumber;
+use protocol::level::Level;
 use runtime::sleep;
 use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, KafkaConnection, Settings, Story};
 
 use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND};
-use crate::kafka_produce::{batch, tell};
+use crate::kafka_produce::{batch, tell, tell_at};
 use crate::kafka_topics::{STRIDE, write_each};
 
 /// Version 0, with the topic "0" and no data of the user's.
 const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x010\xff\xff\xff\xff";
+/// The same with the topics "0" and "1".
+const WIDER_SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x02\0\x010\0\x011\xff\xff\xff\xff";
 
 struct Member<'a> {
     gateway: &'a Machine,
@@ -36,6 +39,16 @@ struct Member<'a> {
 
 fn group() -> GroupId {
     GroupId("group".into())
+}
+
+fn join_request(subscription: &'static [u8]) -> JoinGroupRequest {
+    let protocol = JoinGroupRequestProtocol::default().with_name("range".into());
+    JoinGroupRequest::default()
+        .with_group_id(group())
+        .with_session_timeout_ms(600_000)
+        .with_rebalance_timeout_ms(3000)
+        .with_protocol_type("consumer".into())
+        .with_protocols(vec![protocol.with_metadata(subscription.into())])
 }
 
 impl<'a> Member<'a> {
@@ -51,34 +64,28 @@ impl<'a> Member<'a> {
     async fn join_at(cluster: &Cluster, gateway: &'a Machine) -> Option<Self> {
         let connection = KafkaConnection::open(gateway, &cluster.files()[0]).await.unwrap();
         let mut member = Self { gateway, connection, id: StrBytes::default(), generation: -1 };
-        let join = JoinGroupRequest::default()
-            .with_group_id(group())
-            .with_session_timeout_ms(600_000)
-            .with_rebalance_timeout_ms(3000)
-            .with_protocol_type("consumer".into())
-            .with_protocols(vec![
-                JoinGroupRequestProtocol::default()
-                    .with_name("range".into())
-                    .with_metadata(SUBSCRIPTION.into()),
-            ]);
-        let offer = member.call(join.clone()).await;
+        let offer = member.call(join_request(SUBSCRIPTION)).await;
         if offer.error_code == NotCoordinator.code() {
             return None;
         }
         member.id = offer.member_id;
-        let joined = member.call(join.with_member_id(member.id.clone())).await;
+        member.subscribe(SUBSCRIPTION).await;
+        Some(member)
+    }
+
+    async fn subscribe(&mut self, subscription: &'static [u8]) {
+        let joined = self.call(join_request(subscription).with_member_id(self.id.clone())).await;
         assert_eq!((joined.error_code, joined.members.len()), (0, 1));
-        member.generation = joined.generation_id;
+        self.generation = joined.generation_id;
         // The roster then takes several pages.
         let share = SyncGroupRequestAssignment::default()
-            .with_member_id(member.id.clone())
+            .with_member_id(self.id.clone())
             .with_assignment(vec![1; 40_000].into());
         let sync = SyncGroupRequest::default()
             .with_assignments(vec![share])
             .with_group_id(group())
-            .with_generation_id(member.generation);
-        assert_eq!(member.call(sync.with_member_id(member.id.clone())).await.error_code, 0);
-        Some(member)
+            .with_generation_id(self.generation);
+        assert_eq!(self.call(sync.with_member_id(self.id.clone())).await.error_code, 0);
     }
 
     async fn call<R: Request>(&mut self, request: R) -> R::Response {
@@ -105,7 +112,11 @@ impl<'a> Member<'a> {
     }
 
     async fn committed(&mut self) -> Result<i64, ResponseError> {
-        let topic = OffsetFetchRequestTopic::default().with_name(TopicName("0".into()));
+        self.committed_on("0").await
+    }
+
+    async fn committed_on(&mut self, topic: &'static str) -> Result<i64, ResponseError> {
+        let topic = OffsetFetchRequestTopic::default().with_name(TopicName(topic.into()));
         let topics = Some(vec![topic.with_partition_indexes(vec![0])]);
         let response =
             self.call(OffsetFetchRequest::default().with_group_id(group()).with_topics(topics)).await;
@@ -299,7 +310,7 @@ fn a_negative_commit_stands_for_the_start_or_for_no_offset() {
     });
 }
 
-fn expect_young_group_to_outlive_a_restore(keeps_its_id: bool) {
+fn expect_young_group_to_outlive_a_restore(keeps_its_id: bool, keeps_its_gateway: bool) {
     tell(async move |cluster, client, _| {
         write_each(&client, PATH, "abc").await;
         sleep(5 * SECOND).await;
@@ -311,6 +322,9 @@ fn expect_young_group_to_outlive_a_restore(keeps_its_id: bool) {
         sleep(10 * SECOND).await;
         crate::rolled_back_coordinators::accept_loss(&client).await;
         sleep(10 * SECOND).await;
+        if !keeps_its_gateway {
+            member.change_gateway(cluster).await;
+        }
         if keeps_its_id {
             assert_eq!(member.heartbeat().await, Some(UnknownMemberId));
         }
@@ -330,11 +344,73 @@ fn expect_young_group_to_outlive_a_restore(keeps_its_id: bool) {
 
 #[test]
 fn a_group_that_is_younger_than_the_restored_backup_skips_nothing() {
-    expect_young_group_to_outlive_a_restore(true);
+    expect_young_group_to_outlive_a_restore(true, true);
+    expect_young_group_to_outlive_a_restore(true, false);
+}
+
+#[test]
+fn a_young_group_whose_members_are_restarted_during_a_restore_skips_nothing() {
+    expect_young_group_to_outlive_a_restore(false, true);
 }
 
 #[test]
 #[should_panic(expected = "the group has no offset")] // Known bug W312
-fn a_young_group_whose_members_are_restarted_during_a_restore_skips_nothing() {
-    expect_young_group_to_outlive_a_restore(false);
+fn a_young_group_that_loses_its_members_and_its_gateway_during_a_restore_skips_nothing() {
+    expect_young_group_to_outlive_a_restore(false, false);
+}
+
+#[test]
+fn a_group_that_runs_while_the_upgrade_is_finalized_outlives_its_gateway_and_undoes_no_move() {
+    for is_moved in [false, true] {
+        tell_at(Level(1), async move |cluster, client, _| {
+            write_each(&client, PATH, "abc").await;
+            sleep(5 * SECOND).await;
+            let mut member = Member::join(cluster).await;
+            assert_eq!(member.commit(1).await, None);
+            if is_moved {
+                client.consumer("group", PATH, ConsumeOptions::default()).await.unwrap();
+            }
+            cluster.finalize().await.unwrap();
+            sleep(5 * SECOND).await;
+            member.change_gateway(cluster).await;
+            assert_eq!(member.heartbeat().await, None, "the group has lost its place");
+            assert_eq!(member.commit(2).await, is_moved.then_some(UnknownMemberId));
+        });
+    }
+}
+
+#[test]
+fn an_offset_on_a_topic_that_inherited_members_did_not_follow_expels_nobody() {
+    for follows_it_now in [false, true] {
+        tell_of_member(async move |cluster, client, mut member| {
+            write_each(&client, "/queues/1", "x").await;
+            client.consumer("group", "/queues/1", ConsumeOptions::default()).await.unwrap();
+            member.change_gateway(cluster).await;
+            if follows_it_now {
+                member.subscribe(WIDER_SUBSCRIPTION).await;
+            }
+            assert_eq!(member.committed_on("1").await, Ok(0), "it follows the topic: {follows_it_now}");
+            assert_eq!(member.heartbeat().await, None);
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_its_successor_undoes_no_commit_of_that_one() {
+    tell_of_member(async |cluster, client, mut old| {
+        old.leave().await;
+        let returning = old.gateway;
+        old.change_gateway(cluster).await;
+        assert_eq!(old.commit_in(-1, 1).await, None);
+        // The pause is too short for its registration to lapse.
+        old.gateway.pause();
+        returning.resume();
+        sleep(SECOND / 20).await;
+        let connection = KafkaConnection::open(returning, &cluster.files()[0]).await.unwrap();
+        let mut new = Member { gateway: returning, connection, id: old.id.clone(), ..old };
+        assert_eq!(new.commit_in(-1, 3).await, None);
+        old.gateway.resume();
+        _ = old.connection.call(&old.commit_request(-1, 2)).await;
+        assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 3);
+    });
 }

@@ -21,7 +21,7 @@ pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send +
     tell_at(Level::NEWEST, story);
 }
 
-fn tell_at(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+pub fn tell_at(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
     tell_as(with_two_clients(level), story);
 }
 
@@ -42,7 +42,7 @@ fn tell_as(start: Story, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway;
 pub struct Gateway(pub KafkaConnection);
 
 impl Gateway {
-    async fn open(cluster: &Cluster, nth: usize) -> Self {
+    pub async fn open(cluster: &Cluster, nth: usize) -> Self {
         Self(KafkaConnection::open(&cluster.clients[nth].machine, &cluster.files()[0]).await.unwrap())
     }
 

@@ -12,6 +12,7 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, FetchRequest,
     ListOffsetsRequest, MetadataRequest, MetadataResponse, TopicName,
 };
+use kafka_protocol::records::RecordBatchDecoder;
 use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, GetCoding, SetCoding};
 use protocol::messages::housekeeping::{GetRetention, Retention, SetRetention};
@@ -439,5 +440,42 @@ fn a_consumer_at_zero_is_led_to_the_end_of_an_empty_remade_topic() {
         write_each(&client, PATH, "").await;
         gateway.metadata().await;
         runtime::timeout(10 * SECOND, gateway.consume(0, STRIDE)).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_consumer_inside_a_batch_of_a_file_that_returns_to_its_name_gets_only_the_rest() {
+    tell(async |_, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("abc")).await, at(0));
+        for (from, to) in [(PATH, "/queues/away"), ("/queues/away", PATH)] {
+            client.rename(from, to, false).await.unwrap();
+            gateway.metadata().await;
+        }
+        let partitions = vec![FetchPartition::default().with_fetch_offset(2)];
+        let topics = vec![FetchTopic::default().with_topic(topic("0")).with_partitions(partitions)];
+        let mut response = gateway.0.call(&FetchRequest::default().with_topics(topics)).await.unwrap();
+        let mut bytes = response.responses[0].partitions[0].records.take().unwrap();
+        let records = RecordBatchDecoder::decode(&mut bytes).unwrap().records;
+        assert_eq!(Vec::from_iter(records.iter().map(|it| it.offset as u64)), [STRIDE + 2]);
+    });
+}
+
+#[test]
+fn a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        client.rename(PATH, "/moved", false).await.unwrap();
+        sleep(5 * SECOND).await;
+        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        write_each(&client, PATH, "").await;
+        assert_eq!(gateway.watermarks().await, [0, 0]);
+        sleep(5 * SECOND).await;
+        cluster.restore_coordinators(&backup);
+        sleep(10 * SECOND).await;
+        crate::rolled_back_coordinators::accept_loss(&client).await;
+        sleep(10 * SECOND).await;
+        write_each(&client, PATH, "xyz").await;
+        assert!(is_out_of_range(gateway.consume(2, 3).await), "it skipped the new file's first records");
+        let [_, end] = gateway.watermarks().await;
+        assert_eq!(gateway.consume(0, end).await.unwrap(), "xyz");
     });
 }

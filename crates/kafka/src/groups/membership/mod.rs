@@ -12,11 +12,12 @@ mod roster;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use kafka_protocol::protocol::StrBytes;
 use runtime::Instant;
 
 use self::member::MEMBER_OVERHEAD_BYTES;
@@ -172,6 +173,10 @@ impl Membership {
 
     pub fn members(&self) -> &BTreeMap<MemberId, Member> {
         &self.members
+    }
+
+    pub fn topics(&self) -> BTreeSet<StrBytes> {
+        self.members.values().filter_map(|it| it.profile.topics()).flatten().collect()
     }
 
     pub fn has_run(&self) -> bool {
