@@ -2198,3 +2198,9 @@ Since H305's fix a header's name may be any bytes, and is given as U+FFFD if it 
 
 One run failed because `cat --from` exited 1, just after the fault `lose_witness`. Its random start lay beyond the last frame of a chunk, and it stopped in the next one. That fits W321's fix, after which such a read stops with `MayRepeat`, but the history didn't keep the message.
 It now does. The judge allows exit 1 only with that message, and only if the read started beyond its chunk's last frame. Its other demands on the read are the same. This is **looser** in that case, and has had no independent check.
+
+## Witnesses that are known by their disks
+
+- `a_disk_that_opens_after_the_log_has_passed_its_position…` made changes on a lost history while every witness's disk was hung, which was [the bug](bugs/L210-too-few-witnesses.md#members-are-disks). Its operator now first forgets those disks, as the alarm allows. Its demands are the same.
+- The simulated operator also obeys the alarm of the check of history, and still forgets only what is really gone. A known old image beside a dead server can now need that.
+- `run_on_old_images` may start one more server before its change in a cluster of over nine, which can need a fourth witness.

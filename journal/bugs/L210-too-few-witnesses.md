@@ -39,11 +39,26 @@ The old argument that no rule could do better assumed that three servers of six 
 - The same nine servers make all these syncs. None of this was measured on real disks.
 - One false report of lost history now needs `accept-loss`.
 
+## Members are disks
+
+The first fix took any server at a member's address for that member. An independent reading found three ways in which such a server lacks the evidence, and a story showed each.
+
+| Case | Fix |
+|---|---|
+| Two machines swap addresses | The panel lists each member's disks. The leader asks whichever server has them, and only those disks' syncs count |
+| A witness starts without the only disk that saved the change | A member is heard once all its disks are. The panel lists only working disks, so one that failed earlier costs nothing. One that is forgotten ends the wait, and its member still doesn't count |
+| A witness is on an image that its stamp betrays | It doesn't count, and can't register until the check is over, since registering would erase the evidence |
+| A witness goes back together with the coordinators, so that no stamp betrays it | A cluster of over nine servers in four racks has a fourth witness. A miss there takes old images of a coordinator and of two witnesses, which is three losses |
+
+The stories are in `stories/witness_panel.rs`, and all five failed before this. The cost is that a member with a disk that doesn't open at the boot counts as down, and that six sudden failures in a large cluster's panel stop changes, where it took seven.
+Having a majority of each witness's disks save the position was dropped by reasoning, since a server with two disks would still need both on one side.
+
 ## What is left
 
-- A witness that is itself on an old image, or whose only disk with the position hasn't opened, counts as heard. The loss is then missed if the other witnesses are down.
-- A catalog from before the first panel, as at level 1, knows nothing of servers that joined later. Below level 2, a forgotten server also leaves the panel at once.
-- Members are known by address, so two machines that swap addresses answer for each other.
+- A smaller cluster has no witness to spare. Of six servers, three confirm a change while the rest are down. The coordinators and one witness go back, the other two stay down, and the rest start.
+  Every running node now has the bytes that it would have after a power cut that killed two servers. So a rule must give up one of these: changes with three servers up (promise 12), a restart beside a dead rack (promise 13), or this case.
+  We kept the two promises, since their faults are ordinary. `a_small_cluster_has_a_witness_to_spare_for_an_image_that_is_not_known` is marked for it.
+- A catalog from before the first panel, as at level 1, knows nothing of servers that joined or were resumed later. Below level 2, a forgotten server or disk also leaves the panel at once.
 
 ## Failures seen beside the fix
 

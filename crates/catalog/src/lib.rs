@@ -97,7 +97,7 @@ pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use tallies::Numbering;
 pub use uptime::Uptime;
 pub use width::Succession;
-pub use witness_panel::{WitnessPanel, WitnessPanels, WitnessState};
+pub use witness_panel::{PanelMember, WitnessPanel, WitnessPanels, WitnessState};
 
 /// What all members must agree on. Given to `init`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

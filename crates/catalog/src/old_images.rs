@@ -7,7 +7,7 @@
 use imbl::OrdMap;
 use protocol::level::Feature;
 use protocol::messages::heartbeat::{DiskDetails, Register, Stamp};
-use protocol::{Incarnation, LeaseId, LogIndex};
+use protocol::{DiskId, Incarnation, LeaseId, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, DiskNumber};
@@ -76,18 +76,26 @@ impl Catalog {
         self.old_images.by_lease.remove(&lease);
     }
 
-    /// Checks the disks that are new to a process, before it is registered. Any other may have been stamped again since the
-    /// registration was sent.
+    /// The stamps of the disks that are new to a process. Any other may have been stamped again since the registration was sent.
+    fn new_stamps(&self, register: &Register) -> Vec<(DiskNumber, Stamp)> {
+        let new_stamp = |&DiskDetails { disk, stamp, .. }| {
+            let number = self.disk_number(disk)?;
+            let is_new =
+                register.disks.contains(&disk) && self.incarnation_of(number) != Some(register.incarnation);
+            (is_new && self.has(Feature::DiskAges)).then_some((number, stamp))
+        };
+        register.details.iter().filter_map(new_stamp).collect()
+    }
+
+    /// The disks that a process shows to be old images, until it is registered.
+    pub fn old_images_in(&self, register: &Register) -> Vec<DiskId> {
+        let old = self.new_stamps(register).into_iter().filter(|(disk, shown)| *shown < self.stamp_of(*disk));
+        old.map(|(disk, _)| self.disk(disk).id).collect()
+    }
+
+    /// Checks a process's disks, before it is registered.
     pub(super) fn check_stamps(&mut self, register: &Register) {
-        for &DiskDetails { disk, stamp, .. } in register.details.iter() {
-            if let Some(number) = self.disk_number(disk)
-                && self.has(Feature::DiskAges)
-                && register.disks.contains(&disk)
-                && self.incarnation_of(number) != Some(register.incarnation)
-            {
-                self.check_stamp(number, stamp);
-            }
-        }
+        self.new_stamps(register).into_iter().for_each(|(disk, shown)| self.check_stamp(disk, shown));
     }
 
     fn check_stamp(&mut self, disk: DiskNumber, shown: Stamp) {

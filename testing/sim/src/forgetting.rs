@@ -12,18 +12,25 @@ use crate::{Cluster, Node};
 /// How often the operator reads the alarms.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The `server forget` commands that the alarms of waiting seals print.
+/// The `server forget` commands that the alarms print, for waiting seals and for the check of the history.
 pub async fn printed_forgets(client: &Client) -> Vec<Forget> {
-    let parse = |alarm: &String| {
-        let (_, command) =
-            alarm.strip_prefix("seals that wait for")?.split_once("`tallyfs server forget ")?;
-        let mut words = command.trim_end_matches('`').split(" --disk ");
+    let alarms = client.call(&Status).await.map(|status| status.alarms).unwrap_or_default();
+    let is_wait =
+        |it: &&String| it.starts_with("seals that wait for") || it.contains("have been heard from since");
+    alarms.iter().filter(is_wait).flat_map(|alarm| forgets_in(alarm)).collect()
+}
+
+fn forgets_in(alarm: &str) -> impl Iterator<Item = Forget> {
+    let parse = |command: &str| {
+        let mut words = command.split_once('`')?.0.split(" --disk ");
         let addr = words.next()?.into();
         let disk = words.next().map(|id| DiskId(u64::from_str_radix(id, 16).expect("it is a disk's id")));
         Some(Forget { addr, disk })
     };
-    let alarms = client.call(&Status).await.map(|status| status.alarms);
-    alarms.unwrap_or_default().iter().filter_map(parse).collect()
+    let listed = alarm.split_once("start the chunkservers ").and_then(|(_, rest)| rest.split_once(", or `"));
+    let servers = listed.into_iter().flat_map(|(addrs, _)| addrs.split(", "));
+    let commands = alarm.split("`tallyfs server forget ").skip(1).filter_map(parse);
+    commands.chain(servers.map(|addr| Forget { addr: addr.into(), disk: None }))
 }
 
 impl Cluster {

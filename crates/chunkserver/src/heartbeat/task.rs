@@ -260,15 +260,22 @@ async fn fetch_leases(server: &Server, leases: &[LeaseId]) -> Result<(), Refusal
     Ok(())
 }
 
-pub(crate) async fn witness(server: Arc<Server>, Witness(_, position): Witness) -> Result<(), Refusal> {
+pub(crate) async fn witness(
+    server: Arc<Server>,
+    Witness(_, position, disks): Witness,
+) -> Result<(), Refusal> {
     server.heartbeat.until_trusted(position.epoch).await?;
     server.note_log_position_in_memory(position);
     // Every working disk saves it, since the server may next start with any one of them alone.
     let mut saves = Vec::new();
+    let mut counts = Vec::new();
     for store in server.disks.iter().filter(|it| it.failure().is_none() && !it.is_stalled()) {
+        counts.push(disks.is_empty() || disks.contains(&store.disk()));
         saves.push(save_witnessed(&server, store, position));
     }
-    futures::future::join_all(saves).await.into_iter().reduce(Result::or).unwrap_or(Err(Refusal::NoDisk))
+    let outcomes = futures::future::join_all(saves).await.into_iter().zip(counts);
+    let counted = outcomes.filter_map(|(outcome, counts)| counts.then_some(outcome));
+    counted.reduce(Result::or).unwrap_or(Err(Refusal::NoDisk))
 }
 
 async fn save_witnessed(server: &Server, store: &Store, position: LogPosition) -> Result<(), Refusal> {

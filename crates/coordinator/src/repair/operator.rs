@@ -55,6 +55,10 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             drain_waits_for: describe_drain(&catalog, &holdings, &registry, server)
                 .into_iter()
                 .chain(unlisted.remove(&number))
+                .chain((server.mode == Mode::Draining && catalog.is_witness(number)).then(|| {
+                    "three other servers to take over as witnesses of changes; if that lasts, start those that are down"
+                        .to_owned()
+                }))
                 .collect(),
             disks: server.disks.iter().map(disk_info).collect(),
         }

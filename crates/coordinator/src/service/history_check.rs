@@ -9,12 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::level::Feature;
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
-use protocol::{Addr, LogIndex, Refusal};
+use protocol::{Addr, DiskId, LogIndex, Refusal};
 use tokio::sync::SetOnce;
 
 use super::Leader;
-use super::witness_panel::describe_remedy;
-use crate::catalog::{Catalog, DiskState, ServerNumber, WitnessState};
+use super::witness_panel::{describe_remedy, is_missing};
+use crate::catalog::{Catalog, DiskNumber, DiskState, PanelMember, WitnessState};
 use crate::servers::ServerRegistry;
 
 /// With no more servers silent than this, one of every lease's three servers has reported.
@@ -24,7 +24,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct HistoryCheck {
     /// The servers that have shown a log position in our history, until the check is done.
     heard: Mutex<BTreeSet<Addr>>,
-    /// Those that have come back with a blank disk in place of each that they had.
+    /// The disks that those servers have open.
+    shown: Mutex<BTreeSet<DiskId>>,
+    /// The disks that have come back as old images.
+    old_images: Mutex<BTreeSet<DiskId>>,
+    /// The servers that have come back with a blank disk in place of each that they had.
     replaced: Mutex<BTreeSet<Addr>>,
     done: SetOnce<()>,
 }
@@ -33,6 +37,8 @@ impl HistoryCheck {
     pub fn new(is_done: bool) -> Self {
         Self {
             heard: Mutex::default(),
+            shown: Mutex::default(),
+            old_images: Mutex::default(),
             replaced: Mutex::default(),
             done: SetOnce::new_with(is_done.then_some(())),
         }
@@ -46,20 +52,44 @@ impl HistoryCheck {
         self.heard.lock().extend(server);
     }
 
+    /// A registration wouldn't do, since the position of a disk that has opened late comes only after it.
+    pub fn note_disks_of(&self, heartbeat: &Heartbeat) {
+        if !self.is_done() {
+            self.shown.lock().extend(heartbeat.disks.iter().map(|report| report.disk));
+        }
+    }
+
     pub async fn until_done(&self) {
         self.done.wait().await;
     }
 
-    fn state_of(&self, catalog: &Catalog, member: ServerNumber) -> WitnessState {
-        let heard = self.heard.lock();
-        match catalog.server(member) {
-            Some(server) if heard.contains(&server.addr) => WitnessState::Answered,
-            // Blank servers alone never end the check.
-            Some(server) if heard.is_empty() || !self.replaced.lock().contains(&server.addr) => {
-                WitnessState::Silent
-            }
-            _ => WitnessState::Gone,
+    fn state_of_disk(&self, catalog: &Catalog, disk: DiskNumber) -> WitnessState {
+        let Some(holder) = catalog.holder(disk) else { return WitnessState::Gone };
+        if self.old_images.lock().contains(&holder.disk) {
+            return WitnessState::Gone;
         }
+        if self.shown.lock().contains(&holder.disk) {
+            return WitnessState::Answered;
+        }
+        // Blank servers alone never end the check.
+        let is_replaced = self.replaced.lock().contains(&holder.addr);
+        if is_replaced && !self.heard.lock().is_empty() { WitnessState::Gone } else { WitnessState::Silent }
+    }
+
+    /// Any one of a member's disks may be the only one that saved a change.
+    fn state_of(&self, catalog: &Catalog, member: &PanelMember) -> WitnessState {
+        let has_disk = |state: &_| {
+            catalog.member_disks(member).iter().any(|disk| self.state_of_disk(catalog, *disk) == *state)
+        };
+        [WitnessState::Silent, WitnessState::Gone]
+            .into_iter()
+            .find(has_disk)
+            .unwrap_or(WitnessState::Answered)
+    }
+
+    fn silent_disks(&self, catalog: &Catalog, member: &PanelMember) -> Vec<DiskNumber> {
+        let disks = catalog.member_disks(member).iter().copied();
+        disks.filter(|disk| self.state_of_disk(catalog, *disk) == WitnessState::Silent).collect()
     }
 
     fn has_heard_panel(&self, catalog: &Catalog) -> bool {
@@ -67,29 +97,37 @@ impl HistoryCheck {
             || catalog.witness_panel().has_checked(|member| self.state_of(catalog, member))
     }
 
-    /// Refuses if the check can't end without some server that is missing.
+    /// Refuses if the check can't end without some server or disk that is missing.
     pub fn refuse_if_stuck(&self, catalog: &Catalog, registry: &ServerRegistry) -> Result<(), Refusal> {
         if self.is_done() {
             return Ok(());
         }
-        let at_best = |member| match self.state_of(catalog, member) {
-            WitnessState::Silent if registry.state_of(member).is_some_and(|it| !it.missing) => {
+        let may_show = |disk| {
+            let disk = catalog.disk(disk);
+            disk.state == DiskState::Present && !is_missing(registry, disk.server)
+        };
+        let at_best = |member: &PanelMember| match self.state_of(catalog, member) {
+            WitnessState::Silent if self.silent_disks(catalog, member).into_iter().all(may_show) => {
                 WitnessState::Answered
             }
             state => state,
         };
         let panel = catalog.witness_panel();
+        let may_report = |(number, server): (_, &crate::catalog::Server)| {
+            !is_missing(registry, number) || self.heard.lock().contains(&server.addr)
+        };
         let may_end = panel.has_checked(at_best)
-            || (!catalog.has(Feature::Witnesses)
-                && panel.0.iter().any(|it| at_best(*it) == WitnessState::Answered));
+            || (!catalog.has(Feature::Witnesses) && catalog.servers().any(may_report));
         if may_end { Ok(()) } else { Err(self.refusal(catalog)) }
     }
 
     fn refusal(&self, catalog: &Catalog) -> Refusal {
+        let panel = catalog.witness_panel();
+        let awaited = panel.members.iter().flat_map(|member| self.silent_disks(catalog, member));
         Refusal::NotYet(format!(
             "too few chunkservers have been heard from since the coordinators restarted, so they can't tell whether they \
              have their newest data; {}",
-            describe_remedy(catalog, &catalog.witness_panel(), |member| self.state_of(catalog, member))
+            describe_remedy(catalog, awaited, |addr| self.heard.lock().contains(addr))
         ))
     }
 }
@@ -151,6 +189,22 @@ impl Leader {
             return Err(self.read(|catalog| self.history_check.refusal(catalog)));
         }
         Ok(())
+    }
+
+    /// Keeps a server with an old image out too. Once it had registered, the next leader couldn't tell the image from the disk.
+    pub(super) fn hold_back_if_old(&self, register: &Register) -> Result<(), Refusal> {
+        let check = &self.history_check;
+        if check.is_done() {
+            return Ok(());
+        }
+        let old = self.read(|catalog| catalog.old_images_in(register));
+        if old.is_empty() {
+            check.old_images.lock().retain(|disk| !register.disks.contains(disk));
+            return Ok(());
+        }
+        check.old_images.lock().extend(old);
+        check.shown.lock().extend(&register.disks);
+        Err(self.read(|catalog| check.refusal(catalog)))
     }
 
     /// Waits for the alarm, or until so many of the panel have been heard that one has witnessed each confirmed change.

@@ -1,52 +1,115 @@
 //! Keeping the panel of witnesses on running servers, in as many racks as there are (S19).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use protocol::level::{Added, Feature};
 
 use super::Leader;
-use crate::catalog::{Catalog, Command, Mode, ServerNumber, WitnessPanel, WitnessState};
+use crate::catalog::{Catalog, Command, DiskNumber, Mode, PanelMember, ServerNumber, WitnessPanel};
 use crate::servers::ServerRegistry;
 
 /// A cluster that is being set up mustn't come to depend on its first server alone. It has no records until it has this many.
-const FIRST_PANEL_SIZE_MIN: usize = 3;
+const PANEL_SIZE_MIN: usize = 3;
 
-/// The best panel. It keeps each member of `current`, unless that has failed or a server in an emptier rack can take its place.
-pub(super) fn choose_panel(registry: &ServerRegistry, current: &WitnessPanel) -> WitnessPanel {
-    let mut servers = Vec::from_iter(registry.states().map(|(number, state)| {
-        let is_new = !current.0.contains(&number);
-        let works = state.server.disks.iter().any(|disk| registry.is_up(*disk));
-        let may_work = state.last_heard.is_none() && !state.missing;
-        // A server that is being drained is about to be stopped.
-        let is_fit = (works || (may_work && !is_new)) && state.server.mode != Mode::Draining;
-        (!is_fit, is_new, number, &state.server.rack)
-    }));
-    // Servers that joined one after another often share a machine or a power supply.
-    servers.sort_by_key(|&(is_unfit, is_new, number, _)| (is_unfit, is_new, number.0.reverse_bits()));
-    let mut taken_by_rack = BTreeMap::new();
-    let mut ranked = Vec::from_iter(servers.into_iter().map(|(is_unfit, is_new, number, rack)| {
-        let nth_in_rack = *taken_by_rack.entry(rack).and_modify(|nth| *nth += 1).or_insert(0);
-        ((is_unfit, nth_in_rack, is_new), number)
-    }));
-    ranked.sort_by_key(|(rank, _)| *rank);
-    WitnessPanel(ranked.into_iter().take(WitnessPanel::SIZE_MAX).map(|(_, number)| number).collect())
+/// How well a server would do as a member, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    Fit,
+    Failed,
+    /// It is about to be stopped.
+    Draining,
 }
 
-/// Tells an operator what to do about the members that are being waited for.
+/// The best panel. It keeps each member of `current`, unless that has failed or is being drained, or a server in an emptier rack
+/// can take its place.
+pub(super) fn choose_panel(registry: &ServerRegistry, current: &WitnessPanel) -> WitnessPanel {
+    let sitting = |number| current.members.iter().find(|member| member.server == number);
+    let mut servers = Vec::from_iter(registry.states().map(|(number, state)| {
+        let is_new = sitting(number).is_none();
+        let works = state.server.disks.iter().any(|disk| registry.is_up(*disk));
+        let may_work = state.last_heard.is_none() && !state.missing;
+        let fitness = match state.server.mode {
+            Mode::Draining => Fitness::Draining,
+            _ if works || (may_work && !is_new) => Fitness::Fit,
+            _ => Fitness::Failed,
+        };
+        (fitness, is_new, number, &state.server)
+    }));
+    let fit_count = servers.iter().filter(|(fitness, ..)| *fitness == Fitness::Fit).count();
+    servers.retain(|&(fitness, is_new, ..)| {
+        fitness != Fitness::Draining || (!is_new && fit_count < PANEL_SIZE_MIN)
+    });
+    // Servers that joined one after another often share a machine or a power supply.
+    servers.sort_by_key(|&(fitness, is_new, number, _)| (fitness, is_new, number.0.reverse_bits()));
+    let mut taken_by_rack = BTreeMap::new();
+    let mut ranked = Vec::from_iter(servers.into_iter().map(|(fitness, is_new, number, server)| {
+        let nth_in_rack = *taken_by_rack.entry(&server.rack).and_modify(|nth| *nth += 1).or_insert(0);
+        ((fitness, nth_in_rack, is_new), number, server)
+    }));
+    ranked.sort_by_key(|(rank, ..)| *rank);
+    ranked.truncate(WitnessPanel::SIZE_MAX);
+    let members = ranked.iter().map(|&(_, number, server)| PanelMember {
+        server: number,
+        disks: choose_disks(registry, &server.disks, sitting(number)),
+    });
+    let mut panel = WitnessPanel { members: members.collect(), spare_witnesses: 0 };
+    let racks = ranked.iter().map(|(.., server)| &*server.rack);
+    if fit_count > WitnessPanel::SIZE_MAX && left_without_two_racks(racks) > panel.witness_count() {
+        panel.spare_witnesses = 1;
+    }
+    panel
+}
+
+/// Those of a server's disks that are known to work, so that no check waits for one that failed long ago.
+fn choose_disks(
+    registry: &ServerRegistry,
+    disks: &[DiskNumber],
+    sitting: Option<&PanelMember>,
+) -> Vec<DiskNumber> {
+    let those_that = |test: &dyn Fn(&DiskNumber) -> bool| {
+        Some(BTreeSet::from_iter(disks.iter().copied().filter(test))).filter(|it| !it.is_empty())
+    };
+    let chosen = those_that(&|disk| registry.is_up(*disk) && registry.disk_report(*disk).is_some())
+        .or_else(|| those_that(&|disk| sitting.is_some_and(|member| member.disks.contains(disk))))
+        .or_else(|| those_that(&|_| true));
+    chosen.into_iter().flatten().collect()
+}
+
+/// Given each member's rack, the fewest members that the loss of two racks can leave.
+fn left_without_two_racks<'a>(racks: impl Iterator<Item = &'a str>) -> usize {
+    let mut sizes = BTreeMap::new();
+    racks.for_each(|rack| *sizes.entry(rack).or_insert(0) += 1);
+    let mut sizes = Vec::from_iter(sizes.into_values());
+    sizes.sort_unstable();
+    sizes.iter().rev().skip(2).sum()
+}
+
+pub(super) fn is_missing(registry: &ServerRegistry, server: ServerNumber) -> bool {
+    registry.state_of(server).is_none_or(|state| state.missing)
+}
+
+/// Tells an operator what to do about the members' disks that are being waited for.
 pub(super) fn describe_remedy(
     catalog: &Catalog,
-    panel: &WitnessPanel,
-    state: impl Fn(ServerNumber) -> WitnessState,
+    awaited: impl Iterator<Item = DiskNumber>,
+    is_running: impl Fn(&protocol::Addr) -> bool,
 ) -> String {
-    let silent = panel.0.iter().filter(|member| state(**member) == WitnessState::Silent);
-    let mut addrs = silent.filter_map(|member| Some(catalog.server(*member)?.addr.to_string()));
+    let (disks, servers): (Vec<_>, Vec<_>) =
+        awaited.filter_map(|disk| catalog.holder(disk)).partition(|holder| is_running(&holder.addr));
+    let mut addrs = BTreeSet::from_iter(servers.iter().map(|holder| holder.addr.to_string())).into_iter();
     let mut named = Vec::from_iter(addrs.by_ref().take(WitnessPanel::SIZE_MAX));
     named.extend(Some(addrs.count()).filter(|more| *more > 0).map(|more| format!("and {more} more")));
-    format!(
-        "start the chunkservers {}, or `tallyfs server forget` each one whose disks are destroyed",
-        named.join(", ")
-    )
+    let mut remedies = Vec::from_iter((!named.is_empty() || disks.is_empty()).then(|| {
+        format!(
+            "start the chunkservers {}, or `tallyfs server forget` each one whose disks are destroyed",
+            named.join(", ")
+        )
+    }));
+    remedies.extend(disks.iter().take(WitnessPanel::SIZE_MAX).map(|protocol::Holder { addr, disk }| {
+        format!("bring back disk {disk}, or only if it is destroyed run `tallyfs server forget {addr} --disk {disk}`")
+    }));
+    remedies.join("; ")
 }
 
 impl Leader {
@@ -61,7 +124,7 @@ impl Leader {
             {
                 continue;
             }
-            if self.read(|it| it.named_witness_panels().current.0.len()) == WitnessPanel::SIZE_MAX {
+            if self.read(|it| it.named_witness_panels().current.members.len()) == WitnessPanel::SIZE_MAX {
                 runtime::sleep(self.config.heartbeat_interval).await;
             } else {
                 let _ = runtime::timeout(
@@ -77,7 +140,7 @@ impl Leader {
         self.read(|catalog| {
             let named = catalog.has(Feature::WitnessPanels).then(|| catalog.named_witness_panels())?;
             let best = choose_panel(&self.registry.read(), &named.current);
-            let is_too_early = named.current.0.is_empty() && best.0.len() < FIRST_PANEL_SIZE_MIN;
+            let is_too_early = named.current.members.is_empty() && best.members.len() < PANEL_SIZE_MIN;
             (!is_too_early && (best != named.current || best != named.previous)).then_some(best)
         })
     }

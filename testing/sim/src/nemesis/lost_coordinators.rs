@@ -60,7 +60,9 @@ impl Cluster {
         let old =
             Vec::from_iter(self.some_of(members, old_count).into_iter().map(|node| (node.images(), node)));
         let confirmed = Vec::from_iter((0..random.between(1..=3)).map(|number| number.to_string()));
-        let enough = WITNESSES + self.servers.len().saturating_sub(PANEL_SIZE);
+        // A cluster that is larger than its panel may need a spare witness.
+        let outsiders = self.servers.len().saturating_sub(PANEL_SIZE);
+        let enough = WITNESSES + outsiders + usize::from(outsiders > 0);
         for name in &confirmed {
             let change = async || client.make_directory(&format!("{DIR}/{name}")).await;
             // While too few servers are up, another starts, but only if the leader won't confirm the change without it.

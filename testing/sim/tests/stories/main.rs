@@ -52,6 +52,7 @@ mod traps;
 mod true_reports;
 mod unreadable_frames;
 mod upgrades;
+mod witness_panel;
 mod witnesses;
 
 /// The system's allocator takes a tenth of a simulated run's time.

@@ -151,7 +151,7 @@ fn forgetting_one_witness_does_not_end_the_wait_for_the_others() {
     });
 }
 
-fn with_servers(count: usize, racks: usize) -> Story {
+pub(super) fn with_servers(count: usize, racks: usize) -> Story {
     Story::on(Settings { disks_by_server: vec![1; count], racks, ..Settings::plain(1 << 20) })
 }
 
@@ -302,7 +302,11 @@ fn witnesses_that_are_dead_or_hung_hold_up_neither_a_grant_nor_a_change() {
 }
 
 /// The coordinators go back to before a change, and each server starts with its first disk hung.
-async fn lose_a_change_beside_late_disks(cluster: &Cluster, client: &Client, is_on_second_disks: bool) {
+pub(super) async fn lose_a_change_beside_late_disks(
+    cluster: &Cluster,
+    client: &Client,
+    is_on_second_disks: bool,
+) {
     sleep(3 * SECOND).await;
     let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
     let restart_without = |late: usize| {
@@ -328,7 +332,7 @@ async fn lose_a_change_beside_late_disks(cluster: &Cluster, client: &Client, is_
     sleep(20 * SECOND).await;
 }
 
-fn with_two_disks_a_server() -> Story {
+pub(super) fn with_two_disks_a_server() -> Story {
     Story::on(Settings { disks_by_server: vec![2; 4], ..Settings::plain(1 << 20) })
 }
 
@@ -344,6 +348,9 @@ fn any_one_disk_of_a_witness_shows_lost_history() {
 fn a_disk_that_opens_after_the_log_has_passed_its_position_still_shows_lost_history() {
     with_two_disks_a_server().tell(async |cluster, client| {
         lose_a_change_beside_late_disks(cluster, &client, false).await;
+        for forget in tallyfs_sim::printed_forgets(&client).await {
+            let _ = client.change(&forget).await;
+        }
         for nth in 0..50 {
             client.make_directory(&format!("/later-{nth}")).await.unwrap();
         }
@@ -353,36 +360,4 @@ fn a_disk_that_opens_after_the_log_has_passed_its_position_still_shows_lost_hist
             assert!(has_lost_history(&client).await);
         }
     });
-}
-
-/// Drains half of the servers, stops them without forgetting them, and restarts the coordinators.
-fn retire_half_of(servers: usize) {
-    let settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
-    Story::on(settings).tell(async move |cluster, client| {
-        sleep(5 * SECOND).await;
-        let catalog = cluster.leaders_catalog();
-        let mut retired = cluster.servers.clone();
-        retired.sort_by_key(|it| !catalog.witness_panel().0.contains(&catalog.server_at(&it.addr).unwrap()));
-        retired.truncate(servers / 2);
-        for server in &retired {
-            client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
-        }
-        sleep(10 * SECOND).await;
-        cut_power(&retired);
-        cut_power(&cluster.coordinators);
-        restart(&cluster.coordinators);
-        sleep(30 * SECOND).await;
-        client.make_directory("/new").await.expect("drained servers are waited for");
-    });
-}
-
-#[test]
-fn drained_servers_give_their_places_on_the_panel_to_others() {
-    retire_half_of(18);
-}
-
-#[test]
-#[should_panic(expected = "drained servers are waited for")] // Known bug H390
-fn drained_servers_leave_a_panel_that_nobody_else_can_join() {
-    retire_half_of(6);
 }

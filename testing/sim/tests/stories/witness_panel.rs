@@ -1,0 +1,209 @@
+//! Who is on the panel of witnesses, and who may answer for a member (S19).
+
+use std::rc::Rc;
+
+use client::Client;
+use protocol::level::Level;
+use protocol::messages::housekeeping::{ListServers, Mode, SetMode};
+use runtime::sleep;
+use sim_runtime::Image;
+use tallyfs_sim::{Cluster, Node, Settings, Story};
+
+use crate::rolled_back_coordinators::{SECOND, expect_it_waited, has_lost_history, usual};
+use crate::witnesses::{
+    cut_power, lose_a_change_beside_late_disks, restart, with_servers, with_two_disks_a_server,
+};
+
+fn at_level(level: Level, servers: usize) -> Story {
+    let mut settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
+    settings.cluster.level = level.into();
+    Story::on(settings).after(5 * SECOND)
+}
+
+fn images_of(nodes: &[Rc<Node>]) -> Vec<Vec<Image>> {
+    nodes.iter().map(|node| node.images()).collect()
+}
+
+/// The servers, with the panel's members first.
+fn members_first(cluster: &Cluster) -> Vec<Rc<Node>> {
+    let catalog = cluster.leaders_catalog();
+    let mut servers = cluster.servers.clone();
+    servers.sort_by_key(|it| !catalog.is_witness(catalog.server_at(&it.addr).unwrap()));
+    servers
+}
+
+async fn drain(client: &Client, servers: &[Rc<Node>]) {
+    for server in servers {
+        client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+    }
+}
+
+/// Drains half of the servers, and cuts the site's power as soon as that ends. They are neither started nor forgotten.
+fn retire_half_of(servers: usize, level: Level) {
+    at_level(level, servers).tell(async move |cluster, client| {
+        let retired = &members_first(cluster)[..servers / 2];
+        drain(&client, retired).await;
+        while client.call(&ListServers).await.unwrap().iter().any(|it| !it.drain_waits_for.is_empty()) {
+            sleep(SECOND / 100).await;
+        }
+        cut_power(retired);
+        cut_power(&cluster.coordinators);
+        restart(&cluster.coordinators);
+        sleep(30 * SECOND).await;
+        client.make_directory("/new").await.expect("drained servers are waited for");
+    });
+}
+
+#[test]
+fn drained_servers_give_their_places_on_the_panel_to_others() {
+    retire_half_of(18, Level::NEWEST);
+}
+
+#[test]
+fn drained_servers_leave_a_panel_that_nobody_else_can_join() {
+    retire_half_of(6, Level::NEWEST);
+}
+
+#[test]
+fn drained_servers_leave_the_panel_before_the_upgrade_is_finalized() {
+    retire_half_of(6, Level(1));
+}
+
+/// The old images know a panel of six, whose check does without two.
+#[test]
+fn a_panel_that_has_shrunk_hides_no_change_from_the_old_one() {
+    for level in [Level(1), Level::NEWEST] {
+        at_level(level, 6).tell(async |cluster, client| {
+            let old = images_of(&cluster.coordinators);
+            cut_power(&cluster.servers[3..]);
+            drain(&client, &cluster.servers[3..]).await;
+            sleep(5 * SECOND).await;
+            cut_power(&cluster.servers[..3]);
+            cluster.restore_coordinators(&old);
+            restart(&cluster.servers[2..]);
+            sleep(20 * SECOND).await;
+            assert!(has_lost_history(&client).await);
+        });
+    }
+}
+
+#[test]
+fn a_witness_at_a_new_address_is_heard_by_each_leader() {
+    for level in [Level(1), Level::NEWEST] {
+        at_level(level, 4).tell(async |cluster, client| {
+            cut_power(&cluster.coordinators);
+            cut_power(&cluster.servers);
+            cluster.start_at_new_address("moved", &cluster.servers[0]);
+            restart(&cluster.coordinators);
+            sleep(20 * SECOND).await;
+            cut_power(&cluster.coordinators);
+            restart(&cluster.coordinators);
+            restart(&cluster.servers[1..3]);
+            sleep(20 * SECOND).await;
+            client.make_directory("/new").await.expect("three of four have been heard");
+        });
+    }
+}
+
+/// Has a change confirmed while `unaware` are down. Then `witnesses` stop, the coordinators go back, and `unaware` start.
+async fn lose_a_change(cluster: &Cluster, old: &[Vec<Image>], witnesses: &[Rc<Node>], unaware: &[Rc<Node>]) {
+    cluster.client().make_directory("/kept").await.unwrap();
+    cut_power(witnesses);
+    cluster.restore_coordinators(old);
+    restart(unaware);
+}
+
+async fn expect_a_wait_for(client: &Client, witness: &Rc<Node>) {
+    sleep(30 * SECOND).await;
+    expect_it_waited(client.stat("/kept").await);
+    witness.restart();
+    sleep(5 * SECOND).await;
+    assert!(has_lost_history(client).await);
+}
+
+fn swap_disks(one: &Node, other: &Node) {
+    let images = one.images();
+    one.restore(&other.images());
+    other.restore(&images);
+}
+
+#[test]
+fn a_server_at_the_address_of_a_witness_does_not_answer_for_it() {
+    at_level(Level::NEWEST, 10).tell(async |cluster, client| {
+        let servers = members_first(cluster);
+        let old = images_of(&cluster.coordinators);
+        cut_power(&servers[3..]);
+        lose_a_change(cluster, &old, &servers[..3], &servers[3..9]).await;
+        swap_disks(&servers[0], &servers[9]);
+        servers[0].restart();
+        expect_a_wait_for(&client, &servers[9]).await;
+    });
+}
+
+#[test]
+fn a_server_at_the_address_of_a_member_does_not_witness_for_it() {
+    at_level(Level::NEWEST, 10).tell(async |cluster, client| {
+        let servers = members_first(cluster);
+        cut_power(&servers[2..]);
+        swap_disks(&servers[2], &servers[9]);
+        servers[2].restart();
+        sleep(5 * SECOND).await;
+        assert!(client.make_directory("/new").await.is_err(), "only two members' disks have it");
+        servers[9].restart();
+        client.make_directory("/new").await.unwrap();
+    });
+}
+
+#[test]
+fn a_witness_that_is_known_for_an_old_image_does_not_count_as_heard() {
+    usual().after(5 * SECOND).tell(async |cluster, client| {
+        let (witnesses, unaware) = cluster.servers.split_at(3);
+        let image = witnesses[0].images();
+        sleep(40 * SECOND).await;
+        let old = images_of(&cluster.coordinators);
+        cut_power(unaware);
+        lose_a_change(cluster, &old, witnesses, unaware).await;
+        witnesses[0].restore(&image);
+        witnesses[0].restart();
+        expect_a_wait_for(&client, &witnesses[1]).await;
+    });
+}
+
+/// As few servers witness a change as will do. One goes back with the coordinators, so no stamp betrays it, and the rest stay down.
+fn take_a_witness_back_with_the_coordinators(servers: usize, racks: usize) {
+    with_servers(servers, racks).after(5 * SECOND).tell(async |cluster, client| {
+        let servers = members_first(cluster);
+        let old = images_of(&cluster.coordinators);
+        let image = servers[0].images();
+        let mut count = 3;
+        cut_power(&servers[count..]);
+        while client.make_directory("/kept").await.is_err() {
+            servers[count].restart();
+            count += 1;
+        }
+        lose_a_change(cluster, &old, &servers[..count], &servers[count..]).await;
+        servers[0].restore(&image);
+        servers[0].restart();
+        expect_a_wait_for(&client, &servers[1]).await;
+    });
+}
+
+#[test]
+fn a_large_cluster_has_a_witness_to_spare_for_an_image_that_is_not_known() {
+    take_a_witness_back_with_the_coordinators(12, 4);
+}
+
+#[test]
+#[should_panic(expected = "no such file or directory")] // Known bug L210
+fn a_small_cluster_has_a_witness_to_spare_for_an_image_that_is_not_known() {
+    take_a_witness_back_with_the_coordinators(6, 3);
+}
+
+#[test]
+fn a_witness_without_the_only_disk_that_saved_a_change_does_not_count_as_heard() {
+    with_two_disks_a_server().tell(async |cluster, client| {
+        lose_a_change_beside_late_disks(cluster, &client, false).await;
+        let error = client.stat("/confirmed").await.unwrap_err().to_string();
+        assert!(error.contains(&format!("server forget {} --disk", cluster.servers[0].addr)), "{error}");
+    });
+}
