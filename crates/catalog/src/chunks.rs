@@ -92,7 +92,17 @@ impl Catalog {
         locate: &Locate,
         read_order: impl Fn(DiskNumber) -> K,
     ) -> Result<Layout, Refusal> {
-        let file = self.readable_file(locate.file)?;
+        Ok(self.layout_of(self.readable_file(locate.file)?, cluster, locate, read_order))
+    }
+
+    /// The same, for a file that the caller has looked up.
+    pub fn layout_of<K: Ord>(
+        &self,
+        file: &File,
+        cluster: ClusterId,
+        locate: &Locate,
+        read_order: impl Fn(DiskNumber) -> K,
+    ) -> Layout {
         let from = locate.from.max(self.chunk_size().index_of(file.start));
         // A current exclusive lease is ahead of the frontier, and its limit may yet rise past `from`.
         let is_ahead = |grant: &&Grant| from < grant.lease.limit || file.next <= grant.lease.first;
@@ -137,18 +147,7 @@ impl Catalog {
             asked_from < cut.end && self.chunk_size().index_of(cut.start) <= locate.from
         };
         let cuts = Vec::from_iter(file.cuts.iter().filter(is_asked).cloned()).into();
-        Ok(Layout {
-            cluster,
-            version,
-            start,
-            trimmed_to,
-            trimmed_gap,
-            chunks,
-            tail,
-            concurrent,
-            amended,
-            cuts,
-        })
+        Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent, amended, cuts }
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

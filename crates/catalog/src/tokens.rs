@@ -135,11 +135,13 @@ impl Catalog {
         lifetime: Duration,
     ) -> Result<FileToken, Refusal> {
         self.authorise(key, Access::File(Rights::ANY, file), now)?;
+        let token = self.authenticate(key, now)?;
+        // Whoever may bring a file back from the trash may also check its chunks there.
+        let may_undelete = token.rights.cover_one_of(Rights::ADMIN) && self.unpurged_file(file).is_ok();
         // A snapshot's chunks are read under the id of their source, which may have been removed (T13).
-        if !self.pins.is_source(file) {
+        if !self.pins.is_source(file) && !may_undelete {
             self.readable_file(file)?;
         }
-        let token = self.authenticate(key, now)?;
         let until = token.expires.map_or(now + lifetime, |expires| expires.min(now + lifetime));
         let signing_key =
             self.head.file_tokens.key.as_ref().expect("a leader with credentials begins by making one");
@@ -176,7 +178,7 @@ impl Catalog {
     }
 
     /// A removed file goes by the path that it had, so that its users are told of the removal.
-    fn is_in_scope(&self, file: FileId, scope: &FilePath) -> bool {
+    pub(crate) fn is_in_scope(&self, file: FileId, scope: &FilePath) -> bool {
         let path = self.path_of(file);
         let mut names = path.split('/').skip(1);
         scope.names().all(|name| names.next() == Some(name))

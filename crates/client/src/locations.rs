@@ -3,10 +3,13 @@
 use futures::future::join_all;
 use protocol::coding::PieceNumber;
 use protocol::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
+use protocol::level::Added;
 use protocol::messages::data::{CommitMark, Read, Tail};
-use protocol::messages::layout::{LayoutTail, Locate};
+use protocol::messages::housekeeping::LocateInTrash;
+use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::{
-    Addr, Chunk, ChunkDigest, ChunkIndex, ChunkSize, FileId, Handle, Holder, Lease, ReplicaSlot, Version,
+    Addr, Chunk, ChunkDigest, ChunkIndex, ChunkSize, FileId, Handle, Holder, Lease, ReplicaSlot, Request,
+    Version,
 };
 
 use crate::{Client, Error};
@@ -115,10 +118,25 @@ impl Client {
 
     /// Like [`locate`](Self::locate), for the file with this id, whatever its path is by now.
     pub async fn locate_by_id(&self, file: FileId, chunk_size: ChunkSize) -> Result<Vec<Location>, Error> {
+        self.locate_with(file, chunk_size, |locate| locate).await
+    }
+
+    /// The same, for a file that may be in the trash. It takes the right to administer the file.
+    pub async fn locate_in_trash(&self, file: FileId, chunk_size: ChunkSize) -> Result<Vec<Location>, Error> {
+        self.locate_with(file, chunk_size, |locate| LocateInTrash { added: Added, locate }).await
+    }
+
+    async fn locate_with<R: Request<Reply = Layout>>(
+        &self,
+        file: FileId,
+        chunk_size: ChunkSize,
+        request: fn(Locate) -> R,
+    ) -> Result<Vec<Location>, Error> {
         let (mut locations, mut open_leases) = (Vec::new(), Vec::new());
         let mut next_page = Some(ChunkIndex(0));
         while let Some(from) = next_page {
-            let layout = self.call(&Locate { file, from, limit: self.config().locate_chunks }).await?;
+            let layout =
+                self.call(&request(Locate { file, from, limit: self.config().locate_chunks })).await?;
             next_page = layout.next_page().filter(|next| *next > from);
             locations.extend(layout.chunks.into_iter().map(Location::recorded));
             match layout.tail {

@@ -219,7 +219,7 @@ pub enum Feature {
     #[error("timing maintenance by uptime")]
     MaintenanceByUptime,
 
-    /// `fsck` names the files in the trash that lack a copy.
+    /// `fsck` reads the files in the trash.
     #[error("checking the trash")]
     TrashChecks,
 

@@ -95,13 +95,9 @@ impl Catalog {
             .filter(|top| *top != id && expires != PURGING && self.expiry(*top) == Some(expires))
     }
 
-    /// The files that can be brought back at `path` or beneath it.
-    pub fn recoverable_files(&self, path: &FilePath) -> impl Iterator<Item = FileId> {
-        let mut unvisited = Vec::from_iter(self.recoverable_within(path, None));
-        let nodes = std::iter::from_fn(move || {
-            unvisited.pop().inspect(|id| unvisited.extend(self.children(*id, None)))
-        });
-        nodes.filter(|id| self.file(*id).is_some())
+    /// A file that is in the namespace, or can be brought back to it.
+    pub fn unpurged_file(&self, id: FileId) -> Result<&crate::File, Refusal> {
+        self.file(id).filter(|_| !self.is_being_purged(id)).ok_or(Refusal::Removed)
     }
 
     /// Whether a `Purge` would free anything.

@@ -118,27 +118,50 @@ impl Catalog {
     pub fn list_files(&self, list: &ListFiles, limit: usize) -> Result<FilesPage, Refusal> {
         let &ListFiles { ref path, node: top, from } = list;
         self.check_node_at(path, top)?;
-        let mut page = FilesPage {
+        if self.file(top).is_some() {
+            return Ok(FilesPage { files: vec![(top, path.clone())], ..self.empty_files_page() });
+        }
+        Ok(self.files_page(path, from, limit, |_, above| above == top))
+    }
+
+    /// The files that can be brought back at `within` or beneath it.
+    pub fn list_trash_files(&self, within: &FilePath, from: FileId, limit: usize) -> FilesPage {
+        self.files_page(within, from, limit, |id, above| {
+            self.node(above).is_some_and(|it| matches!(it.location, NodeLocation::Trash { .. }))
+                && self.unpurged_file(id).is_ok()
+                && self.is_in_scope(id, within)
+        })
+    }
+
+    fn empty_files_page(&self) -> FilesPage {
+        FilesPage {
             files: Vec::new(),
             next: None,
             chunk_size: self.chunk_size(),
             short_seals: Default::default(),
-        };
-        if self.file(top).is_some() {
-            page.files.push((top, path.clone()));
-            return Ok(page);
         }
+    }
+
+    /// Lists a file if `chooses` accepts it together with itself or any node above it.
+    fn files_page(
+        &self,
+        path: &FilePath,
+        from: FileId,
+        limit: usize,
+        chooses: impl Fn(FileId, FileId) -> bool,
+    ) -> FilesPage {
+        let mut page = self.empty_files_page();
         let mut visits = 0;
         for (&id, node) in self.namespace.nodes.range(from..) {
             if page.files.len() >= limit || visits >= VISITS_PER_PAGE {
-                return Ok(FilesPage { next: Some(id), ..page });
+                return FilesPage { next: Some(id), ..page };
             }
-            let is_in_tree = self.ancestors(id).inspect(|_| visits += 1).any(|above| above == top);
+            let is_in_tree = self.ancestors(id).inspect(|_| visits += 1).any(|above| chooses(id, above));
             if is_in_tree && node.file.is_some() {
                 page.files.push((id, self.path_of(id).parse().unwrap_or_else(|_| path.clone())));
             }
         }
-        Ok(page)
+        page
     }
 
     /// `path` is given the node's name.

@@ -19,7 +19,6 @@ mod adoptions;
 mod audit;
 mod boot;
 mod budget;
-pub(crate) mod check_trash;
 pub(crate) mod chunkserver_calls;
 mod config;
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::amendments::{Amendment, ListAmendments};
 use protocol::messages::data::{CommitMark, Tail};
+use protocol::messages::housekeeping::LocateInTrash;
 use protocol::messages::layout::{
     DeclareRetryTime, FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader,
     Watch,
@@ -54,6 +55,13 @@ impl Leader {
             verified.extend(chunks.filter(|chunk| chunk.handle.index >= locate.from).cloned());
         }
         Ok(layout)
+    }
+
+    pub async fn locate_in_trash(self: Arc<Self>, request: LocateInTrash) -> Result<Layout, Refusal> {
+        self.read(|catalog| {
+            let file = catalog.unpurged_file(request.locate.file)?;
+            Ok(catalog.layout_of(file, self.cluster(), &request.locate, |_| ()))
+        })
     }
 
     /// Whether the layout would send a reader to a primary that hasn't heard of its lease. A concurrent lease holds up

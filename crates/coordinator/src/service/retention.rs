@@ -5,8 +5,10 @@ use std::sync::Arc;
 use protocol::level::Feature;
 use protocol::messages::changes::Once;
 use protocol::messages::housekeeping::{
-    EmptyTrash, GetRetention, Keep, ListTrash, RetentionInfo, SetRetention, TrashPage, TrimTo, Undelete,
+    EmptyTrash, GetRetention, Keep, ListTrash, ListTrashFiles, RetentionInfo, SetRetention, TrashPage,
+    TrimTo, Undelete,
 };
+use protocol::messages::namespace::FilesPage;
 use protocol::{FilePath, Offset, Refusal, TokenId};
 
 use super::changes::{in_doubt_if, nonce_reused};
@@ -73,6 +75,11 @@ pub async fn list_trash(
         TrashPage { entries: entries.by_ref().take(limit).collect(), more: entries.next().is_some() }
     };
     leader.query(page).await
+}
+
+pub async fn list_trash_files(leader: Arc<Leader>, list: ListTrashFiles) -> Result<FilesPage, Refusal> {
+    let limit = leader.config.entries_per_page;
+    leader.query(move |catalog| catalog.list_trash_files(&list.within, list.from, limit)).await
 }
 
 pub async fn undelete(

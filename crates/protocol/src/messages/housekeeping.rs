@@ -32,7 +32,8 @@ requests! {
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
     733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX, repeatable "it names the frame, and is refused unless a seal waits for it";
     734: Once<DrainDisk> => (), |_| Admin, once nonce;
-    738: CheckTrash => Vec<TrashFault>, |it| Path(Rights::ADMIN, &it.within), reads super::PATHS_BYTES;
+    738: ListTrashFiles => super::namespace::FilesPage, |it| Path(Rights::ADMIN, &it.within), reads super::PATHS_BYTES;
+    739: LocateInTrash => super::layout::Layout, |it| File(Rights::ADMIN, it.locate.file), reads super::LAYOUT_BYTES;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -355,19 +356,19 @@ pub struct TrashPage {
     pub more: bool,
 }
 
-/// Asks which files in the trash at `within` or beneath it have a chunk that the leader knows to lack a copy. It gives a page at most.
+/// Lists the files that can be brought back at `within` or beneath it, in order of id, a page at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckTrash {
+pub struct ListTrashFiles {
     pub added: crate::level::Added<2>,
     pub within: FilePath,
+    pub from: FileId,
 }
 
-/// The first such chunk of a file.
+/// Locates the chunks of a file that may be in the trash, so that they can be checked. A purged file is `Removed`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TrashFault {
-    pub path: FilePath,
-    pub index: crate::ChunkIndex,
-    pub problem: String,
+pub struct LocateInTrash {
+    pub added: crate::level::Added<2>,
+    pub locate: super::layout::Locate,
 }
 
 /// Names one removal of one file or directory. If that is brought back and removed again, it gets another key.

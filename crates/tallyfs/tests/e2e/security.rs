@@ -597,3 +597,14 @@ fn a_file_is_only_as_wide_as_its_writers_token_may_have_leases() {
     assert_eq!(secured.run(&token, "width /wide/web --json").run().json()["width"], 2);
     assert_eq!(secured.run(&token, "cat /wide/web").run().ok(), "x\n".repeat(8));
 }
+
+#[test]
+fn fsck_reads_the_trash_only_for_a_token_that_may_undelete() {
+    let secured = Secured::start();
+    secured.as_operator(&format!("rm {FILE}")).ok();
+    for (rights, replicas) in [("admin", 3), ("read", 0)] {
+        let token = secured.token(&format!("--rights {rights} --path /logs"));
+        let check = || Some(secured.run(&token, "fsck /logs --json").run()).filter(|it| it.code == Some(0));
+        assert_eq!(eventually("the file is sealed", check).json()["replicas"], replicas);
+    }
+}

@@ -30,6 +30,24 @@ fn fsck_names_a_file_in_the_trash_whose_chunks_are_out_of_reach() {
 }
 
 #[test]
+fn fsck_reads_the_files_in_the_trash_until_they_are_purged() {
+    let cluster = Cluster::small();
+    for path in ["/logs/old", "/other/old"] {
+        cluster.tallyfs(&format!("append {path}")).feed("one\n").ok();
+    }
+    for command in ["rm -r /logs", "rm /other/old"] {
+        cluster.tallyfs(command).run().ok();
+    }
+    let clean = eventually("it is whole", || {
+        Some(cluster.tallyfs("fsck --json").run()).filter(|it| it.code == Some(0))
+    });
+    assert_eq!(clean.json()["replicas"], 6);
+    assert_eq!(cluster.tallyfs("fsck /other --json").run().json()["replicas"], 3);
+    cluster.tallyfs("trash empty /logs --yes").run().ok();
+    assert_eq!(cluster.tallyfs("fsck --json").run().json()["replicas"], 3);
+}
+
+#[test]
 fn what_a_snapshot_keeps_of_a_purged_file_is_not_called_trash() {
     let cluster = Cluster::small();
     cluster.tallyfs("append /logs/old").feed("one\n").ok();

@@ -20,7 +20,8 @@ use protocol::messages::consumers::{
 };
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{
-    self, CheckTrash, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
+    self, EmptyTrash, GetRetention, ListTrash, ListTrashFiles, LocateInTrash, PreviewDrop, Retention, TrimTo,
+    Undelete,
 };
 use protocol::messages::kafka_batches::FindBatches;
 use protocol::messages::kafka_rosters::{GetRoster, PAGE_BYTES, SaveRoster};
@@ -243,7 +244,11 @@ pub fn all() -> Result<Vec<Flood>> {
             let (path, file) = (it.attacker.data.0.clone(), data_file(it));
             it.call(Trim { nonce: nonce(), path, file, start: Offset(0) }).await
         };
-        CheckTrash => it.call(CheckTrash { added: Default::default(), within: path(DIRECTORY) }).await;
+        ListTrashFiles => it.call(ListTrashFiles { added: Default::default(), within: path(DIRECTORY), from: protocol::FileId(0) }).await;
+        LocateInTrash => {
+            let locate = Locate { file: data_file(it), from: ChunkIndex(0), limit: u32::MAX };
+            it.call(LocateInTrash { added: Default::default(), locate }).await
+        };
         ListTrash => {
             remove(it, create(it).await?).await;
             it.call(ListTrash { within: path(DIRECTORY), after: None }).await

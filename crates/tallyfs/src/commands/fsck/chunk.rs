@@ -1,5 +1,6 @@
 //! Checking one chunk, by asking its holders to read it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use client::{ChunkState, Client, Location};
@@ -18,10 +19,17 @@ const BUSY_DISK_TIMEOUT: Duration = Duration::from_secs(300);
 /// The server at fault, if it is any one, and what is wrong.
 pub type Fault = (Option<Addr>, String);
 
+#[derive(Default)]
 pub struct Findings {
     pub faults: Vec<Fault>,
-    /// A holder refused the check, as one does that has given its replica to another.
+    /// A holder refused the check, as one does that has given its replica or its piece to another.
     pub has_refusal: bool,
+}
+
+impl Findings {
+    pub fn blamed(&self) -> BTreeSet<&Option<Addr>> {
+        self.faults.iter().map(|(server, _)| server).collect()
+    }
 }
 
 /// `may_be_prefix` is for a snapshot's chunk, which may have grown since the snapshot was taken.
@@ -30,9 +38,11 @@ pub async fn check_chunk(client: &Client, chunk: &Location, may_be_prefix: bool)
         let problem = format!("it wasn't read, since its primary didn't say how much is committed: {error}");
         return Findings { faults: vec![(chunk.primary().cloned(), problem)], has_refusal: false };
     }
-    let Findings { mut faults, has_refusal } = check_replicas(client, chunk, may_be_prefix).await;
+    let Findings { mut faults, mut has_refusal } = check_replicas(client, chunk, may_be_prefix).await;
     if chunk.pieces.is_some() {
-        faults.extend(check_pieces(client, chunk).await);
+        let pieces = check_pieces(client, chunk).await;
+        faults.extend(pieces.faults);
+        has_refusal |= pieces.has_refusal;
     } else if chunk.state == ChunkState::Unsealed {
         faults.push((None, "its lease has failed, and can't be sealed yet; see `tallyfs status`".to_owned()));
     } else if chunk.holders.len() < 3 {
@@ -75,10 +85,7 @@ async fn check_replicas(client: &Client, chunk: &Location, may_be_prefix: bool) 
         faults.push((None, "its replicas have different bytes".to_owned()));
     }
     faults.extend(replicas.iter().flatten().find_map(|replica| *replica.undecodable_pack).map(pack_fault));
-    Findings {
-        faults,
-        has_refusal: replicas.iter().any(|it| matches!(it, Err(client::Error::Unavailable(_)))),
-    }
+    Findings { faults, has_refusal: replicas.iter().any(|it| it.as_ref().is_err_and(is_refusal)) }
 }
 
 fn replica_fault(
@@ -100,30 +107,35 @@ fn replica_fault(
 }
 
 /// Any one holder reads all the pieces, and says what is wrong with each. So the first that answers speaks for them all.
-async fn check_pieces(client: &Client, chunk: &Location) -> Vec<Fault> {
+async fn check_pieces(client: &Client, chunk: &Location) -> Findings {
     let holders = &chunk.holders[..chunk.holders.len() - chunk.replicas().len()];
-    let mut faults = Vec::new();
+    let mut findings = Findings::default();
     for holder in holders {
         let request = CheckPieces { added: Added, disk: holder.disk, handle: chunk.handle };
         match ask(client, &holder.addr, request, PIECES_TIMEOUT).await {
             // The caller lists a chunk that has a fault again, and then checks its replicas.
             Ok(None) => {
-                return vec![(None, "it has just gone back to replicas, which weren't read".to_owned())];
+                let problem = "it has just gone back to replicas, which weren't read".to_owned();
+                return Findings { faults: vec![(None, problem)], has_refusal: true };
             }
             Ok(Some(checked)) => {
-                faults = piece_faults(checked);
+                findings = piece_findings(checked);
                 break;
             }
-            Err(error) => faults.push((Some(holder.addr.clone()), error.to_string())),
+            Err(error) => {
+                findings.has_refusal |= is_refusal(&error);
+                findings.faults.push((Some(holder.addr.clone()), error.to_string()));
+            }
         }
     }
     if holders.len() < PIECES {
-        faults.push((None, format!("it has {} of its nine pieces", holders.len())));
+        findings.faults.push((None, format!("it has {} of its nine pieces", holders.len())));
     }
-    faults
+    findings
 }
 
-fn piece_faults(checked: CheckedPieces) -> Vec<Fault> {
+pub fn piece_findings(checked: CheckedPieces) -> Findings {
+    let has_refusal = checked.faults.iter().any(|it| !it.is_late);
     let describe = |it: PieceFault| (Some(it.holder.addr), format!("piece {}: {}", it.number, it.problem));
     let mut faults = Vec::from_iter(checked.faults.into_iter().map(describe));
     if !checked.is_decoded {
@@ -133,7 +145,11 @@ fn piece_faults(checked: CheckedPieces) -> Vec<Fault> {
         ));
     }
     faults.extend(checked.undecodable_pack.map(pack_fault));
-    faults
+    Findings { faults, has_refusal }
+}
+
+fn is_refusal(error: &client::Error) -> bool {
+    matches!(error, client::Error::Unavailable(_))
 }
 
 fn pack_fault(position: u32) -> Fault {

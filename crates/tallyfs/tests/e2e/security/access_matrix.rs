@@ -55,7 +55,7 @@ fn needs(method: u16) -> Needs {
         239 => Needs::AppendTarget,
         632 => Needs::Coordinator,
         320 | 746 => Needs::ReadTarget,
-        738 | 745 => Needs::AdminTarget,
+        738 | 739 | 745 => Needs::AdminTarget,
         420 | 421 | 530 => Needs::Chunkserver,
         670 | 671 => Needs::Coordinator,
         250..=255 => Needs::ReadTarget,
