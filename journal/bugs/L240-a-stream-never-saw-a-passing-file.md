@@ -21,4 +21,9 @@ The catalog keeps up to 16 MiB of moves, and each trigger makes one more request
 
 `test_a_stream_has_files_that_came_and_went_between_two_triggers` in `testing/interop/test_rotated_files.py`.
 
-**Open.** An independent test of the fix found a file that is missed if it is moved out with its directory, moved again, and its old parent is removed, all between two triggers. `EarlierTree::taken_from` undoes moves, but not removals.
+## What an independent test of the fix found
+
+A file was missed if it was moved out with its directory, moved again, and its old parent was removed, all between two triggers. `EarlierTree` undid moves, but not removals, so it never visited that parent.
+
+Each move now records all the directories above its node, at eight bytes each, and `EarlierTree` puts those back. That holds when they are purged too. Recording removals instead would have let a large clean-up push the moves out, and fail the streams that were stopped meanwhile.
+`test_a_stream_has_a_file_that_was_moved_twice_though_its_old_directories_are_removed` failed without the fix.

@@ -213,6 +213,21 @@ def test_a_directory_that_has_left_a_stream_counts_with_the_files_that_it_had_th
     assert batch(reader, first, plan(reader, first)) == [1]
 
 
+@pytest.mark.parametrize("removed", ["old", "old/logs", "old/logs/day", "old/logs/day/host"])
+def test_a_stream_has_a_file_that_was_moved_twice_though_its_old_directories_are_removed(cluster, fs, path, removed):
+    loaded = f"{path}/in/logs"
+    fs.mkdir(loaded)
+    first = plan(stream(cluster, loaded))
+    fill(fs, f"{loaded}/day/host/app", [1])
+    fill(fs, f"{path}/in/beside/app", [9])
+    for old, new in [("in", "old"), ("old/logs/day/host/app", "app"), ("old/beside/app", "stranger")]:
+        fs.mv(f"{path}/{old}", f"{path}/{new}")
+    fs.rm(f"{path}/{removed}", recursive=True)
+    fs.mkdir(loaded)
+    reader = stream(cluster, loaded)
+    assert batch(reader, first, plan(reader, first)) == [1]
+
+
 def test_a_stream_fails_if_the_cluster_doesnt_know_the_moves_since_its_checkpoint(cluster, fs, path):
     fill(fs, f"{path}/app", [0])
     lost = plan(stream(cluster, path)) | {"next move": 10**9}

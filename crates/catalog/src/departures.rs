@@ -13,9 +13,9 @@ use super::Catalog;
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
 use super::snapshot::MOVE;
 
-/// With paths of 100 bytes, this is about 100,000 moves.
+/// With paths of four names and 80 bytes, this is about 100,000 moves.
 const MOVES_BYTES_MAX: usize = 16 << 20;
-const MOVE_OVERHEAD_BYTES: usize = 64;
+const MOVE_OVERHEAD_BYTES: usize = 56;
 const DEPARTURES_PER_PAGE: usize = 1000;
 const VISITS_PER_PAGE: usize = 1 << 16;
 
@@ -26,15 +26,21 @@ pub(super) struct MoveNumber(pub u64);
 struct PastMove {
     node: FileId,
     from: FilePath,
-    /// The directory that it left.
-    directory: FileId,
+    /// The directory that it left, and then each one above that. Any of them may have been removed since.
+    directories: Vec<FileId>,
     /// No node with a higher id existed yet, so none of those left with it.
     newest_node: FileId,
 }
 
 impl PastMove {
     fn bytes(&self) -> usize {
-        MOVE_OVERHEAD_BYTES + self.from.as_str().len()
+        MOVE_OVERHEAD_BYTES + self.from.as_str().len() + size_of_val(&self.directories[..])
+    }
+
+    /// The node and each directory above it, with the directory that each was in, and its name there.
+    fn places(&self) -> impl Iterator<Item = (FileId, (FileId, &str))> {
+        let directories = self.directories.iter().copied();
+        std::iter::once(self.node).chain(directories.clone()).zip(directories.zip(self.from.names().rev()))
     }
 }
 
@@ -78,12 +84,12 @@ impl Table for Moves {
 impl Catalog {
     /// To be called just before `node` goes to `new_directory`.
     pub(super) fn remember_move(&mut self, node: FileId, from: &FilePath, new_directory: FileId) {
-        let directory = self.ancestors(node).nth(1).expect("the root is never moved");
-        if self.has(Feature::Departures) && (self.file(node).is_none() || directory != new_directory) {
+        let directories = Vec::from_iter(self.ancestors(node).skip(1));
+        if self.has(Feature::Departures) && (self.file(node).is_none() || directories[0] != new_directory) {
             self.moves.push(PastMove {
                 node,
                 from: from.clone(),
-                directory,
+                directories,
                 newest_node: self.namespace.newest_node(),
             });
         }
@@ -130,39 +136,39 @@ impl Catalog {
     }
 }
 
-/// The namespace with its latest moves undone.
+/// The namespace with its latest moves undone, and with the directories that they left put back.
 struct EarlierTree<'a> {
     catalog: &'a Catalog,
-    first_moves: BTreeMap<FileId, &'a PastMove>,
-    by_directory: BTreeMap<FileId, Vec<&'a PastMove>>,
+    /// The nodes that some move places. The first move to do so shows where each was to begin with.
+    placed: BTreeSet<FileId>,
+    by_directory: BTreeMap<FileId, Vec<(&'a str, FileId)>>,
 }
 
 impl<'a> EarlierTree<'a> {
     fn new(catalog: &'a Catalog, undone: impl Iterator<Item = &'a PastMove>) -> Self {
-        let mut tree = Self { catalog, first_moves: BTreeMap::new(), by_directory: BTreeMap::new() };
-        for past in undone {
-            tree.first_moves.entry(past.node).or_insert(past);
-        }
-        for past in tree.first_moves.values() {
-            tree.by_directory.entry(past.directory).or_default().push(past);
+        let mut tree = Self { catalog, placed: BTreeSet::new(), by_directory: BTreeMap::new() };
+        for (node, (directory, name)) in undone.flat_map(PastMove::places) {
+            if tree.placed.insert(node) {
+                tree.by_directory.entry(directory).or_default().push((name, node));
+            }
         }
         tree
     }
 
-    fn moves_from(&self, directory: FileId) -> impl Iterator<Item = &PastMove> {
+    fn placed_in(&self, directory: FileId) -> impl Iterator<Item = (&'a str, FileId)> {
         self.by_directory.get(&directory).into_iter().flatten().copied()
     }
 
     fn has_stayed(&self, node: &FileId) -> bool {
-        !self.first_moves.contains_key(node)
+        !self.placed.contains(node)
     }
 
     /// The part of a moved tree that was within `path`.
     fn taken_from(&self, path: &FilePath, past: &PastMove) -> BTreeSet<FileId> {
+        // Of the nodes that have had a name, the others were made after the first had left it.
         let child = |directory, name| {
-            let gone = self.moves_from(directory).find(|it| it.from.names().next_back() == Some(name));
-            gone.map(|it| it.node)
-                .or_else(|| self.catalog.child(directory, name).filter(|it| self.has_stayed(it)))
+            let placed = self.placed_in(directory).filter(|it| it.0 == name).map(|it| it.1);
+            placed.chain(self.catalog.child(directory, name).filter(|it| self.has_stayed(it))).min()
         };
         let mut unvisited =
             Vec::from_iter(path.names().skip(past.from.names().count()).try_fold(past.node, child));
@@ -170,7 +176,7 @@ impl<'a> EarlierTree<'a> {
         while let Some(node) = unvisited.pop() {
             if nodes.insert(node) {
                 unvisited.extend(self.catalog.children(node, None).filter(|it| self.has_stayed(it)));
-                unvisited.extend(self.moves_from(node).map(|it| it.node));
+                unvisited.extend(self.placed_in(node).map(|it| it.1));
             }
         }
         nodes
@@ -185,7 +191,7 @@ fn the_oldest_moves_are_forgotten_and_their_numbers_are_not_used_again() {
         moves.push(PastMove {
             node: FileId(1),
             from: from.clone(),
-            directory: FileId(0),
+            directories: vec![FileId(0)],
             newest_node: FileId(1),
         });
     }
