@@ -62,7 +62,11 @@ impl Catalog {
 
     pub(super) fn note_acknowledged_loss(&mut self, handle: Handle, prefix: &ChunkDigest) {
         let (file, offset) = (handle.lease.file, self.chunk_size().end_of(handle.index, prefix));
-        self.tally_give_up(handle.lease, ChunkOrdinal { chunk: handle.index, ordinal: prefix.records });
+        let place = ChunkOrdinal { chunk: handle.index, ordinal: prefix.records };
+        match self.has(Feature::UnnumberedLosses) {
+            true => self.tally_lost_frame(handle.lease, place),
+            false => self.tally_give_up(handle.lease, place),
+        }
         self.note_loss(file);
         self.amend_once(file, offset, AmendmentKind::GivenUp);
         if self.old_images_of(handle.lease).next().is_some() {

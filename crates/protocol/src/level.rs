@@ -191,6 +191,10 @@ pub enum Feature {
     #[error("finding files that have left a directory")]
     Departures,
 
+    /// Numbers leap at every frame that is given up on, and no new consumer begins beyond a loss (T5).
+    #[error("stopping at lost records that had no numbers")]
+    UnnumberedLosses,
+
     /// A client can learn the largest record before it has a file.
     #[error("asking for the chunk size")]
     ChunkSizeRequests,
@@ -284,6 +288,7 @@ impl Feature {
             | Self::KnownCommitters
             | Self::BatchAliases
             | Self::Departures
+            | Self::UnnumberedLosses
             | Self::ChunkSizeRequests
             | Self::KafkaRosters
             | Self::EarlierOffsets

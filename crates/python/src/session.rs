@@ -410,6 +410,7 @@ fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
         fields.set_item("start", file.start.0)?;
         fields.set_item("_stop", file.end.map(|end| end.0))?;
         fields.set_item("width", file.width)?;
+        fields.set_item("awaits_seal", *file.awaits_seal)?;
         fields.set_item("records", file.records)?;
         fields.set_item("first_number", file.numbers.map(|numbers| numbers.first.0))?;
         fields.set_item("next_number", file.numbers.map(|numbers| numbers.next.0))?;

@@ -416,10 +416,12 @@ class Entry:
     """How many leases it has now."""
     _stop: int | None = 0
     first_number: int | None = None
-    """The number of its first stored record. Like `next_number`, it is None until the cluster's upgrade is finalized."""
+    """The number that a read from its beginning starts at. Like `next_number`, it is None until the cluster's upgrade is finalized."""
     next_number: int | None = None
     """The first number that it has yet to give."""
     _trimmed_below: int = field(default=0, repr=False)
+    awaits_seal: bool = False
+    """A failed lease has yet to be sealed, so the file may have any number of records beyond its figures."""
 
     @property
     def stop(self) -> int:

@@ -305,7 +305,10 @@ impl Catalog {
     }
 
     pub(super) fn beginning_of(&self, file: FileId) -> Result<(RecordNumber, KnownTrim), Refusal> {
-        let numbers = self.file_numbers(file);
+        let numbers = match self.has(Feature::UnnumberedLosses) {
+            true => self.file_numbers(file),
+            false => self.tallies.get(file).numbers(),
+        };
         Ok((numbers.first, KnownTrim { below: numbers.trimmed_below, start: self.live_file(file)?.start }))
     }
 

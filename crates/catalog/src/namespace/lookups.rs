@@ -208,6 +208,7 @@ impl Catalog {
             width: self.width(id),
             was_wide: wide_until.is_some(),
             numbers: self.numbers_if_caught_up(id).into(),
+            awaits_seal: self.leases_of(id).any(|grant| !grant.stage.is_open()).into(),
         }
     }
 

@@ -88,6 +88,12 @@ impl Catalog {
         self.number_file(lease.file);
     }
 
+    /// The same for a frame that may have been acknowledged, at which readers must stop even if it had no number.
+    pub(crate) fn tally_lost_frame(&mut self, lease: LeaseId, place: ChunkOrdinal) {
+        self.tell_tally(lease.file, |tally, file, _| tally.give_up_and_leap(lease.version, place, file));
+        self.number_file(lease.file);
+    }
+
     pub(crate) fn tally_reopening(
         &mut self,
         lease: LeaseId,

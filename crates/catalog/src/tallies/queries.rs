@@ -1,6 +1,7 @@
 //! What readers and the leader ask about files' numbers (T8).
 
 use protocol::level::Feature;
+use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::kafka_batches::{NumberedBatch, StoredBatch};
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, NumberOf,
@@ -11,7 +12,7 @@ use protocol::{ChunkIndex, ClusterId, FileId, LeaseId, Offset, RecordNumber, Ref
 
 use super::view::CatalogFile;
 use super::{FileView, Standing, Tally};
-use crate::{Catalog, Stage};
+use crate::{Catalog, File, Stage};
 
 /// A cursor has a position in each of a file's leases, and this leaves as many again for closed and for skipped ones.
 const RANGES_MAX: usize = 4 * MAX_WIDTH as usize;
@@ -33,8 +34,24 @@ impl Catalog {
         Ok((self.tallies.get(file), CatalogFile { catalog: self, file }))
     }
 
+    /// Until a loss is trimmed, the file begins no later than its leap, so that new readers stop there too (T5).
     pub fn file_numbers(&self, file: FileId) -> FileNumbers {
-        self.tallies.get(file).numbers()
+        let tally = self.tallies.get(file);
+        let numbers = tally.numbers();
+        let leaps = tally.leaps().iter().take_while(|leap| leap.numbers.start < numbers.first);
+        let starts = leaps.filter(|leap| leap.cause.stops_readers()).map(|leap| leap.numbers.start);
+        let first = starts.filter(|start| numbers.trimmed_below <= *start).last();
+        FileNumbers {
+            first: first.filter(|_| self.has_untrimmed_loss(file)).unwrap_or(numbers.first),
+            ..numbers
+        }
+    }
+
+    fn has_untrimmed_loss(&self, id: FileId) -> bool {
+        let has_void = |file: &File| {
+            file.amendments.iter().any(|it| it.kind == AmendmentKind::GivenUp && file.start < it.offsets.end)
+        };
+        self.tallies.get(id).has_written_off_a_lease() || self.readable_file(id).is_ok_and(has_void)
     }
 
     /// `None` until the file has been numbered as far as it can be.
@@ -97,7 +114,7 @@ impl Catalog {
         let skipped = self.leases_of(file).filter(|grant| grant.stage == Stage::Skipped);
         Ok(RunPage {
             cluster,
-            numbers: tally.numbers(),
+            numbers: self.file_numbers(file),
             runs,
             leaps: leaps.take_while(|leap| leap.numbers.start < until).cloned().collect(),
             until,

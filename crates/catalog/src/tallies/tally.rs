@@ -304,6 +304,15 @@ impl Tally {
         }
     }
 
+    /// Like [`Self::give_up`], but it stops numbered readers even if no number is withdrawn.
+    pub fn give_up_and_leap(&mut self, lease: Version, place: ChunkOrdinal, file: &impl FileView) {
+        self.give_up(lease, place, file);
+        let is_latest = |leap: &Leap| leap.cause == LeapCause::GivenUp && leap.numbers.end == self.next;
+        if !self.leaps.last().is_some_and(is_latest) {
+            self.leap(LeapCause::GivenUp, 1);
+        }
+    }
+
     /// Stops numbered readers, since a seal has been shown to lack acknowledged records.
     pub fn warn_of_loss(&mut self) {
         self.leap(LeapCause::DestroyedLease, 1);
@@ -433,6 +442,10 @@ impl Tally {
     /// Whether the file has gone on past a lease that was reopened or destroyed, and has yet to come back to it.
     pub(super) fn has_passed_a_lease(&self) -> bool {
         self.unsettled.iter().any(|it| !it.is_in_turn())
+    }
+
+    pub(super) fn has_written_off_a_lease(&self) -> bool {
+        self.unsettled.iter().any(|it| it.turn == Turn::WrittenOff)
     }
 
     pub fn next(&self) -> RecordNumber {

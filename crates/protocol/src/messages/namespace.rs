@@ -111,6 +111,8 @@ pub struct FileInfo {
     pub was_wide: bool,
     /// The bounds of its records' numbers. `None` until the cluster's upgrade is finalized and its old records have been numbered.
     pub numbers: crate::level::Hint<1, Option<super::numbers::FileNumbers>>,
+    /// A lease has ended and isn't sealed yet, so the counts and `end` may lack any number of acknowledged records (S10).
+    pub awaits_seal: crate::level::Hint<2, bool>,
 }
 
 impl FileInfo {

@@ -41,7 +41,8 @@ impl ChunkOrdinal {
 /// The bounds of a file's numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileNumbers {
-    /// The lowest number whose record is still stored, or `next` if there is none.
+    /// The lowest number whose record is still stored, or `next` if there is none. If records before that have been lost
+    /// and not trimmed, it is the start of their leap.
     pub first: RecordNumber,
     /// One more than the highest number that has been trimmed. A reader that resumes below this has missed a record (T6).
     /// On a wide file it may be above `first`.
@@ -150,6 +151,11 @@ impl LeapCause {
     /// Whether any reader may pass the leap in silence, since no record is lost, repeated or out of order there.
     pub fn is_harmless(self) -> bool {
         self == Self::AbsentDisk
+    }
+
+    /// Whether records may be missing there. Those that follow a reopening are checked one by one instead.
+    pub fn stops_readers(self) -> bool {
+        !self.is_harmless() && self != Self::Reopened
     }
 }
 

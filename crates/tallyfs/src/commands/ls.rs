@@ -34,7 +34,9 @@ impl Ls {
             match &entry.file {
                 Some(file) => {
                     let width = file.width.to_string();
-                    [show_count(file.records), show_bytes(file.payload_bytes), width, created, name.into()]
+                    let [records, size] = [show_count(file.records), show_bytes(file.payload_bytes)]
+                        .map(|known| super::stat::show_total(file, known));
+                    [records, size, width, created, name.into()]
                 }
                 None => {
                     let records = entry.usage.map_or("-".into(), |it| show_count(it.size.records));

@@ -9,7 +9,8 @@ use crate::{Global, output};
 /// Describe a file or directory
 ///
 /// A file's counts include duplicates, and while it is open for appends they can be a moment behind. Its width is how many
-/// leases it has now. A wide file has no one end, and its JSON has `"end": null`.
+/// leases it has now. A wide file has no one end, and its JSON has `"end": null`. While a failed lease waits for its seal, nobody
+/// knows the totals, and each has a `+` after it.
 #[derive(clap::Args)]
 pub struct Stat {
     path: FilePath,
@@ -29,10 +30,10 @@ impl Stat {
         if let Some(file) = entry.file {
             info.extend([
                 ("id", file.id.to_string()),
-                ("records", show_count(file.records)),
-                ("size", show_bytes(file.payload_bytes)),
-                ("stored", show_bytes(file.stored_bytes())),
-                ("chunks", show_count(file.chunks)),
+                ("records", show_total(&file, show_count(file.records))),
+                ("size", show_total(&file, show_bytes(file.payload_bytes))),
+                ("stored", show_total(&file, show_bytes(file.stored_bytes()))),
+                ("chunks", show_total(&file, show_count(file.chunks))),
                 ("offsets", show_offsets(&file)),
                 ("numbers", show_numbers(&file)),
                 ("open", if file.width > 0 { "yes" } else { "no" }.into()),
@@ -50,9 +51,13 @@ impl Stat {
     }
 }
 
-fn show_offsets(FileInfo { start, end, .. }: &FileInfo) -> String {
+pub fn show_total(file: &FileInfo, known: String) -> String {
+    if *file.awaits_seal { format!("{known}+") } else { known }
+}
+
+fn show_offsets(file @ FileInfo { start, end, .. }: &FileInfo) -> String {
     match end {
-        Some(end) => format!("{start} to {end}"),
+        Some(end) => format!("{start} to {}", show_total(file, end.to_string())),
         None => format!("from {start}; the file is wide at its end, so resume from a cursor"),
     }
 }
@@ -76,6 +81,7 @@ pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
             "payload_bytes": file.payload_bytes, "stored_bytes": file.stored_bytes(),
             "start": file.start, "end": file.end, "open": file.width > 0, "width": file.width,
             "first_number": file.numbers.map(|it| it.first), "next_number": file.numbers.map(|it| it.next),
+            "awaits_seal": *file.awaits_seal,
         }),
     };
     described["path"] = json!(path);

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use client::{AppendOptions, Client, Error, ReadOptions};
+use client::{AppendOptions, Client, ConsumeOptions, Error, ReadOptions};
 use protocol::level::{Added, Level};
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::layout::ListLeases;
@@ -167,6 +167,99 @@ fn numbers_wait_for_a_skipped_lease_until_it_is_trimmed_or_its_disks_are_destroy
             );
         });
     }
+}
+
+/// Each kind of reader by number that begins with the file stops at once, unless it allows gaps.
+async fn expect_leap_at_the_start(client: &Client, cause: LeapCause, all: &str) {
+    let is_leap = |error: &Error| matches!(error, Error::Leapt { cause: it, .. } if *it == cause);
+    let (letters, error) = read_numbered(client, numbered()).await;
+    assert!(letters.is_empty() && error.as_ref().is_some_and(is_leap), "{letters}, {error:?}");
+    let last = ReadOptions { from: client::Start::Last(100), ..numbered() };
+    async { client.reader(PATH, last).await?.next().await }.await.unwrap_err();
+    let splits = client.splits_by_number(PATH, client::Start::Beginning, None, 1).await.unwrap();
+    assert!(is_leap(&client.read_split(&splits[0]).await.unwrap().next().await.unwrap_err()));
+    for (name, shared) in [("alone", false), ("pool", true)] {
+        let options = ConsumeOptions { shared, ..Default::default() };
+        let error = client.consumer(name, PATH, options.clone()).await.unwrap().next().await.unwrap_err();
+        assert!(matches!(error, Error::ConsumerGap { .. }), "{error}");
+        let options = ConsumeOptions { allow_gaps: true, ..options };
+        let batch = client.consumer(name, PATH, options).await.unwrap().next().await.unwrap();
+        assert_eq!(batch.unwrap().records.len(), all.len());
+    }
+    let options = ReadOptions { allow_repeats: true, ..numbered() };
+    assert_eq!(read_numbered(client, options).await, (all.to_owned(), None));
+}
+
+#[test]
+fn new_readers_stop_at_a_destroyed_lease_before_the_first_number_until_it_is_trimmed() {
+    tell(async |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "ab").await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        append(cluster, &client, "AB").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(count_numbered(cluster, &client).await, 0);
+        forget(&client, &replicas).await;
+        sleep(3 * SECOND).await;
+        expect_leap_at_the_start(&client, DestroyedLease, "AB").await;
+        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(lease.limit))).await.unwrap();
+        assert_eq!(read_numbered(&client, numbered()).await, ("AB".to_owned(), None));
+    });
+}
+
+#[test]
+fn new_readers_stop_at_a_void_in_place_of_the_first_record() {
+    tell(async |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abc").await;
+        sleep(3 * SECOND).await;
+        while_down(&replicas, || replicas.iter().for_each(|it| rot(it, lease.id.handle(lease.first), 0)));
+        sleep(60 * SECOND).await;
+        let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
+        cluster.give_up(&client, &frame).await.unwrap_err();
+        client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        assert_eq!(leaps_at_rest(cluster).await, [GivenUp]);
+        expect_leap_at_the_start(&client, GivenUp, "bc").await;
+    });
+}
+
+#[test]
+fn a_reader_by_number_stops_at_a_void_whose_record_never_had_a_number() {
+    for frame in 0..3 {
+        tell(async move |cluster, client| {
+            client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+            let appender = client.appender(PATH).await.unwrap();
+            let mut offset = protocol::Offset(0);
+            for letter in *b"abcd" {
+                offset = cluster.append(&appender, vec![letter; 950].into()).await.unwrap().await.unwrap();
+            }
+            let (catalog, index) = (cluster.leaders_catalog(), cluster.chunk_size().index_of(offset));
+            let lease = &catalog.leases().find(|it| it.lease.first == index).unwrap().lease;
+            let replicas = cluster.replicas(lease);
+            while_down(&replicas, || replicas.iter().for_each(|it| rot(it, lease.id.handle(index), frame)));
+            sleep(60 * SECOND).await;
+            assert_eq!(count_numbered(cluster, &client).await, 0);
+            let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
+            cluster.give_up(&client, &frame).await.unwrap();
+            leaps_at_rest(cluster).await;
+            let read = read_numbered(&client, numbered()).await;
+            assert!(matches!(read, (_, Some(Error::Leapt { .. } | Error::Lost { .. }))), "{read:?}");
+        });
+    }
+}
+
+#[test]
+fn a_count_that_lacks_acknowledged_records_says_that_it_awaits_a_seal() {
+    tell(async |cluster, client| {
+        let count = async || {
+            sleep(60 * SECOND).await;
+            client.stat(PATH).await.unwrap().file.map(|it| (it.records, *it.awaits_seal)).unwrap()
+        };
+        let (_, replicas) = append_unreported(cluster, &client).await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        heal_and_lose_heartbeats(cluster);
+        assert!(matches!(count().await, (..26, true)));
+        replicas.iter().for_each(|replica| replica.restart());
+        assert_eq!(count().await, (26, false));
+    });
 }
 
 #[test]

@@ -76,8 +76,7 @@ impl Runs {
         let to = if number < self.numbers.trimmed_below { number } else { end };
         let leap = self.leaps.iter().find(|leap| number < leap.numbers.end);
         if let Some(&Leap { ref numbers, cause }) = leap.filter(|leap| leap.numbers.start <= number) {
-            // The records that follow a reopening are checked one by one.
-            let may_pass = tolerance.leaps || cause.is_harmless() || cause == LeapCause::Reopened;
+            let may_pass = tolerance.leaps || !cause.stops_readers();
             let leapt = Error::Leapt { from: numbers.start, to: to.max(numbers.end), cause };
             return may_pass.then_some(Next::SkipTo(numbers.end)).ok_or(leapt);
         }
