@@ -56,6 +56,15 @@ pub struct StoredFrame {
 }
 
 impl Replica {
+    fn why_it_does_not_count(&self) -> String {
+        let why = match self {
+            Self { current: false, .. } => "has it, but unlisted or at another version",
+            Self { state: ServerState::Gone, .. } => "is listed, but is gone",
+            _ => "is listed, but lacks records",
+        };
+        format!("{} {why}", self.server)
+    }
+
     fn label_at(&self, position: u32) -> Option<Label> {
         let index = self.frames.binary_search_by_key(&position, |frame| frame.position).ok()?;
         Some(self.frames[index].label)
@@ -85,7 +94,9 @@ pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violati
             let needed = if whole.iter().any(|replica| replica.is_piece) { PIECES } else { 3 };
             let pieces_in = |rack: &str| whole.iter().filter(|it| it.is_piece && it.rack == rack).count();
             if servers.len() < needed || racks.len() < scan.racks {
-                let what = format_args!("{} is whole only on {servers:?}, in {racks:?}", chunk.name);
+                let others = replicas.iter().filter(|replica| !servers.contains(&replica.server));
+                let others = String::from_iter(others.map(|it| format!("; {}", it.why_it_does_not_count())));
+                let what = format_args!("{} is whole only on {servers:?}, in {racks:?}{others}", chunk.name);
                 violations.add(Breach::TooFewReplicas, what);
             } else if let Some(rack) = racks.iter().find(|rack| pieces_in(rack) > PARITY_PIECES) {
                 let what = format_args!("{} has {} pieces in {rack}", chunk.name, pieces_in(rack));
