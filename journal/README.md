@@ -128,6 +128,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [50,000 clients](fifty-thousand-clients.md): 3 GB/s for ten minutes on 214 VMs, a leader swamped by moves, and a check that fell behind.
 - [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table.
 - [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.
+- [Three reports of the lab that suggested a loss](the-labs-reports-of-losses.md): a failover during the check, two dead servers of a lease, and a run with many moves.
 - [Crowds of clients](crowds-of-clients.md): what 12,000 secured clients cost, and why they connected to every coordinator.
 - [Monitoring](monitoring.md): HTTP on a node's own port, and metrics that cost nothing until asked for.
 

@@ -2204,3 +2204,6 @@ It now does. The judge allows exit 1 only with that message, and only if the rea
 - `a_disk_that_opens_after_the_log_has_passed_its_position…` made changes on a lost history while every witness's disk was hung, which was [the bug](bugs/L210-too-few-witnesses.md#members-are-disks). Its operator now first forgets those disks, as the alarm allows. Its demands are the same.
 - The simulated operator also obeys the alarm of the check of history, and still forgets only what is really gone. A known old image beside a dead server can now need that.
 - `run_on_old_images` may start one more server before its change in a cluster of over nine, which can need a fourth witness.
+## A failover during the lab's final check
+
+The lab [took a seal in progress for missing replicas](the-labs-reports-of-losses.md). It now judges a lease whose seal isn't final by the lease's own three replicas, if it was open a moment before. No scenario or limit has changed.

@@ -78,8 +78,8 @@ pub async fn read_back(
 /// Stops the cluster for good, and reads the servers' disks. They freeze before the table is asked for, so that
 /// the two describe the same moment.
 ///
-/// Leases are rotated even in a quiet cluster, and one that is frozen in its hand-over is never sealed. So a lease that
-/// was open just before the freeze is judged as an open one. Any other unsealed lease has no current replicas.
+/// Leases end even in a quiet cluster, and one that is frozen as it ends never gets a final seal. So a lease that was
+/// open just before the freeze is judged as an open one. Any other unsealed lease has no current replicas.
 pub async fn from_disks(
     rig: &Rig,
     injector: &FaultInjector<'_>,

@@ -36,18 +36,28 @@ pub struct Placement {
     pub open: Vec<Lease>,
     /// The leases that have ended and aren't sealed, each with its first chunk that isn't in the table.
     pub unsealed: BTreeMap<LeaseId, ChunkIndex>,
+    /// The version that each chunk's replicas are being moved to, if its lease counts as open though it is sealed.
+    sealing: BTreeMap<Handle, Version>,
 }
 
 impl Placement {
-    /// Counts as open each unsealed lease that was still open in `earlier`.
+    /// Counts as open each lease that was still open in `earlier`, and whose seal isn't final. Until it is, the lease's own
+    /// three replicas must keep every acknowledged record (S13).
     pub fn keep_open(placements: &mut Placements, earlier: Placements) {
         for lease in earlier.into_values().flat_map(|placement| placement.open) {
-            if let Some(placement) = placements.get_mut(&lease.id.file)
-                && placement.unsealed.remove(&lease.id).is_some()
-            {
+            let Some(placement) = placements.get_mut(&lease.id.file) else { continue };
+            let provisional =
+                placement.chunks.extract_if(.., |_, it| it.provisional && it.handle.lease == lease.id);
+            let sealing = Vec::from_iter(provisional.map(|(_, chunk)| (chunk.handle, chunk.version)));
+            if placement.unsealed.remove(&lease.id).is_some() || !sealing.is_empty() {
+                placement.sealing.extend(sealing);
                 placement.open.push(lease);
             }
         }
+    }
+
+    fn is_being_sealed(&self) -> bool {
+        !self.unsealed.is_empty() || self.chunks.values().any(|chunk| chunk.provisional)
     }
 
     pub fn is_current(&self, server: &Addr, handle: Handle, version: Version) -> bool {
@@ -57,7 +67,8 @@ impl Placement {
         }
         self.open.iter().any(|lease| {
             let is_replica = lease.replicas.iter().any(|replica| replica.addr == *server);
-            is_replica && (lease.id, lease.id.version) == (handle.lease, version)
+            let has_version = version == lease.id.version || self.sealing.get(&handle) == Some(&version);
+            is_replica && lease.id == handle.lease && has_version
         })
     }
 }
@@ -142,7 +153,7 @@ impl Inspector {
         files.map(|(_, file)| self.placement(file, limit)).buffer_unordered(16).try_collect().await
     }
 
-    /// The same, but waits for each file to have no unsealed lease, for up to `wait` in all.
+    /// The same, but waits for each ended lease to have a final seal, for up to `wait` in all.
     pub async fn sealed_placements(
         &self,
         sets: &[FileNames],
@@ -152,7 +163,7 @@ impl Inspector {
         let mut placements = self.placements(sets, limit).await?;
         let deadline = runtime::now() + wait;
         for (&file, placement) in &mut placements {
-            while !placement.unsealed.is_empty() && runtime::now() < deadline {
+            while placement.is_being_sealed() && runtime::now() < deadline {
                 runtime::sleep(Duration::from_millis(20)).await;
                 *placement = self.placement(file, limit).await?.1;
             }
@@ -174,5 +185,47 @@ impl Inspector {
             }
         }
         Ok((file, placement))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{ChunkDigest, DiskId, Incarnation, ReplicaSlot};
+
+    use super::*;
+
+    fn slot(server: u64) -> ReplicaSlot {
+        let addr = Addr::from(format!("127.0.0.1:{server}").as_str());
+        ReplicaSlot { addr, disk: DiskId(server), incarnation: Incarnation(server) }
+    }
+
+    /// Servers 1 to 3 had the lease, and its seal lists 1 and 2. Only 1 has the seal's version, and 4 has a stray.
+    fn current_servers(was_open: bool, provisional: bool) -> Vec<u64> {
+        let (id, first) = (LeaseId { file: FileId(1), version: Version(1) }, ChunkIndex(0));
+        let lease =
+            Lease { id, replicas: [1, 2, 3].map(slot), first, unrecorded: first, limit: ChunkIndex(9) };
+        let chunk = Chunk {
+            handle: id.handle(first),
+            version: Version(2),
+            digest: ChunkDigest::default(),
+            holders: vec![slot(1).holder(), slot(2).holder()],
+            provisional,
+            coding: None.into(),
+        };
+        let earlier = Placement { open: Vec::from_iter(was_open.then_some(lease)), ..Placement::default() };
+        let later = Placement { chunks: [(first, chunk)].into(), ..Placement::default() };
+        let mut placements = Placements::from([(id.file, later)]);
+        Placement::keep_open(&mut placements, [(id.file, earlier)].into());
+        let is_current = |&(server, version): &(u64, _)| {
+            placements[&id.file].is_current(&slot(server).addr, id.handle(first), Version(version))
+        };
+        [(1, 2), (2, 1), (3, 1), (4, 1)].into_iter().filter(is_current).map(|(server, _)| server).collect()
+    }
+
+    #[test]
+    fn a_lease_that_fails_over_during_the_check_is_judged_by_its_own_replicas() {
+        assert_eq!(current_servers(true, true), [1, 2, 3]);
+        assert_eq!(current_servers(false, true), [1], "it had time to be finalized");
+        assert_eq!(current_servers(true, false), [1], "a final seal's holders must have its version");
     }
 }

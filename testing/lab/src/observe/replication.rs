@@ -41,7 +41,7 @@ impl ReplicationCheck<'_> {
     }
 
     /// The same at the end of `settle_s`, when a server that is rightly still being waited for counts too.
-    /// Every length is checked. A lease that was still open in `earlier` isn't late for being in its hand-over now.
+    /// Every length is checked. A lease that was still open in `earlier` isn't late for being sealed now.
     pub async fn lacking_at_end(&self, earlier: Placements) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         let mut placements = self.placements().await?;
         Placement::keep_open(&mut placements, earlier);

@@ -40,6 +40,7 @@ heavy_scenarios! {
     repair_on_slow_disks: "large/repair-on-slow-disks" at "1",
     restart_with_a_gigabyte_open: "large/restart-with-a-gigabyte-open" at "1",
     alone_site_power_cut: "large/site-power-cut" at "1",
+    two_power_cuts: "large/two-power-cuts" at "1",
     kill_busiest: "placement/kill-busiest" at "0.25",
     one_slow_small_records: "placement/one-slow-small-records" at "0.5",
     pause_busiest: "placement/pause-busiest" at "0.25",
