@@ -2207,3 +2207,7 @@ It now does. The judge allows exit 1 only with that message, and only if the rea
 ## A failover during the lab's final check
 
 The lab [took a seal in progress for missing replicas](the-labs-reports-of-losses.md). It now judges a lease whose seal isn't final by the lease's own three replicas, if it was open a moment before. No scenario or limit has changed.
+## A trim of an unsealed lease with Kafka producers
+
+Since W271's fix such a trim waits. `a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_unsealed_lease` now forgets the three servers first, and asserts the same.
+`a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` expects the refusal, restarts the servers, trims, and also demands that the retry is acknowledged. This has had no independent check.

@@ -29,4 +29,7 @@ An independent reading of the journal found three ways to be forgotten while a r
 
 - **A crowd.** A holder's list forgot producers beyond 16,384 in a chunk. A primary now pads its chunk at that count, so every list is whole. Scanning the chunk for each forgotten producer would have cost thousands of scans after a failover. The cost is shorter chunks under such a crowd. `a_chunk_takes_no_more_kafka_producers_than_a_holder_can_list` fails without it.
 - **A trim of a chunk that isn't folded** now [waits](L221-each-trim-had-its-own-guards.md), from level 2.
-- **A trim of a lease that can't be sealed** is open. It needs the same wait in `droppable_skipped_lease`, with a way for an operator to override it. `a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` is marked.
+- **A trim of a lease that can't be sealed** waits too, from level 2, until the lease is sealed or all three of its disks have been forgotten. A lease of a lost history is exempt, since a trim may be the only way past it.
+  The cost is that such a trim of a file with Kafka producers fails until then. `a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` fails without it.
+
+So at level 2 a trim forgets a producer only with a loss that an operator has accepted. That also closes BW3, in which an abandoned request whose close the gateway never saw was stored again after such a trim. The limit under "What is left" remains for level 1, and for those losses.

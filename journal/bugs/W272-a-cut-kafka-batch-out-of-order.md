@@ -18,9 +18,16 @@ The check is one lookup in memory, and changes no format.
 
 `a_kafka_batch_that_was_cut_before_the_readers_start_never_follows_a_later_one` fails without the fix.
 
+## Among a crowd of writers
+
+A cursor lists the provisional deliveries of as few as 512 writers, and the check missed a producer that had been evicted from those. Its retry could come twice as well as late, and so could any retry for a reader that resumed from a bare offset in the cut.
+
+A running reader now also checks its table of writers, which is far larger. A resumed one asks the catalog whether its cursor's unlisted deliveries were cut, once for each lease in which it meets Kafka's batches.
+If so, it stops with `MayRepeat` at a batch of any producer that it can't vouch for. A look-back would have taken every trim for such a cut.
+
+The cost is that look-up, and that such a cursor also stops at new producers until the cut is trimmed.
+The tests are `a_kafka_batch_that_was_cut_never_follows_a_later_one_among_a_crowd_of_writers`, and the end of `a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once`.
+
 ## What is left
 
-A cursor remembers the provisional deliveries of at least 512 writers (K3), and the check misses a producer that has been evicted from those.
-It also misses a forgotten producer's second copy (K4), if the first was before the reader's start and the later records weren't provisional.
-
-The first of those is open, and `a_kafka_batch_that_was_cut_never_follows_a_later_one_among_a_crowd_of_writers` is marked. A fix must have Kafka's batches start a look-back for the evicted runs' last offsets, as resent records do.
+The catalog knows cuts only from level 2, and until they are trimmed. The check also misses a forgotten producer's second copy (K4), if the first was before the reader's start and the later records weren't provisional.

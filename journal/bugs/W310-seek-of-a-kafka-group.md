@@ -11,3 +11,6 @@
 **Cost.** A tool may wait for a session timeout to set the offsets of a group that was fenced and never came back.
 
 **Test.** `a_member_that_a_move_has_expelled_cannot_undo_it_as_an_outsider`. The wide topic's case was checked only on real processes.
+
+**Consumers that use `assign`** still overwrite a seek at their next commit. Apache Kafka 4.4.0 does the same: with librdkafka 2.16 at offset 100, `--reset-offsets --to-offset 10` succeeded, the consumer never went back, and its next commit stored 101.
+The protocol can't tell such a consumer to move, and refusing its commits would stop Flink's for good, since Flink may never fetch them. So this stays a documented limit.

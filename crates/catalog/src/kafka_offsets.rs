@@ -153,6 +153,11 @@ impl Catalog {
         self.named_partitions(path, node).into_iter().map(assigned).collect()
     }
 
+    /// Whether Kafka's clients may know the file by a name.
+    pub fn is_served_to_kafka(&self, file: FileId) -> bool {
+        self.kafka_offsets.ranges.contains_key(&file) || self.has_kafka_writers(file)
+    }
+
     pub(super) fn assign_offsets(&mut self, path: &FilePath) -> Result<(), Refusal> {
         for partition @ Partition { file, .. } in self.named_partitions(path, self.resolve(path)?) {
             let left = self.kafka_offsets.ranges.get(&file).copied();

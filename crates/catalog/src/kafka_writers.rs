@@ -17,12 +17,16 @@ use serde::{Deserialize, Serialize};
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
 use super::quotas::{Ledger, Owner};
 use super::snapshot::{KAFKA_FILE, KAFKA_WRITER, UNFOLDED_CHUNK};
-use super::{Catalog, Row, Uptime};
+use super::{Catalog, Grant, Row, Uptime};
 
 /// A producer counts once for each file that it writes to. This many take about 150 MB.
 const WRITERS_MAX: u64 = 500_000;
 /// A writer may be forgotten once it has been idle for this long, which is Kafka's default too.
 const WRITER_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// In a full table, it is kept for this long. By default, clients stop retrying a batch within five minutes.
+const CROWDED_RETENTION: Duration = Duration::from_secs(15 * 60);
+/// Room beyond a full table, for producers that had begun before it filled.
+const SPARE_WRITERS: u64 = 250_000;
 /// How many of the tokens that have produced to a file are remembered.
 const TOKENS_MAX: usize = 32;
 /// Bounds the work of one log entry.
@@ -113,28 +117,49 @@ impl KafkaWriters {
         Some(writer)
     }
 
+    fn oldest(&self, owner: Owner) -> Option<(Uptime, WriterKey)> {
+        let oldest = self.by_age.get_next(&(owner, Uptime::default(), (FileId(0), WriterId(0))));
+        oldest.filter(|it| it.0 == owner).map(|&(_, folded, key)| (folded, key))
+    }
+
+    fn is_crowded(&self, owner: Owner, now: Uptime, writers_max: u64) -> bool {
+        self.counts.total() >= writers_max
+            && self.counts.largest_owner() == Some(owner)
+            && self.oldest(owner).is_some_and(|(folded, _)| now <= folded + CROWDED_RETENTION)
+    }
+
     /// Forgets the owner's writer that has been idle for longest, if `is_due` takes its time. Returns whether it did.
     fn forget_oldest(&mut self, owner: Owner, is_due: impl Fn(Uptime) -> bool) -> bool {
-        let oldest = self.by_age.get_next(&(owner, Uptime::default(), (FileId(0), WriterId(0))));
-        let Some(&(_, _, key)) = oldest.filter(|it| it.0 == owner && is_due(it.1)) else { return false };
+        let Some((_, key)) = self.oldest(owner).filter(|(folded, _)| is_due(*folded)) else { return false };
         self.remove(key);
         self.files[&key.0].has_forgotten = true;
         true
     }
 
     /// If the table overflows, the owner whose files have most writers gives way, so that one's flood can't push out another's few.
-    fn add(&mut self, file: FileId, owner: Owner, list: BatchList, now: Uptime, writers_max: u64) {
+    fn add(
+        &mut self,
+        file: FileId,
+        owner: Owner,
+        list: BatchList,
+        now: Uptime,
+        writers_max: u64,
+        spare: u64,
+    ) {
         self.files.entry(file).or_default().has_forgotten |= list.is_partial;
         for (writer, mut batches) in list.writers {
             batches.extend(self.remove((file, writer)).into_iter().flat_map(|known| known.batches));
             keep_latest(&mut batches, LATEST_BATCHES);
             self.insert((file, writer), KafkaWriter { owner, folded: now, batches });
             if let Some(largest) = self.counts.largest_owner().filter(|_| self.counts.total() > writers_max) {
-                self.forget_oldest(largest, |_| true);
+                let has_no_spare = self.counts.total() > writers_max + spare;
+                self.forget_oldest(largest, |folded| has_no_spare || folded + CROWDED_RETENTION < now);
             }
         }
         for _ in 0..REMOVALS_PER_STEP {
-            if !self.forget_oldest(owner, |folded| folded + WRITER_RETENTION < now) {
+            let retention =
+                if self.counts.total() > writers_max { CROWDED_RETENTION } else { WRITER_RETENTION };
+            if !self.forget_oldest(owner, |folded| folded + retention < now) {
                 break;
             }
         }
@@ -176,7 +201,8 @@ impl Catalog {
         self.require(Feature::Numbers)?;
         self.file(file).ok_or(Refusal::Removed)?;
         let (owner, now) = (self.ledgers.names.owner(&file), self.uptime());
-        self.kafka_writers.add(file, owner, list, now, WRITERS_MAX);
+        let spare = if self.has(Feature::KeptKafkaWriters) { SPARE_WRITERS } else { 0 };
+        self.kafka_writers.add(file, owner, list, now, WRITERS_MAX, spare);
         let tokens = &mut self.kafka_writers.files[&file].tokens;
         if let Some(token) = token.filter(|it| !tokens.contains(it)) {
             tokens.insert(0, token);
@@ -222,6 +248,19 @@ impl Catalog {
         self.kafka_writers.unfolded.get(&(file, row.index)).is_some_and(|at| now <= *at + WRITER_RETENTION)
     }
 
+    /// Whether a lease that isn't sealed may have the only trace of a producer, which a disk could yet bring back.
+    pub(super) fn may_hide_kafka_writers(&self, grant: &Grant) -> bool {
+        self.has_kafka_writers(grant.lease.id.file)
+            && !self.is_abandoned(grant.lease.id)
+            && !grant.disks.iter().all(|disk| self.is_destroyed(*disk))
+    }
+
+    /// Whether the file's new producers must wait, since they would push out one that may still be retrying.
+    pub fn has_too_many_kafka_writers(&self, file: FileId, now: Uptime) -> bool {
+        self.has(Feature::KeptKafkaWriters)
+            && self.kafka_writers.is_crowded(self.ledgers.names.owner(&file), now, WRITERS_MAX)
+    }
+
     /// A file's unfolded chunks in order, but for those that a second seal could still shorten (S13).
     pub fn unfolded_rows(&self, file: FileId) -> impl Iterator<Item = &Row> {
         let unfolded =
@@ -258,11 +297,19 @@ fn writers_are_forgotten_after_a_day_or_by_their_own_owners_flood() {
     let hours = |hours| Uptime(Duration::from_hours(hours));
     let kept = |table: &KafkaWriters| Vec::from_iter(table.writers.keys().map(|(_, writer)| writer.0));
     let mut table = KafkaWriters::default();
-    table.add(FileId(1), quiet, list(0..2), hours(0), 5);
-    table.add(FileId(2), flooding, list(10..20), hours(1), 5);
+    table.add(FileId(1), quiet, list(0..2), hours(0), 5, 0);
+    table.add(FileId(2), flooding, list(10..20), hours(1), 5, 0);
     assert_eq!(kept(&table), [0, 1, 17, 18, 19]);
     assert_eq!([1, 2].map(|file| table.files[&FileId(file)].has_forgotten), [false, true]);
-    table.add(FileId(1), quiet, list(1..2), hours(25), 5);
+    table.add(FileId(1), quiet, list(1..2), hours(25), 5, 0);
     assert_eq!(kept(&table), [1, 17, 18, 19]);
     assert!(table.files[&FileId(1)].has_forgotten);
+
+    // With spare room, a flood pushes out only idle writers, and then has to wait.
+    table.add(FileId(2), flooding, list(20..26), hours(26), 5, 3);
+    assert_eq!(kept(&table), [1, 20, 21, 22, 23, 24, 25]);
+    assert_eq!([quiet, flooding].map(|owner| table.is_crowded(owner, hours(26), 5)), [false, true]);
+    assert!(!table.is_crowded(flooding, hours(27), 5));
+    table.add(FileId(2), flooding, list(30..31), hours(27), 5, 3);
+    assert_eq!(kept(&table), [1, 23, 24, 25, 30]);
 }

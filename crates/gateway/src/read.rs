@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
@@ -24,6 +24,7 @@ use crate::request::{Parameters, Target};
 use crate::session::Admitted;
 
 const PIECE_BYTES: usize = 128 << 10;
+const UNCHARGED_RECORD_BYTES: usize = 2 << 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// A tail that has had no record for this long is taken to have caught up.
 const CAUGHT_UP_AFTER: Duration = Duration::from_secs(1);
@@ -185,7 +186,8 @@ pub async fn handle(
     if let Some(offset) = at {
         let mut body = Vec::new();
         format.write(&deadline.run("fetching the record", client.read_at(path, offset)).await?, &mut body);
-        return Ok((headers, body).into_response());
+        let _claim = shared.memory.claim(session.owner, body.len().saturating_sub(UNCHARGED_RECORD_BYTES))?;
+        return Ok((headers, Bytes::from_owner(ChargedBody { body, _claim })).into_response());
     }
     let opening = async {
         let (reader, warning) =
@@ -237,6 +239,18 @@ pub async fn handle(
     };
     let encoding = encoding.map(|encoding| [(header::CONTENT_ENCODING, encoding.name())]);
     Ok((headers, warning, encoding, body).into_response())
+}
+
+/// A reply that counts against the gateway's memory until it has been sent.
+struct ChargedBody {
+    body: Vec<u8>,
+    _claim: Claim,
+}
+
+impl AsRef<[u8]> for ChargedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
 }
 
 /// A whole first piece that looks random stands for the file. A short one says little.

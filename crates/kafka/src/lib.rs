@@ -18,6 +18,7 @@ mod sasl;
 mod session;
 mod stats;
 mod topics;
+mod unpackers;
 mod wire;
 
 use std::net::IpAddr;

@@ -1,6 +1,6 @@
 //! A gateway has no rights over files. Each token gets a client that shows that token, which all its connections share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -8,17 +8,21 @@ use client::{Client, Error};
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use protocol::{Fingerprint, Principal, Token, TokenId};
+use protocol::messages::tokens::GetWriterId;
+use protocol::{FileId, Fingerprint, Principal, Token, TokenId, WriterId};
 use runtime::Task;
 use tokio::sync::Semaphore;
 
 use crate::StartOptions;
+use crate::fetch::FeedPlaces;
 use crate::topics::Topics;
+use crate::unpackers::Unpackers;
 
 /// How many tokens may be being checked at once. Anyone can make one up, and finding that out takes a connection to a coordinator.
 const TOKEN_CHECKS_MAX: usize = 64;
 /// The cluster judges every request, but fetches read ahead. So a token's connections are closed this soon after it ends.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+const APPENDABLE_FILES_MAX: usize = 1 << 16;
 
 pub struct Sessions {
     options: StartOptions,
@@ -32,7 +36,10 @@ pub struct Session {
     pub client: Client,
     pub topics: Arc<Topics>,
     pub token: Option<TokenId>,
-    pub feed_places: Arc<Semaphore>,
+    pub feed_places: FeedPlaces,
+    pub unpackers: Unpackers,
+    /// Some of the files that the token has been found to have the right to append to.
+    appendable: Mutex<BTreeSet<FileId>>,
     /// It finishes when the token has expired or been revoked.
     token_watch: Option<Shared<Task>>,
 }
@@ -41,7 +48,7 @@ impl Sessions {
     pub fn new(options: &StartOptions) -> Self {
         Self {
             options: options.clone(),
-            anonymous: Arc::new(Session::new(client_for(None, options), None, options)),
+            anonymous: Arc::new(Session::new(client_for(None, options), None, options, Unpackers::default())),
             by_token: Mutex::default(),
             token_checks: Semaphore::new(TOKEN_CHECKS_MAX),
         }
@@ -64,7 +71,14 @@ impl Sessions {
         let _turn = self.token_checks.acquire().await;
         let client = client_for(Some(token), &self.options);
         check_token(&client).await?;
-        let new = || Arc::new(Session::new(client, Some(token.key.id), &self.options));
+        let new = || {
+            Arc::new(Session::new(
+                client,
+                Some(token),
+                &self.options,
+                self.anonymous.unpackers.for_another_token(),
+            ))
+        };
         let mut all = self.by_token.lock();
         all.retain(|_, session| session.strong_count() > 0);
         let session = all.get(&key).and_then(Weak::upgrade).unwrap_or_else(new);
@@ -74,11 +88,16 @@ impl Sessions {
 }
 
 impl Session {
-    fn new(client: Client, token: Option<TokenId>, options: &StartOptions) -> Self {
+    fn new(client: Client, token: Option<&Token>, options: &StartOptions, unpackers: Unpackers) -> Self {
+        let (kept_token, kept_options) = (token.cloned(), options.clone());
         Self {
             topics: Arc::new(Topics::new(client.clone(), options.config.root.clone())),
-            token,
-            feed_places: Arc::new(Semaphore::new(crate::fetch::FEEDS_MAX)),
+            token: token.map(|it| it.key.id),
+            feed_places: FeedPlaces::new(client.clone(), move || {
+                client_for(kept_token.as_ref(), &kept_options)
+            }),
+            unpackers,
+            appendable: Mutex::default(),
             token_watch: token.map(|_| Task::spawn(watch_token(client.clone())).shared()),
             client,
         }
@@ -87,6 +106,19 @@ impl Session {
     /// Whom a connection from `peer` counts against.
     pub fn principal(&self, peer: std::net::IpAddr) -> Principal {
         self.token.map_or(Principal::at(peer), Principal::Token)
+    }
+
+    /// This only saves work for a batch that would be refused. The cluster still judges each append.
+    pub async fn check_may_append(&self, file: FileId) -> Result<(), Error> {
+        if self.token.is_some() && !self.appendable.lock().contains(&file) {
+            self.client.call(&GetWriterId { file, writer: WriterId(0) }).await?;
+            let mut files = self.appendable.lock();
+            if files.len() >= APPENDABLE_FILES_MAX {
+                files.clear();
+            }
+            files.insert(file);
+        }
+        Ok(())
     }
 
     pub async fn until_token_ends(&self) {

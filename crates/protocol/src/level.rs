@@ -211,6 +211,10 @@ pub enum Feature {
     #[error("replacing a Kafka producer's token")]
     KafkaTokens,
 
+    /// A crowd of new Kafka producers pushes out none that may still be retrying (K4).
+    #[error("keeping Kafka's producers in a full table")]
+    KeptKafkaWriters,
+
     /// A pack's headers may have any bytes as their names.
     #[error("headers whose names aren't UTF-8")]
     BinaryHeaderNames,
@@ -293,6 +297,7 @@ impl Feature {
             | Self::KafkaRosters
             | Self::EarlierOffsets
             | Self::KafkaTokens
+            | Self::KeptKafkaWriters
             | Self::BinaryHeaderNames
             | Self::UndeletedRules
             | Self::MaintenanceByUptime

@@ -93,16 +93,29 @@ impl Catalog {
     pub(super) fn can_drop(&self, file: FileId, keep: Keep, trimmer: Trimmer, now: Uptime) -> bool {
         self.trim_limit(file, keep, trimmer, now, 1).is_some_and(|limit| {
             self.oldest_droppable_chunk(file, keep, limit, now).is_some()
-                || self.droppable_skipped_lease(file, keep, now).is_some()
+                || self.droppable_skipped_lease(file, keep, trimmer, now).is_some()
                 || self.droppable_start_of_lease(file, keep).is_some()
         })
     }
 
     /// A skipped lease at the front of the file goes whole or not at all, since its end isn't known (S12).
-    fn droppable_skipped_lease(&self, file: FileId, keep: Keep, now: Uptime) -> Option<&Grant> {
+    fn droppable_skipped_lease(
+        &self,
+        file: FileId,
+        keep: Keep,
+        trimmer: Trimmer,
+        now: Uptime,
+    ) -> Option<&Grant> {
         let grant = self.leases_of(file).next().filter(|grant| grant.stage == Stage::Skipped)?;
         // Without the lease, nothing would keep the replicas of its open chunk, which a snapshot may have a part of (T13).
         if self.pins.cover(file, grant.lease.unrecorded) {
+            return None;
+        }
+        // A producer's retry would be stored again (K4).
+        if trimmer != Trimmer::Unguarded
+            && self.has(Feature::GuardedTrims)
+            && self.may_hide_kafka_writers(grant)
+        {
             return None;
         }
         let next = self.untrimmed_rows(file, ChunkIndex(0)).next();
@@ -193,7 +206,7 @@ impl Catalog {
                         false => self.drop_row(file, &row, dropped),
                     }
                     (row.index + 1, self.records_end(&row))
-                } else if let Some(grant) = self.droppable_skipped_lease(file, keep, self.uptime()) {
+                } else if let Some(grant) = self.droppable_skipped_lease(file, keep, trimmer, self.uptime()) {
                     let Lease { id, first, limit, .. } = grant.lease;
                     self.note_gap_before(file, first);
                     self.note_loss(file);

@@ -219,7 +219,15 @@ impl CatchUp {
         // So the cursor keeps the last offset that was returned, as it does for an open lease.
         let finality = Finality::Committed { lease_start: self.reopened.offsets.start };
         let end = self.cursor.position();
-        Ok(Some(RecordBatch { deliveries, lease: None, start: end.head, end, finality, next_number: None }))
+        Ok(Some(RecordBatch {
+            deliveries,
+            lease: None,
+            start: end.head,
+            end,
+            finality,
+            next_number: None,
+            newest_lease: None,
+        }))
     }
 
     fn unread_in(&self, frames: Vec<Frame>) -> impl Iterator<Item = Frame> {

@@ -103,6 +103,7 @@ pub struct Reader {
     end: Position,
     /// The same for a numbered read.
     end_number: Option<RecordNumber>,
+    newest_lease: Option<Version>,
     known_trim: Option<KnownTrim>,
     /// Where the head was when the read began.
     start: Place,
@@ -130,6 +131,7 @@ impl Reader {
             start: start.head,
             end: start,
             end_number: cursor.number,
+            newest_lease: None,
             known_trim: cursor.known_trim,
             origin: cursor.origin,
             recent_writers: if cursor.origin.is_some() {
@@ -161,7 +163,7 @@ impl Reader {
         if !self.fill().await? {
             return Ok(None);
         }
-        if let Err(error) = self.ready.peek() {
+        if let Err(error @ Error::Undecodable { .. }) = self.ready.peek() {
             self.skip_undecodable();
             self.first_skipped.get_or_insert_with(|| error.clone());
             return Err(error);
@@ -197,7 +199,7 @@ impl Reader {
         self.last_returned = None;
         self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
         self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
-        let RecordBatch { deliveries, lease, start, end, finality, next_number } =
+        let RecordBatch { deliveries, lease, start, end, finality, next_number, newest_lease } =
             match self.pipeline.next().await? {
                 Step::Batch(batch) => batch,
                 Step::End => return Ok(false),
@@ -207,12 +209,13 @@ impl Reader {
                     return Ok(true);
                 }
             };
-        self.ready = Unpacker::new(deliveries);
+        self.ready = Unpacker::new(deliveries, self.pipeline.source.client.config().reader_memory.clone());
         self.ready_finality = finality;
         self.ready_lease = lease;
         self.start = start;
         self.end = end;
         self.end_number = next_number;
+        self.newest_lease = newest_lease;
         // A reader that takes only one batch prunes its cursor too.
         self.finish_pruning();
         Ok(true)

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use protocol::RecordNumber;
 use protocol::frame::Pack;
+use protocol::{RecordNumber, Version};
 
 use super::Reader;
 use super::dedup::writer_run::WriterRun;
@@ -35,6 +35,12 @@ impl Reader {
             return Ok(None);
         }
         Ok(Some(std::iter::from_fn(|| self.next_ready_frame()).collect()))
+    }
+
+    /// None of the last frames is from a lease after this one.
+    #[doc(hidden)]
+    pub fn newest_lease(&self) -> Option<Version> {
+        self.newest_lease
     }
 
     fn next_ready_frame(&mut self) -> Option<StoredFrame> {

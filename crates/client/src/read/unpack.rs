@@ -5,14 +5,19 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use protocol::pack::{self, BadPack, Bookmark, Unpacked};
 
+use super::dedup::memory::ReaderMemory;
 use super::frame::Frame;
 use super::record::{Headers, Record, RecordKind};
 use crate::Error;
+
+/// What an unpacked pack has beyond this is charged for.
+const UNCHARGED_PACK_BYTES: usize = 4 << 20;
 
 /// Some records of one frame, which a reader is to return.
 pub struct Delivery {
@@ -41,16 +46,19 @@ pub struct Unpacker {
     pack: Option<Result<(Unpacked, Bookmark), BadPack>>,
     /// The first record, if it has been peeked at.
     peeked: Option<Record>,
+    budget: Option<Arc<dyn ReaderMemory>>,
+    /// It is for the last pack that was opened, and the caller's copy of its records.
+    charge: Option<Box<dyn Send + Sync>>,
 }
 
 impl Unpacker {
-    pub fn new(deliveries: Vec<Delivery>) -> Self {
-        Self { deliveries: deliveries.into(), pack: None, peeked: None }
+    pub fn new(deliveries: Vec<Delivery>, budget: Option<Arc<dyn ReaderMemory>>) -> Self {
+        Self { deliveries: deliveries.into(), budget, ..Self::default() }
     }
 
     /// The first wanted record of a frame.
     pub fn first_record(frame: Frame) -> Result<Record, Error> {
-        Self::new(vec![Delivery { frame, kind: RecordKind::Record, is_resent: false }]).read_record()
+        Self::new(vec![Delivery { frame, kind: RecordKind::Record, is_resent: false }], None).read_record()
     }
 
     /// The delivery that begins with the next record.
@@ -59,7 +67,7 @@ impl Unpacker {
         self.deliveries.front()
     }
 
-    /// The next record, which there must be. It fails in the same way until [`skip_front`](Self::skip_front) is called.
+    /// The next record, which there must be. A pack that can't be decoded fails until [`skip_front`](Self::skip_front) is called.
     pub fn peek(&mut self) -> Result<&Record, Error> {
         let record = self.peeked.take().map_or_else(|| self.read_record(), Ok)?;
         Ok(self.peeked.insert(record))
@@ -106,6 +114,14 @@ impl Unpacker {
             mem::swap(&mut record.data, &mut frame.payload);
             return Ok(record);
         }
+        if let Some(budget) = self.budget.as_ref().filter(|_| self.pack.is_none()) {
+            self.charge = None;
+            let opened = open(frame);
+            if let Ok((unpacked, _)) = &opened {
+                self.charge = charge_for(unpacked, budget.as_ref())?;
+            }
+            self.pack = Some(opened);
+        }
         let (unpacked, bookmark) = match self.pack.get_or_insert_with(|| open(frame)) {
             Ok(opened) => opened,
             Err(cause) => {
@@ -133,6 +149,13 @@ const TIME_MAX_US: u64 = 253_402_300_799_000_000;
 #[inline]
 fn time_at(micros: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_micros(micros.min(TIME_MAX_US))
+}
+
+fn charge_for(unpacked: &Unpacked, budget: &dyn ReaderMemory) -> Result<Option<Box<dyn Send + Sync>>, Error> {
+    let excess = unpacked.bytes().len().checked_sub(UNCHARGED_PACK_BYTES);
+    let refuse =
+        |reason| Error::Unavailable(format!("there is no memory to unpack the next records: {reason}"));
+    excess.map(|bytes| budget.reserve(2 * bytes)).transpose().map_err(refuse)
 }
 
 /// Unpacks a frame, and finds its first wanted record.

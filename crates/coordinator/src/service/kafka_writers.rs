@@ -80,6 +80,10 @@ impl Leader {
             );
             keep_latest(&mut batches, FOUND_BATCHES_MAX);
         }
+        if batches.is_empty() && self.read(|it| it.has_too_many_kafka_writers(file, self.clock.uptime())) {
+            let reason = "too many Kafka producers have written lately; try again, and reuse producers";
+            return Err(Refusal::Unavailable(reason.to_owned()));
+        }
         let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
         batches.retain(|batch| from < batch.next_sequence());
         let numbered = self.await_numbers(file, |catalog| catalog.number_batches(file, &batches)).await?;

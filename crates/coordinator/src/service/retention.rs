@@ -37,7 +37,7 @@ pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) 
     }
     if leader.read(|catalog| catalog.as_if_folded().can_trim(file, keep, leader.clock.uptime())) {
         let reason = "a chunk can't be trimmed until its seal is final and its servers have listed its Kafka producers; \
-                      try again, and see `tallyfs status` if this lasts";
+                      try again, and if this lasts, start or forget the servers that `tallyfs status` names";
         return Err(in_doubt_if(has_begun, Refusal::Unavailable(reason.to_owned())));
     }
     leader.read(|catalog| Ok(catalog.live_file(file)?.start))

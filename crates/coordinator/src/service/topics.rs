@@ -49,8 +49,8 @@ impl Gateways {
 pub struct Moves(BTreeMap<Nonce, (Vec<LeaseId>, Instant)>);
 
 impl Leader {
-    /// Succeeds once the Kafka producers of the files that a rename has moved can append nothing more under their old leases.
-    /// Gateways look a topic's name up again before they use another (K5).
+    /// Succeeds once nothing more can be appended under the old leases of the partitions that a rename has moved.
+    /// Gateways look a topic's name up again before they write to another, or give out its records (K5).
     pub(super) async fn end_kafka_sessions_under(
         self: &Arc<Self>,
         moved: FileId,
@@ -59,7 +59,7 @@ impl Leader {
         let earlier = self.topic_moves.lock().0.remove(&rename).map(|(leases, _)| leases);
         let leases = earlier.unwrap_or_else(|| {
             let catalog = self.read(Catalog::clone);
-            let files = catalog.leased_files_under(moved).filter(|file| catalog.has_kafka_writers(*file));
+            let files = catalog.leased_files_under(moved).filter(|file| catalog.is_served_to_kafka(*file));
             files.flat_map(|file| catalog.live_leases(file)).map(|grant| grant.lease.id).collect()
         });
         let ending = stream::iter(leases.clone())

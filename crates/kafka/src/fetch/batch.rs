@@ -89,7 +89,7 @@ impl Outline {
 }
 
 /// What a consumer can be given.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Recipient {
     /// Where it began to read.
     pub from: RecordNumber,
@@ -97,6 +97,8 @@ pub struct Recipient {
     pub drops_earlier: bool,
     /// That of its fetches.
     pub version: i16,
+    /// Even a pack that is marked as Kafka's is checked, since any token that may append can give one that mark.
+    pub distrusts_writers: bool,
 }
 
 pub struct Undecodable {
@@ -106,7 +108,12 @@ pub struct Undecodable {
 
 impl Recipient {
     pub fn new(context: &Context, from: RecordNumber) -> Self {
-        Self { from, drops_earlier: true, version: context.version }
+        Self {
+            from,
+            drops_earlier: true,
+            version: context.version,
+            distrusts_writers: context.session.token.is_some(),
+        }
     }
 
     pub fn hides_markers(self) -> bool {
@@ -125,7 +132,28 @@ impl Recipient {
         })
     }
 
-    /// Takes frames until their batches fill `room`, or up to a pack that can't be decoded.
+    /// The most that converting a frame decompresses.
+    pub fn unpacked_bytes_max(self, frame: &StoredFrame) -> usize {
+        let is_unpacked =
+            frame.pack.is_some_and(|pack| self.must_check(pack) || !self.takes_as_stored(frame, pack));
+        if is_unpacked { decompressed_bytes_max(frame) } else { 0 }
+    }
+
+    /// A Kafka producer's batch was checked on its way in.
+    fn must_check(self, pack: Pack) -> bool {
+        !pack.is_kafka || self.distrusts_writers
+    }
+
+    fn takes_as_stored(self, StoredFrame { number, wanted, .. }: &StoredFrame, pack: Pack) -> bool {
+        let drops_the_rest =
+            self.drops_earlier && *number == self.from && u64::from(wanted.start) <= number.0;
+        let may_send_all = (wanted.start == 0 || drops_the_rest) && wanted.end == pack.records;
+        // Several clients lack zstd whatever their version says, so a consumer gets only a codec that a Kafka producer chose.
+        may_send_all && (pack.codec != Codec::Zstd || (pack.is_kafka && self.version >= ZSTD_VERSION))
+    }
+
+    /// Takes frames until they or their batches fill `room`, or up to a pack that can't be decoded. Only the first may unpack to
+    /// more than is left.
     pub fn convert(
         self,
         frames: &mut VecDeque<StoredFrame>,
@@ -133,7 +161,8 @@ impl Recipient {
     ) -> (Vec<Batch>, Option<Undecodable>) {
         let mut batches = Vec::new();
         while room > 0
-            && let Some(frame) = frames.pop_front()
+            && let Some(frame) =
+                frames.pop_front_if(|it| batches.is_empty() || self.unpacked_bytes_max(it) <= room)
         {
             match frame.pack.map(|pack| self.convert_pack(&frame, pack)) {
                 Some(Ok(batch)) => batches.push(batch),
@@ -151,7 +180,8 @@ impl Recipient {
                     batches.push(Batch::new(outline, records_of(builder)));
                 }
             }
-            room = room.saturating_sub(batches.last().map_or(0, Batch::bytes));
+            room = room
+                .saturating_sub(batches.last().map_or(0, Batch::bytes).max(self.unpacked_bytes_max(&frame)));
         }
         (batches, None)
     }
@@ -163,15 +193,10 @@ impl Recipient {
         if let Some(times) = times {
             outline = Outline { attributes: 0, times, ..outline };
         }
-        let drops_the_rest =
-            self.drops_earlier && *number == self.from && u64::from(wanted.start) <= number.0;
-        let may_send_all = (wanted.start == 0 || drops_the_rest) && wanted.end == pack.records;
-        // Several clients lack zstd whatever their version says, so a consumer gets only a codec that a Kafka producer chose.
-        if !may_send_all || (pack.codec == Codec::Zstd && (!pack.is_kafka || self.version < ZSTD_VERSION)) {
+        if !self.takes_as_stored(frame, pack) {
             return Ok(Batch::new(outline, pack::unpack(pack, payload.clone())?.slice(wanted.clone())));
         }
-        // A Kafka producer's batch was checked on its way in.
-        if !pack.is_kafka {
+        if self.must_check(pack) {
             pack::unpack(pack, payload.clone())?;
         }
         outline.attributes |= pack.codec as u16;
@@ -191,6 +216,10 @@ fn continues(first: &StoredFrame, builder: &PackBuilder, next: &StoredFrame) -> 
         && builder.bytes() + next.payload.len() <= SHARED_BATCH_BYTES
 }
 
+pub fn decompressed_bytes_max(frame: &StoredFrame) -> usize {
+    frame.pack.filter(|pack| pack.codec != Codec::None).map_or(0, |pack| pack.unpacked_bytes_max())
+}
+
 pub fn stamp_ms(frame: &StoredFrame) -> i64 {
     if frame.stamp_us == 0 { NO_TIME } else { (frame.stamp_us / 1000) as i64 }
 }
@@ -202,8 +231,20 @@ fn records_of(builder: PackBuilder) -> Bytes {
 
 #[test]
 fn kafka_go_gets_no_marker() {
-    let marker = |version| {
-        Recipient { from: RecordNumber(0), drops_earlier: true, version }.marker_before(RecordNumber(3))
-    };
+    let marker = |version| Recipient { version, ..Recipient::default() }.marker_before(RecordNumber(3));
     assert_eq!([10, 11].map(|version| marker(version).map(|it| it.end.0)), [None, Some(3)]);
+}
+
+#[test]
+fn on_a_secured_cluster_no_client_gets_a_faulty_pack_that_claims_to_be_kafkas() {
+    let frame = StoredFrame {
+        number: RecordNumber(4),
+        wanted: 0..1,
+        pack: Some(Pack { codec: Codec::None, records: 1, appended_bytes: 1, is_kafka: true }),
+        stamp_us: 0,
+        payload: pack::payload_of(1, None, b"no record"),
+    };
+    let recipient = Recipient { distrusts_writers: true, ..Recipient::default() };
+    let (batches, undecodable) = recipient.convert(&mut [frame].into(), 1);
+    assert_eq!((batches.len(), undecodable.map(|it| it.numbers.end.0)), (0, Some(5)));
 }

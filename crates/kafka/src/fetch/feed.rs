@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
+use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
 
@@ -25,6 +26,8 @@ use crate::{Context, errors};
 const READY_BYTES_MAX: usize = 2 << 20;
 /// About this much is made ready in one step.
 const CONVERTED_BYTES: usize = 1 << 20;
+/// A pack that may unpack to more than this is charged for first.
+const LARGE_PACK_BYTES: usize = 4 << 20;
 /// A feed at the end of its file may have this much ready without reserving memory.
 const UNRESERVED_BYTES_MAX: usize = 64 << 10;
 /// How long a feed that is ahead of its consumer keeps its memory if other feeds are waiting for some.
@@ -44,6 +47,7 @@ pub struct Feed {
 
 struct Shared {
     client: Client,
+    session: Arc<Session>,
     partition: Partition,
     recipient: Recipient,
     memory: Arc<MemoryBudget>,
@@ -69,6 +73,8 @@ struct State {
     /// `end` is past all that was acknowledged before the latest look-up of it, and no look-up is overdue.
     has_found_end: bool,
     stopped: Option<Stopped>,
+    /// What a turn needs besides, for the largest pack that it has had to unpack.
+    pack_bytes: usize,
 }
 
 impl State {
@@ -116,10 +122,18 @@ pub fn log_start(numbers: FileNumbers) -> RecordNumber {
 }
 
 impl Feed {
-    /// With `is_behind` it waits for memory before it reads, as it does anyway if the catalog shows a backlog.
-    pub fn open(context: &Context, partition: Partition, from: RecordNumber, is_behind: bool) -> Self {
+    /// In place of an `evicted` one it waits for memory before it reads, as it does anyway if the catalog shows a backlog.
+    pub fn open(
+        context: &Context,
+        client: Client,
+        partition: Partition,
+        from: RecordNumber,
+        evicted: Option<Self>,
+    ) -> Self {
+        let is_behind = evicted.is_some();
         let shared = Arc::new(Shared {
-            client: context.session.client.clone(),
+            client,
+            session: context.session.clone(),
             // A consumer may be at an offset that the file had earlier, which is below all those that it has now.
             recipient: Recipient {
                 drops_earlier: partition.offsets.earlier.is_none(),
@@ -137,6 +151,7 @@ impl Feed {
                 end: from,
                 has_found_end: false,
                 stopped: None,
+                pack_bytes: evicted.map_or(0, |it| it.shared.state.lock().pack_bytes),
             }),
             changed: context.feeds.changed.clone(),
             taken: Notify::new(),
@@ -271,6 +286,7 @@ impl Shared {
             });
         }
         let mut reader = self.open_reader().await?;
+        let mut confirmed_lease = None;
         // Frames can grow a thousandfold when they are decompressed, so they wait here until there is room.
         let mut unconverted = VecDeque::new();
         loop {
@@ -278,7 +294,7 @@ impl Shared {
             if is_full {
                 self.fell_behind.notify_one();
             } else if !unconverted.is_empty() {
-                self.convert(&mut unconverted, &reader)?;
+                self.convert(&mut unconverted, reader.next_number(), &mut turn).await?;
                 continue;
             }
             let read = tokio::select! {
@@ -290,7 +306,11 @@ impl Shared {
             match read {
                 Ok(frames) => {
                     unconverted = frames.ok_or(Error::Removed)?.into();
-                    self.convert(&mut unconverted, &reader)?;
+                    if confirmed_lease < reader.newest_lease() {
+                        Box::pin(self.confirm_name()).await?;
+                        confirmed_lease = reader.newest_lease();
+                    }
+                    self.convert(&mut unconverted, reader.next_number(), &mut turn).await?;
                 }
                 Err(Error::Leapt { to, cause, .. }) => {
                     return Err(self.stop_at_loss(self.first_stored_from(to).await?, cause));
@@ -300,13 +320,39 @@ impl Shared {
         }
     }
 
-    fn convert(&self, frames: &mut VecDeque<StoredFrame>, reader: &Reader) -> Result<(), Stopped> {
-        let (batches, undecodable) = self.recipient.convert(frames, CONVERTED_BYTES);
+    /// K5: a rename ends the file's leases. So if the file has its name now, it had it for every record of the leases so far.
+    async fn confirm_name(&self) -> Result<(), Stopped> {
+        let Partition { path, opened, .. } = &self.partition;
+        match self.client.stat(path.as_str()).await {
+            Ok(found) if found.id == opened.file => Ok(()),
+            Ok(_) | Err(Error::NotFound(_) | Error::NotADirectory(_)) => {
+                let topics = &self.session.topics;
+                topics.name_of(path).inspect(|(topic, _)| topics.forget(topic));
+                Err(Stopped::Failed(ResponseError::NotLeaderOrFollower))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Makes some of `frames` ready. The reader has reached `read_to`.
+    async fn convert(
+        &self,
+        frames: &mut VecDeque<StoredFrame>,
+        read_to: Option<RecordNumber>,
+        turn: &mut Option<Turn>,
+    ) -> Result<(), Stopped> {
+        let recipient = self.recipient;
+        self.charge_for_pack(frames.front().map_or(0, |it| recipient.unpacked_bytes_max(it)), turn)?;
+        let unpacked_bytes = frames.iter().map(|it| recipient.unpacked_bytes_max(it)).sum();
+        let mut taken = std::mem::take(frames);
+        let work = move || (recipient.convert(&mut taken, CONVERTED_BYTES), taken);
+        let ((batches, undecodable), rest) = self.session.unpackers.run(unpacked_bytes, work).await;
+        *frames = rest;
         if let Some(Undecodable { numbers, cause }) = undecodable {
             self.push(batches, numbers.start);
             return Err(self.stop_at_loss(numbers.end, cause));
         }
-        let next = frames.front().map(|frame| frame.number).or(reader.next_number());
+        let next = frames.front().map(|frame| frame.number).or(read_to);
         self.push(batches, next.expect("the read is numbered"));
         Ok(())
     }
@@ -367,8 +413,20 @@ impl Shared {
         Ok(ready_bytes >= READY_BYTES_MAX)
     }
 
+    /// A feed never waits for memory while it holds frames, so without room it is evicted, and its successor waits.
+    fn charge_for_pack(&self, bytes: usize, turn: &mut Option<Turn>) -> Result<(), Stopped> {
+        let charged = self.state.lock().pack_bytes;
+        if bytes > LARGE_PACK_BYTES && (turn.is_none() || bytes > charged) {
+            self.state.lock().pack_bytes = bytes.max(charged);
+            let filled = turn.take().and_then(|it| it.filled);
+            let memory = self.memory.try_reserve(self.account, self.turn_bytes()).ok_or(Stopped::Evicted)?;
+            *turn = Some(Turn { _memory: memory, filled });
+        }
+        Ok(())
+    }
+
     fn turn_bytes(&self) -> usize {
         let config = self.client.config();
-        READY_BYTES_MAX + (config.reads_ahead + 1) * config.read_bytes as usize
+        self.state.lock().pack_bytes + READY_BYTES_MAX + (config.reads_ahead + 1) * config.read_bytes as usize
     }
 }

@@ -3,6 +3,7 @@
 mod batch;
 mod feed;
 pub mod offsets;
+mod places;
 mod response;
 
 use std::collections::BTreeMap;
@@ -21,13 +22,12 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use self::batch::{Batch, Recipient};
 pub use self::feed::log_start;
 use self::feed::{Feed, Status, Taken};
+pub use self::places::FeedPlaces;
 use self::response::Response;
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::topics::Partition;
 
-/// The most partitions that the connections of one token may be reading at once.
-pub const FEEDS_MAX: usize = 16_384;
 /// A feed that no fetch has asked for in this long is closed. Java's client leaves a partition out while it has records of it.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a fetch waits for records that may already be stored, however short a wait it asked for. Kafka would read them
@@ -167,9 +167,9 @@ impl Feeds {
         let file = partition.opened.file;
         let position = by_file.get(&file).map(|kept| kept.feed.position());
         if position != Some(Some(*from)) {
-            by_file.remove(&file);
-            let place = context.session.feed_places.clone().try_acquire_owned().ok()?;
-            let feed = Feed::open(context, partition.clone(), *from, position == Some(None));
+            let evicted = by_file.remove(&file).map(|kept| kept.feed).filter(|_| position == Some(None));
+            let (client, place) = context.session.feed_places.take()?;
+            let feed = Feed::open(context, client, partition.clone(), *from, evicted);
             by_file.insert(file, Kept { feed, used: Instant::BOOT, _place: place });
         }
         let kept = by_file.get_mut(&file)?;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use client::{Client, Error, ReadOptions, Start, StoredFrame};
+use client::{Error, ReadOptions, Start, StoredFrame};
 use futures::StreamExt;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::list_offsets_response::{
@@ -11,8 +11,9 @@ use kafka_protocol::messages::list_offsets_response::{
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
 use protocol::{RecordNumber, pack};
 
-use super::batch::{NO_TIME, stamp_ms};
+use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
 use super::feed::log_start;
+use crate::session::Session;
 use crate::topics::{LOOK_UPS_MAX, Partition};
 use crate::{Context, errors};
 
@@ -80,7 +81,7 @@ async fn find(
         _ => {
             let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
             let _memory = context.broker.feed_memory.reserve(context.account(), read_ahead_bytes).await;
-            let searching = Box::pin(search(client, &partition, time_ms));
+            let searching = Box::pin(search(&context.session, &partition, time_ms));
             runtime::timeout(SEARCH_TIMEOUT, searching).await.or(Err(ResponseError::RequestTimedOut))?
         }
     };
@@ -91,7 +92,7 @@ async fn find(
 /// Only the cluster's stamps are indexed. A record is stamped after its producer has made it, so the search reads on from
 /// the first stamp at that time.
 async fn search(
-    client: &Client,
+    Session { client, unpackers, .. }: &Session,
     Partition { path, opened, .. }: &Partition,
     time_ms: i64,
 ) -> Result<Found, Error> {
@@ -111,10 +112,11 @@ async fn search(
     let mut reader = client.reader_of(opened.clone(), path.as_str(), options).await?;
     while let Some(frames) = reader.next_frames().await? {
         for frame in frames {
+            let unpacked_bytes = decompressed_bytes_max(&frame);
             // A record from before the cluster stamped them has only its chunk's time.
             let takes_any = frame.stamp_us == 0 && frame.number >= by_stamp;
-            if let Some((number, found_ms)) = first_since(&frame, if takes_any { i64::MIN } else { time_ms })
-            {
+            let look = move || first_since(&frame, if takes_any { i64::MIN } else { time_ms });
+            if let Some((number, found_ms)) = unpackers.run(unpacked_bytes, look).await {
                 // Java's client throws on an offset that comes with no time.
                 return Ok(Some((number, found_ms.max(time_ms))));
             }

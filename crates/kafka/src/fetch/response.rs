@@ -117,8 +117,7 @@ mod tests {
         let offsets = OffsetRange { base: 1000, end: 2000, ..OffsetRange::default() };
         let batches = || {
             Vec::from_iter((5..9).filter_map(|end| {
-                Recipient { from: RecordNumber(0), drops_earlier: true, version: 12 }
-                    .marker_before(RecordNumber(end))
+                Recipient { version: 12, ..Recipient::default() }.marker_before(RecordNumber(end))
             }))
         };
         let mut records = BytesMut::new();

@@ -41,18 +41,22 @@ impl View {
 
 /// A client asks every gateway, so each lists only the groups that it coordinates.
 pub async fn list(context: Context, request: ListGroupsRequest) -> ListGroupsResponse {
-    let passes = |filter: &[StrBytes], value: &str| {
-        filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(value))
-    };
+    let (mut has_state, mut has_type) = (matcher(&request.states_filter), matcher(&request.types_filter));
     match coordinated_groups(&context).await {
         Ok(mut groups) => {
-            groups.retain(|it| {
-                passes(&request.states_filter, &it.group_state)
-                    && passes(&request.types_filter, &it.group_type)
-            });
+            groups.retain(|it| has_state(&it.group_state) && has_type(&it.group_type));
             ListGroupsResponse::default().with_groups(groups)
         }
         Err(error) => ListGroupsResponse::default().with_error_code(error.code()),
+    }
+}
+
+/// A filter may be very long, so it is searched once for each of the few values that groups have.
+fn matcher(filter: &[StrBytes]) -> impl FnMut(&StrBytes) -> bool {
+    let mut verdicts = BTreeMap::new();
+    move |value| {
+        let search = || filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(value));
+        *verdicts.entry(value.clone()).or_insert_with(search)
     }
 }
 
@@ -160,4 +164,12 @@ async fn delete_group(group: &GroupRef<'_>, view: View) -> Result<(), ResponseEr
     }
     group.context.broker.groups.lock().remove(&group.key);
     Ok(())
+}
+
+#[test]
+fn a_filter_ignores_case_and_an_empty_one_passes_all() {
+    let filter = ["stable".into()];
+    let states = ["Stable", "Empty", "Stable"].map(StrBytes::from);
+    assert_eq!(states.each_ref().map(matcher(&filter)), [true, false, true]);
+    assert_eq!(states.each_ref().map(matcher(&[])), [true; 3]);
 }

@@ -12,6 +12,7 @@ use super::{Failure, no_transactions};
 /// A batch's header, up to its records.
 const HEADER_BYTES: usize = 61;
 const MAGIC_POSITION: usize = 16;
+const CODEC_POSITION: usize = 22;
 const CODEC_MASK: i16 = 0x07;
 const TRANSACTIONAL: i16 = 0x10;
 const CONTROL: i16 = 0x20;
@@ -41,6 +42,12 @@ pub struct Claim {
 }
 
 impl Batch {
+    /// The most that [`parse`](Self::parse) would decompress.
+    pub(super) fn unpacked_bytes_max(bytes: &[u8]) -> usize {
+        let is_compressed = bytes.get(CODEC_POSITION).is_some_and(|it| i16::from(*it) & CODEC_MASK != 0);
+        if is_compressed { MAX_UNPACKED_BYTES } else { 0 }
+    }
+
     /// Takes the records of one partition of a Produce request, which must be exactly one batch.
     pub fn parse(bytes: &[u8], chunk_size: ChunkSize) -> Result<Self, Failure> {
         let mut rest = verified_part(bytes)?;

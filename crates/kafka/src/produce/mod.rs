@@ -7,12 +7,13 @@ mod batch;
 mod producer;
 mod sequences;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use client::Opened;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
@@ -29,9 +30,9 @@ use tokio::sync::{mpsc, oneshot};
 pub use self::batch::Batch;
 use self::batch::ProducerId;
 use self::producer::{Producer, Submission};
-use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::topics::{Binding, Partition};
+use crate::{Context, errors};
 
 /// How many producers a gateway serves at once, each counted once for each of its partitions. One takes about 4 KB.
 const PRODUCERS_MAX: usize = 200_000;
@@ -162,6 +163,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
     let timeout = Duration::from_millis(request.timeout_ms.try_into().unwrap_or(0));
     let deadline = runtime::now() + timeout.clamp(TIMEOUT_MIN, TIMEOUT_MAX);
     let mut topics = Vec::with_capacity(request.topic_data.len());
+    let mut files = BTreeSet::new();
     for topic in &request.topic_data {
         // The name is copied, since a slice of the request would keep all its records in memory a second time.
         let name = TopicName(topic.name.to_string().into());
@@ -171,7 +173,13 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 check_request(&request)?;
                 let Partition { opened: file, offsets, .. } =
                     context.session.topics.partition(&topic.name, partition.index).await?;
-                let batch = Batch::parse(partition.records.as_deref().unwrap_or_default(), file.chunk_size)?;
+                if !files.insert(file.file) {
+                    return Err(Failure::new(
+                        ResponseError::InvalidRequest,
+                        "the request names this partition twice",
+                    ));
+                }
+                let batch = parse(&context, &file, partition.records.clone().unwrap_or_default()).await?;
                 if batch.needs_level_2
                     && !context.session.topics.cluster_has(Feature::BinaryHeaderNames).await?
                 {
@@ -215,6 +223,19 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         }
         Ok(wants_response.then_some(response))
     }))
+}
+
+/// Nothing is decompressed for a token that may not append.
+async fn parse(
+    context: &Context,
+    &Opened { file, chunk_size, .. }: &Opened,
+    bytes: Bytes,
+) -> Result<Batch, Failure> {
+    let unpacked_bytes = Batch::unpacked_bytes_max(&bytes);
+    if unpacked_bytes > 0 {
+        context.session.check_may_append(file).await.map_err(|error| errors::for_topic(&error))?;
+    }
+    context.session.unpackers.run(unpacked_bytes, move || Batch::parse(&bytes, chunk_size)).await
 }
 
 fn check_request(request: &ProduceRequest) -> Result<(), Failure> {

@@ -216,8 +216,11 @@ fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
         [&cluster.clients[0], &primary, &far].iter().for_each(|it| it.stop(Stop::PowerCut));
         sleep(5 * SECOND).await;
         let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        let mut last = client::Offset(0);
         for letter in *b"ab" {
-            assert_eq!(early.next().await.unwrap().unwrap().data[0], letter);
+            let record = early.next().await.unwrap().unwrap();
+            assert_eq!(record.data[0], letter);
+            last = record.offset;
         }
         other.send(batch("d")).await;
         assert_eq!(other.answer().await, Err(RequestTimedOut));
@@ -236,6 +239,12 @@ fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
         for letter in [Some(b'c'), Some(b'd'), None] {
             assert_eq!(resumed.next().await.unwrap().map(|record| record.data[0]), letter);
         }
+
+        // Like a cursor that has had too many writers, a bare offset can't say whose records were cut.
+        let from = Start::Offset(last + 1);
+        let mut blind = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+        let next = blind.next().await.map(|record| record.map(|it| char::from(it.data[0])));
+        assert!(matches!(next, Err(client::Error::MayRepeat { .. })), "it got {next:?}");
     });
 }
 
@@ -295,12 +304,12 @@ fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed()
     });
 }
 
-/// Cuts the power of the lease's three servers, appends X, and trims the lease away.
-async fn trim_unsealed_lease(cluster: &Cluster, client: &Client) {
+/// Cuts the power of the lease's three servers, appends X, and gives the end of the lease.
+async fn skip_lease(cluster: &Cluster, client: &Client) -> client::Stop {
     let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
     replicas(cluster).iter().for_each(|replica| replica.stop(Stop::PowerCut));
     crate::kafka_topics::write_each(client, PATH, "X").await;
-    client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
+    client::Stop::Offset(cluster.chunk_size().start_of(limit))
 }
 
 #[test]
@@ -310,7 +319,10 @@ fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_un
         other.send(batch("a")).await;
         drop(other);
         assert_eq!(one.produce(batch("a")).await, at(0));
-        trim_unsealed_lease(cluster, &client).await;
+        let servers = replicas(cluster);
+        let end = skip_lease(cluster, &client).await;
+        forget(&client, &servers).await;
+        client.trim(PATH, &end).await.unwrap();
         cluster.clients[1].machine.resume();
         sleep(10 * SECOND).await;
         assert_eq!(read(&client).await, ("X".to_owned(), None));
@@ -562,12 +574,28 @@ fn a_client_that_has_dropped_a_batch_in_doubt_is_told_of_the_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the retry was stored again")] // Known bug W271
 fn a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
     tell(async |cluster, client, [mut one, mut other]| {
         assert_eq!(one.produce(batch("a")).await, at(0));
-        trim_unsealed_lease(cluster, &client).await;
-        _ = other.produce(batch("a")).await;
+        let servers = replicas(cluster);
+        let end = skip_lease(cluster, &client).await;
+        let early = client.trim(PATH, &end).await;
+        servers.iter().for_each(|it| it.restart());
+        sleep(30 * SECOND).await;
+        client.trim(PATH, &end).await.unwrap();
+        assert_eq!(other.produce(batch("a")).await, Ok(None), "the retry was stored again");
+        assert!(early.is_err_and(|it| it.to_string().contains("start or forget")));
         assert_eq!(read(&client).await, ("X".to_owned(), None), "the retry was stored again");
+    });
+}
+
+#[test]
+fn a_request_may_name_a_partition_only_once() {
+    tell(async |_, client, [mut gateway, _]| {
+        let mut request = gateway.0.produce_request(letters(KafkaClaim::NONE, "a"));
+        request.topic_data[0].partition_data.extend_from_within(..);
+        let answers = gateway.0.call(&request).await.unwrap().responses.remove(0).partition_responses;
+        assert_eq!(Vec::from_iter(answers.iter().map(|it| it.error_code)), [0, InvalidRequest.code()]);
+        expect_stored(&client, "a").await;
     });
 }

@@ -479,3 +479,58 @@ fn a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one()
         assert_eq!(gateway.consume(0, end).await.unwrap(), "xyz");
     });
 }
+
+#[test]
+fn a_consumer_gets_nothing_that_was_appended_to_its_file_after_a_move() {
+    for is_reading in [true, false] {
+        tell(async move |_, client, [mut gateway, _]| {
+            write_each(&client, PATH, "a").await;
+            gateway.metadata().await;
+            if is_reading {
+                assert_eq!(gateway.consume(0, 1).await.unwrap(), "a");
+            }
+            client.rename(PATH, "/moved", false).await.unwrap();
+            write_each(&client, "/moved", "b").await;
+            let consumed = gateway.consume(1, 2).await;
+            assert!(consumed.is_err(), "it got {consumed:?}");
+        });
+    }
+}
+
+#[test]
+fn the_readers_of_thousands_of_idle_partitions_hold_up_no_look_up() {
+    tell(async |cluster, _, [mut gateway, _]| {
+        assert_eq!(gateway.create("idle", 256, ["retention.ms", "3600000"]).await, Ok(()));
+        let partitions = (0..256).map(|index| FetchPartition::default().with_partition(index));
+        let wanted = FetchTopic::default().with_topic(topic("idle")).with_partitions(partitions.collect());
+        let request = FetchRequest::default().with_topics(vec![wanted]);
+        let mut consumers = Vec::new();
+        for _ in 0..24 {
+            let mut consumer = Gateway::open(cluster, 0).await;
+            consumer.0.send(&request).await.unwrap();
+            consumers.push(consumer);
+        }
+        sleep(SECOND).await;
+        for _ in 0..4 {
+            sleep(SECOND / 2).await;
+            let began = runtime::now();
+            gateway.metadata().await;
+            assert!(began.elapsed() < SECOND / 2, "a look-up took {:?}", began.elapsed());
+        }
+    });
+}
+
+#[test]
+fn a_consumer_that_has_had_a_record_of_a_lease_gets_the_next_with_no_leader() {
+    tell(async |cluster, _, [mut gateway, mut consumer]| {
+        gateway.produce_each("a").await;
+        assert_eq!(consumer.consume(0, 1).await.unwrap(), "a");
+        sleep(2 * SECOND).await;
+        cluster.coordinators.iter().for_each(|it| it.machine.pause());
+        let began = runtime::now();
+        gateway.produce_each("b").await;
+        assert_eq!(consumer.consume(1, 2).await.unwrap(), "b");
+        assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
+        cluster.coordinators.iter().for_each(|it| it.machine.resume());
+    });
+}

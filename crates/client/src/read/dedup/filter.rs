@@ -5,10 +5,11 @@
 //!
 //! On a wide file, offsets don't come in order. But each writer's frames do (W2, W3), and that is all that this needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
+use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 
 use super::holes::{HoleSearch, Holes};
@@ -46,6 +47,9 @@ pub enum Classification {
     /// The filter can't tell yet. Scan this range into a [`LookBack`], pass that to
     /// [`DuplicateFilter::handle_look_back`], and classify the record again.
     LookBack(Range<Offset>),
+    /// The filter can't tell yet. Ask the catalog whether a second seal has cut these offsets, tell
+    /// [`DuplicateFilter::handle_cuts`], and classify the record again.
+    FindCuts(Vec<Offset>),
 }
 
 /// Classifies a reader's records, each writer's in file order, in bounded memory.
@@ -60,8 +64,16 @@ pub struct DuplicateFilter {
     provenance: Provenance,
     /// They are in a provisional chunk.
     is_provisional: bool,
+    /// They are in an open lease, which starts here.
+    open_lease_start: Option<Offset>,
     /// What earlier readers and this one delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
+    /// The last offsets of the deliveries that the earlier readers didn't list.
+    inherited_last_offsets: BTreeSet<Offset>,
+    /// A second seal has cut a delivered record here, whose writer isn't known.
+    unlisted_cut: Option<Offset>,
+    /// The latest questions about cuts, each with the floor of the lease that it was asked for.
+    answered_cuts: VecDeque<(Offset, Vec<Offset>)>,
     /// What the earlier readers delivered of some writers, which counts where a look-back finds a hole.
     recent_writers: RecentWriters,
     /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
@@ -218,6 +230,10 @@ impl DuplicateFilter {
             holes: Holes::default(),
             provenance: Provenance::default(),
             is_provisional: false,
+            inherited_last_offsets: provisional_deliveries.last_offsets().clone(),
+            unlisted_cut: None,
+            answered_cuts: VecDeque::new(),
+            open_lease_start: None,
             provisional_deliveries,
             recent_writers: RecentWriters::default(),
             uncovered: passed,
@@ -244,6 +260,10 @@ impl DuplicateFilter {
     pub(super) fn begin_batch(&mut self, lease_floor: Offset, finality: Finality, holes_end: Offset) {
         self.provenance = Provenance { lease_floor, may_be_cut: finality != Finality::Final };
         self.is_provisional = finality == Finality::Provisional;
+        self.open_lease_start = match finality {
+            Finality::Committed { lease_start } => Some(lease_start),
+            _ => None,
+        };
         self.holes.handle_passed(holes_end);
     }
 
@@ -284,6 +304,12 @@ impl DuplicateFilter {
         assert!(header.kind == Kind::Record || header.records() <= 1, "resent records are classified singly");
         let is_kafka_retry = self.is_kafka_retry(header);
         let is_late_kafka_batch = self.is_late_kafka_batch(header);
+        if !is_kafka_retry
+            && !is_late_kafka_batch
+            && let Some(doubt) = self.doubt_kafka_batch(offset, header)
+        {
+            return doubt;
+        }
         let history = self.writers.entry(header.writer).or_default();
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
@@ -346,7 +372,45 @@ impl DuplicateFilter {
     /// Whether the frame is a Kafka producer's, of which a later record was delivered from a provisional chunk. A second seal
     /// can cut that record along with earlier ones from before the reader's start, and their retries have no mark (K3).
     fn is_late_kafka_batch(&self, &Header { pack, writer, sequence, .. }: &Header) -> bool {
-        pack.is_some_and(|pack| pack.is_kafka) && self.provisional_deliveries.newest(writer) > Some(sequence)
+        // The table of writers is far larger than the list of provisional deliveries.
+        let in_table =
+            || self.writers.get(&writer).filter(|it| !it.is_last_committed)?.newest_delivered.map(|it| it.0);
+        pack.is_some_and(|pack| pack.is_kafka)
+            && self.provisional_deliveries.newest(writer).max(in_table()) > Some(sequence)
+    }
+
+    /// Stops at a Kafka producer's batch if a second seal may have cut deliveries of that producer which nothing lists any more.
+    /// Asking once for each lease is enough, since a producer uses one only when those before it are settled (K2).
+    fn doubt_kafka_batch(
+        &self,
+        offset: Offset,
+        &Header { pack, writer, sequence, .. }: &Header,
+    ) -> Option<Classification> {
+        pack.filter(|pack| pack.is_kafka && self.repeats == Repeats::Forbidden)?;
+        // What this reader has delivered itself is in its table, unless it has evicted writers.
+        let unlisted = if self.has_evicted {
+            self.provisional_deliveries.last_offsets()
+        } else {
+            &self.inherited_last_offsets
+        };
+        let earlier = unlisted.range(..self.open_lease_start.unwrap_or(offset));
+        let is_unseen_since = |cut: &Offset| self.writers.get(&writer).is_none_or(|it| it.last_offset < *cut);
+        earlier.clone().next_back().filter(|last| is_unseen_since(last))?;
+        if !self.has_evicted && self.recent_writers.was_delivered(writer, sequence).is_some() {
+            return None;
+        }
+        let question = (self.provenance.lease_floor, Vec::from_iter(earlier.copied()));
+        if !self.answered_cuts.contains(&question) {
+            return Some(Classification::FindCuts(question.1));
+        }
+        self.unlisted_cut.filter(is_unseen_since).map(|_| Classification::Unknown)
+    }
+
+    /// Takes the highest of the offsets in a [`Classification::FindCuts`] that has been cut.
+    pub fn handle_cuts(&mut self, asked: Vec<Offset>, last_cut: Option<Offset>) {
+        self.unlisted_cut = self.unlisted_cut.max(last_cut);
+        self.answered_cuts.push_front((self.provenance.lease_floor, asked));
+        self.answered_cuts.truncate(MAX_WIDTH as usize);
     }
 
     /// Whether a record can be delivered unchecked: the reader keeps no order, or has delivered no later record of its

@@ -55,6 +55,11 @@ pub trait FrameSource {
         None
     }
 
+    /// In a numbered read, no frame that has been returned is from a lease after this one.
+    fn newest_lease(&self) -> Option<Version> {
+        None
+    }
+
     /// The offsets that its first position had passed, and that it has now found to be after its start.
     fn take_newly_ahead(&mut self) -> OffsetSet {
         OffsetSet::default()
@@ -83,6 +88,8 @@ pub struct RecordBatch {
     pub finality: Finality,
     /// In a numbered read, the number to go on from after them.
     pub next_number: Option<RecordNumber>,
+    /// In a numbered read, none of them is from a lease after this one.
+    pub newest_lease: Option<Version>,
 }
 
 impl RecordBatch {
@@ -219,6 +226,10 @@ impl<S: FrameSource> DedupReader<S> {
                             return Err(Error::OutOfOrder { offset: *offset });
                         }
                         Classification::Unknown => return Err(Error::MayRepeat { offset: *offset }),
+                        Classification::FindCuts(offsets) => {
+                            Box::pin(self.find_cuts(offsets)).await?;
+                            continue;
+                        }
                         Classification::LookBack(range) => {
                             let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
                             let version = lease.or(self.scan.position().version);
@@ -255,6 +266,24 @@ impl<S: FrameSource> DedupReader<S> {
         Ok(Some(RecordBatch { deliveries, ..self.empty_batch() }))
     }
 
+    /// Tells the filter which of these offsets a second seal has cut. If a follower can't find out yet, its filter asks again.
+    async fn find_cuts(&mut self, offsets: Vec<Offset>) -> Result<(), Error> {
+        let mut last_cut = None;
+        for offset in &offsets {
+            match self.source.locate(self.source.chunk_size.index_of(*offset), 1).await {
+                Ok(layout) if layout.cuts.iter().any(|cut| cut.contains(offset)) => last_cut = Some(*offset),
+                Ok(_) => {}
+                Err(error) if self.follows() && error.is_transient() => {
+                    runtime::sleep(self.source.client.config().backoff_max).await;
+                    return Ok(());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.filter.handle_cuts(offsets, last_cut);
+        Ok(())
+    }
+
     /// A batch that only says where the reader is.
     pub fn empty_batch(&self) -> RecordBatch {
         let (start, mut end) = (self.look_backs.start.head, self.scan.position().clone());
@@ -263,7 +292,15 @@ impl<S: FrameSource> DedupReader<S> {
             *end.place_mut(self.lease) = frame.place();
         }
         let Self { lease, finality, .. } = *self;
-        RecordBatch { deliveries: Vec::new(), lease, start, end, finality, next_number }
+        RecordBatch {
+            deliveries: Vec::new(),
+            lease,
+            start,
+            end,
+            finality,
+            next_number,
+            newest_lease: self.scan.newest_lease(),
+        }
     }
 }
 

@@ -34,6 +34,8 @@ pub struct RunScanner {
     live: Option<Run>,
     /// The last live lease that has been read to its end.
     ended_live: Version,
+    /// The newest lease that it has begun to read.
+    pub newest_lease: Version,
     /// The stream of each concurrent lease, and under `None` that of the exclusive ones.
     streams: BTreeMap<Option<Version>, CountedStream>,
     read_ahead: ReadAhead,
@@ -61,6 +63,7 @@ impl RunScanner {
             runs: None,
             live: None,
             ended_live: Version(0),
+            newest_lease: Version(0),
             streams: BTreeMap::new(),
             read_ahead: ReadAhead::default(),
             holes_end: Offset(0),
@@ -205,6 +208,7 @@ impl RunScanner {
 
     /// Takes one step towards the wanted records of a run.
     async fn read(&mut self, mut run: Run, is_live: bool) -> Result<Option<FrameBatch>, Error> {
+        self.newest_lease = self.newest_lease.max(run.lease);
         // Nobody knows where a live lease's chunks end, so it is counted from the last record that the catalog has numbered.
         if !is_live {
             run = advanced(run, (self.wanted.start.0 - run.first.0) as u32);

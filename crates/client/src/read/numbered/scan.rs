@@ -150,6 +150,10 @@ impl FrameSource for NumberedScanner {
         self.unjudged.front().map_or(Some(self.runs.next_number()), |frame| frame.number)
     }
 
+    fn newest_lease(&self) -> Option<Version> {
+        Some(self.runs.newest_lease)
+    }
+
     fn take_newly_ahead(&mut self) -> OffsetSet {
         std::mem::take(&mut self.newly_ahead)
     }

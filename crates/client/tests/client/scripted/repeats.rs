@@ -556,7 +556,6 @@ fn a_kafka_batch_that_was_cut_before_the_readers_start_never_follows_a_later_one
 }
 
 #[test]
-#[should_panic(expected = "it came out of order")] // Known bug W272
 fn a_kafka_batch_that_was_cut_never_follows_a_later_one_among_a_crowd_of_writers() {
     use protocol::frame::{Codec, Pack};
     let pack = Some(Pack { codec: Codec::None, records: 1, appended_bytes: 1, is_kafka: true });
