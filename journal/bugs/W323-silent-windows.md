@@ -1,4 +1,4 @@
-# W323: Windows of time repeated a resend in silence
+# W323: Windows of time repeated a resend, and left out trimmed records, in silence
 
 ## How it showed
 
@@ -20,9 +20,23 @@ A read between two times assumes that all before it has been delivered, and stop
 
 A window stops even if nobody read the one before.
 
+## Splits, and trimmed records
+
+The first fix left two things. A window's splits still gave the resent record, and now make the same assumption as its reader.
+
+Trimmed records were left out, since the catalog kept nothing of a trimmed chunk's time. From level 2 each file has the time of its newest trimmed row, and a window that starts no later fails with `WindowTrimmed`.
+A row's time can be a lease's life after its last record, so that alone would also stop a job that trims what it has read. Three rules prevent most of that:
+
+- If a frame from before the window is left, the trimmed ones are older still. This doesn't hold for concurrent leases, whose newest trimmed row is kept apart.
+- A trim to a time keeps the chunks whose rows aren't from before that time.
+- A window that ends before its file was made lacks nothing.
+
+We considered failing every read whose start has been trimmed. But somebody who asks for `--since 7d` of a file that keeps a day expects what there is, as from `journalctl` or Kafka, and so does a stream that starts at a time.
+A read between two times is a job's share of the file, and a part of it is a wrong answer. So only that fails.
+
+`a_window_is_told_of_its_trimmed_records` was marked as failing, and the test above failed for splits. The cost is one more request for each window, three after a recent trim, and a few bytes for each file.
+
 ## What is left
 
-Splits of a window still give the resent record.
-
-Trimmed records are still left out with no error, and `a_window_is_told_of_its_trimmed_records` is marked. The catalog knows a trimmed chunk's time only to within the life of its lease.
-So an error would also stop each job that trims what it has read, and each that asks for more than retention keeps, which the guide allows.
+Trims from before the upgrade was finalized have no time, and no window hears of them.
+A window can fail though it lost nothing, if a trimmed chunk was still open at its start and no earlier record is left, or the file was wide.

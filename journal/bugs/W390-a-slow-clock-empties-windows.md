@@ -26,3 +26,9 @@ Nine bytes in a heartbeat at level 2. Reads of recent times add up to two log en
 ## What is left
 
 W380: if most machines are wrongly set back together by over 10 s, as on a cluster of one machine, the time follows them. So it does below level 2. `a_window_keeps_its_records_when_every_machines_clock_steps_back` is marked.
+
+Part of that is fixed. Once such a step has been undone, the rows from between the two steps no longer hide earlier ones, so every window has its own records again.
+`a_window_has_its_own_records_again_once_every_machines_clock_has_been_put_right` failed without that. The records from between the steps then follow the last record before them, so that record's window can gain them.
+
+While the clocks are wrong, or if they pass the old time before they are put right, the cluster sees just what it would if its clocks had begun ahead and been corrected. Refusing to go back would leave such a cluster ahead for good,
+and waiting a while before going back would only move the fault to longer steps. Telling the two apart takes an operator's word, for which there is no command.

@@ -34,6 +34,27 @@ def test_a_cursor_never_passes_unread_output(cluster, path, tmp_path, channel, c
 
 
 @pytest.mark.parametrize("channel", CHANNELS)
+def test_a_cursor_moves_on_while_its_output_is_read(cluster, path, tmp_path, channel):
+    count, place = 20_000, tmp_path / "place"
+    command = ["cat", path, "--cursor", place]
+    cluster.run("append", path, input=b"first\n")
+    cluster.run(*command)
+    first_place = place.read_text()
+    cluster.run("append", path, input=b"".join(b"%0999d\n" % number for number in range(count)))
+    ours, theirs = CHANNELS[channel]()
+    with running([BINARY, "--cluster", cluster.addrs, *command], stdout=theirs) as cat:
+        os.close(theirs)
+        taken_bytes = 0
+        while place.read_text() == first_place:
+            taken_bytes += len(os.read(ours, 16_000))
+            assert taken_bytes < 1000 * count // 2, "the cursor hasn't moved"
+            time.sleep(0.02)
+        os.close(ours)
+        assert cat.wait(TIMEOUT) == 0
+    assert count - taken_bytes // 1000 <= len(cluster.run(*command).splitlines()) < count
+
+
+@pytest.mark.parametrize("channel", CHANNELS)
 def test_a_follower_of_a_quiet_file_ends_when_its_reader_leaves(cluster, path, channel):
     cluster.run("append", path, input=b"done\n")
     ours, theirs = CHANNELS[channel]()

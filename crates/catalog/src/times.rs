@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::level::Feature;
-use protocol::messages::places::{FindTime, TimeCandidates};
+use protocol::messages::places::{FindTime, LaterTrim, TimeCandidates};
 use protocol::{ChunkIndex, FileId, Refusal, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
@@ -53,18 +53,30 @@ impl ClockDifferences {
         time_at(second, difference) + ROW_MARGIN
     }
 
-    /// The seconds of uptime from each step forward to the step back that undid it, with the time of a row recorded just after.
-    fn undone_steps(&self) -> Vec<(RangeInclusive<u64>, TimeOfDay)> {
+    /// The seconds of uptime from each step to the one that undid it, with the time that their records count as having.
+    /// That is when a step forward was undone, or when a step back was made.
+    fn undone_steps(&self) -> Vec<(RangeInclusive<u64>, UndoneStep)> {
         let step =
             |pair: &[(u64, i64)]| (pair[1].0, time_at(pair[1].0, pair[0].1), time_at(pair[1].0, pair[1].1));
         let steps = Vec::from_iter(self.0.windows(2).map(step));
         let back = steps.iter().enumerate().filter(|(_, (_, from, to))| *to + ROW_MARGIN < *from);
-        let undone = back.filter_map(|(nth, &(last, _, time))| {
-            let &(first, _, ahead) = steps[..nth].iter().rfind(|(_, from, _)| *from <= time)?;
-            (time < ahead).then_some((first..=last, time + ROW_MARGIN))
+        let undone = back.filter_map(|(nth, &(second, reached, time))| {
+            let forward = steps[..nth].iter().rfind(|(_, from, _)| *from <= time);
+            if let Some(&(first, ..)) = forward.filter(|(_, _, ahead)| time < *ahead) {
+                return Some((first..=second, UndoneStep::Forward(time + ROW_MARGIN)));
+            }
+            // A clock that catches up by itself, or through a shorter outage, may have been right to go back.
+            let &(last, from, to) = steps[nth..].iter().find(|(_, _, to)| reached <= *to)?;
+            (from < reached && reached.since(time) <= to.since(from) + ROW_MARGIN)
+                .then_some((second..=last, UndoneStep::Back(reached + ROW_MARGIN)))
         });
         undone.collect()
     }
+}
+
+enum UndoneStep {
+    Forward(TimeOfDay),
+    Back(TimeOfDay),
 }
 
 fn time_at(second: u64, difference_ms: i64) -> TimeOfDay {
@@ -75,6 +87,16 @@ impl Catalog {
     pub(super) fn note_time_of_day(&mut self) {
         if self.has(Feature::Times) {
             self.head.clock_differences.handle_entry(self.head.uptime, self.head.clock);
+        }
+    }
+
+    /// To be called as a chunk is trimmed, with a time by which it had all its records.
+    pub(super) fn note_trimmed_time(&mut self, id: FileId, index: ChunkIndex, finished: Uptime) {
+        if self.has(Feature::TimesOfTrims) {
+            let was_wide = self.was_wide_at(id, index);
+            let file = self.file_mut(id);
+            *file.newest_trimmed = Some(finished).max(*file.newest_trimmed);
+            *file.newest_trimmed_wide = was_wide.then_some(finished).max(*file.newest_trimmed_wide);
         }
     }
 
@@ -91,13 +113,22 @@ impl Catalog {
     pub fn find_time(&self, request: &FindTime, now: TimeOfDay) -> Result<TimeCandidates, Refusal> {
         self.require(Feature::Times)?;
         let &FindTime { file, time, .. } = request;
-        let start = self.chunk_size().index_of(self.readable_file(file)?.start);
-        let mut undone = self.head.clock_differences.undone_steps();
-        undone.retain(|(_, put_right)| *put_right < time);
-        let is_earlier = |row: &Row| {
-            self.head.clock_differences.time_of(row.finished()) < time
-                || undone.iter().any(|(seconds, _)| seconds.contains(&row.finished().0.as_secs()))
+        let stored = self.readable_file(file)?;
+        let start = self.chunk_size().index_of(stored.start);
+        let (mut ahead, mut behind) = (Vec::new(), Vec::new());
+        for (seconds, step) in self.head.clock_differences.undone_steps() {
+            match step {
+                UndoneStep::Forward(put_right) if put_right < time => ahead.push(seconds),
+                UndoneStep::Back(reached) if time <= reached => behind.push(seconds),
+                _ => {}
+            }
+        }
+        let was_earlier = |finished: Uptime| {
+            let has_it = |seconds: &RangeInclusive<u64>| seconds.contains(&finished.0.as_secs());
+            (self.head.clock_differences.time_of(finished) < time || ahead.iter().any(has_it))
+                && !behind.iter().any(has_it)
         };
+        let is_earlier = |row: &Row| was_earlier(row.finished());
         let last_earlier = self.last_readable_row(file, is_earlier).map(|row| row.index);
 
         let mut chunks = Vec::new();
@@ -116,7 +147,11 @@ impl Catalog {
         chunks.push(last_earlier.map_or(start, |index| index + 1)..ChunkIndex(u32::MAX));
 
         let first_provisional = self.provisional.first_of(file).map(|seal| seal.first);
-        Ok(TimeCandidates { now, chunks, first_provisional })
+        let later_trim = (!stored.newest_trimmed.is_none_or(was_earlier)).then(|| LaterTrim {
+            file_created: self.node(self.source_of(file)).map_or(TimeOfDay(0), |node| node.created.into()),
+            was_wide: !stored.newest_trimmed_wide.is_none_or(was_earlier),
+        });
+        Ok(TimeCandidates { now, chunks, first_provisional, later_trim: later_trim.into() })
     }
 }
 

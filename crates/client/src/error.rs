@@ -70,6 +70,13 @@ pub enum Error {
         /// The lowest number from which no record has been trimmed.
         first: protocol::RecordNumber,
     },
+    /// A read between two times may lack records, since they have been trimmed (T10). See
+    /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    #[error(
+        "records from that window of time may have been trimmed; to get what is left of it, leave out `since`, or read with \
+         repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+    )]
+    WindowTrimmed,
     /// A numbered read has come to numbers that were given up, and records may have been lost there or numbered again (T5).
     /// See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(

@@ -69,6 +69,7 @@ impl From<Error> for Failure {
             | Error::OutOfOrder { .. }
             | Error::Undecodable { .. }
             | Error::NumberTrimmed { .. }
+            | Error::WindowTrimmed
             | Error::Leapt { .. }
             | Error::Missed { .. }
             | Error::Lost { .. } => StatusCode::GONE,

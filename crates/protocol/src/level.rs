@@ -191,6 +191,14 @@ pub enum Feature {
     #[error("finding files that have left a directory")]
     Departures,
 
+    /// A consumer is excused a trim that takes only what it has committed (T6).
+    #[error("excusing consumers a trim")]
+    PassedTrims,
+
+    /// Each file records how new its trimmed chunks were, so that a window of time knows if it lacks them (T10).
+    #[error("telling a window of its trimmed records")]
+    TimesOfTrims,
+
     /// Numbers leap at every frame that is given up on, and no new consumer begins beyond a loss (T5).
     #[error("stopping at lost records that had no numbers")]
     UnnumberedLosses,
@@ -292,6 +300,8 @@ impl Feature {
             | Self::KnownCommitters
             | Self::BatchAliases
             | Self::Departures
+            | Self::PassedTrims
+            | Self::TimesOfTrims
             | Self::UnnumberedLosses
             | Self::ChunkSizeRequests
             | Self::KafkaRosters

@@ -41,7 +41,9 @@ pub fn raise(error: Error) -> PyErr {
         Error::ConsumerGap { .. } => class::Lost::new_err(message),
         Error::Exists(_) => class::Exists::new_err(message),
         Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),
-        Error::Trimmed { .. } | Error::NumberTrimmed { .. } => class::Trimmed::new_err(message),
+        Error::Trimmed { .. } | Error::NumberTrimmed { .. } | Error::WindowTrimmed => {
+            class::Trimmed::new_err(message)
+        }
         Error::Missed { .. } => class::Missed::new_err(message),
         Error::Lost { .. } | Error::Leapt { .. } => class::Lost::new_err(message),
         _ => match error.kind() {

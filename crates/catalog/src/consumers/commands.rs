@@ -1,5 +1,6 @@
 //! The commands that change consumers.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use protocol::level::{Added, Feature};
@@ -7,12 +8,12 @@ use protocol::messages::consumers::{
     BATCH_RECORDS_MAX, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerEpoch,
     ConsumerHandle, ConsumerId, ConsumerName, ConsumerState, KnownTrim, Superseded,
 };
-use protocol::{Access, FileId, Nonce, RecordNumber, Refusal, Rights, TokenId};
+use protocol::{Access, FileId, Nonce, Offset, RecordNumber, Refusal, Rights, TokenId};
 use serde::{Deserialize, Serialize};
 
 use super::table::{Consumer, Key, Runners, quota_units};
 use super::{ConsumerPlace, RangeClaim};
-use crate::{Answer, Catalog};
+use crate::{Answer, Catalog, Row};
 
 /// The most unfinished ranges that one pool may have.
 const CLAIMS_MAX: usize = 10_000;
@@ -172,6 +173,27 @@ impl Catalog {
         let epoch = self.new_consumer_epoch();
         for key in Vec::from_iter(past_end.map(|(key, _)| key)) {
             self.update_consumer(key, |it| it.place.lower(epoch, end)).expect("it was just found");
+        }
+    }
+
+    /// The consumers that are still among the numbers which a trim had thinned before they began, and have committed all
+    /// of the file's first chunk.
+    pub(crate) fn consumers_past_first_chunk(&self, file: FileId, row: &Row) -> Vec<Key> {
+        let (numbers, start) = (self.file_numbers(file), self.file(file).map(|it| it.start));
+        if !self.has(Feature::PassedTrims) || numbers.trimmed_below <= numbers.first {
+            return Vec::new();
+        }
+        let end = LazyCell::new(|| self.number_after_chunk(file, row));
+        let has_passed = |consumer: &Consumer| {
+            let (place, trim) = (consumer.place.lowest_unfinished(), consumer.known_trim);
+            Some(trim.start) == start && place < trim.below && end.is_some_and(|end| end <= place)
+        };
+        self.consumers.of_file(file).filter(|(_, it)| has_passed(it)).map(|(key, _)| key).collect()
+    }
+
+    pub(crate) fn excuse_trim(&mut self, consumers: Vec<Key>, start: Offset) {
+        for key in consumers {
+            self.update_consumer(key, |it| it.known_trim.start = start).expect("it was just found");
         }
     }
 

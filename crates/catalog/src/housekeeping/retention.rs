@@ -196,9 +196,12 @@ impl Catalog {
             let (until, records_end) =
                 if let Some(row) = self.oldest_droppable_chunk(file, keep, limit, self.uptime()) {
                     self.note_gap_before(file, row.index);
+                    self.note_trimmed_time(file, row.index, row.finished());
                     if self.is_lost(file, &row) {
                         self.note_loss(file);
                     }
+                    let unaffected = self.consumers_past_first_chunk(file, &row);
+                    self.excuse_trim(unaffected, self.chunk_size().start_of(row.index + 1));
                     self.tally_trimmed_chunk(file, &row);
                     self.pins.count_trimmed_bytes(file, row.digest().length);
                     match self.pins.cover(file, row.index) {
@@ -209,12 +212,14 @@ impl Catalog {
                 } else if let Some(grant) = self.droppable_skipped_lease(file, keep, trimmer, self.uptime()) {
                     let Lease { id, first, limit, .. } = grant.lease;
                     self.note_gap_before(file, first);
+                    self.note_trimmed_time(file, first, self.uptime());
                     self.note_loss(file);
                     self.tally_trimmed_lease(id, limit);
                     self.drop_skipped_lease(id);
                     (limit, self.chunk_size().start_of(limit))
                 } else if let Some((lease, until)) = self.droppable_start_of_lease(file, keep) {
                     self.note_gap_before(file, lease.unrecorded);
+                    self.note_trimmed_time(file, lease.unrecorded, self.uptime());
                     self.note_loss(file);
                     self.tally_trimmed_start(lease.id, until);
                     self.drop_start_of_lease(lease.id, until);

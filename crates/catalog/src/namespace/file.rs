@@ -51,6 +51,10 @@ pub struct File {
     pub has_had_numbered_batches: Since<1, bool>,
     /// The offsets that second seals have taken back, whose records a reader may have been given (S13).
     pub cuts: Since<2, Vec<Range<Offset>>>,
+    /// When the newest of its trimmed chunks was recorded.
+    pub newest_trimmed: Since<2, Option<Uptime>>,
+    /// The same for those of concurrent leases, which can be newer than chunks that are left.
+    pub newest_trimmed_wide: Since<2, Option<Uptime>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

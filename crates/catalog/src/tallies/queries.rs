@@ -82,6 +82,14 @@ impl Catalog {
         RecordNumber(from.max(tally.next()).0.saturating_add(count))
     }
 
+    /// A number above those of all the chunk's records, unless some have none yet.
+    pub(crate) fn number_after_chunk(&self, file: FileId, row: &crate::Row) -> Option<RecordNumber> {
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        let end = ChunkOrdinal { chunk: row.index, ordinal: row.digest().records };
+        let last = ChunkOrdinal { ordinal: end.ordinal.checked_sub(1)?, ..end };
+        Some(tally.lowest_among(&[last..end], &view) + 1).filter(|after| *after <= tally.next())
+    }
+
     /// The first stored record from a number on, and then where each lease's unnumbered records would begin.
     pub fn records_from(&self, file: FileId, from: RecordNumber) -> impl Iterator<Item = ChunkOrdinal> {
         let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });

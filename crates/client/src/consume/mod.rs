@@ -282,14 +282,14 @@ impl Consumer {
     }
 
     /// Among the numbers that were partly trimmed before the consumer began, its reader passes over whatever is gone. So there
-    /// it has to see that nothing more has been trimmed (T6). The check for a fence only saves wasted work.
+    /// it has to see that no trim has since taken an uncommitted record (T6). The check for a fence only saves wasted work.
     async fn check_state(&mut self) -> Result<(), Error> {
         let known_trim = self.state.known_trim;
         let may_have_skipped = self.from < known_trim.below && !self.options.allow_gaps;
         if may_have_skipped || self.fence_checked.elapsed() >= FENCE_CHECK_INTERVAL {
             let state =
                 self.named.state().await?.filter(|it| it.handle == self.state.handle).ok_or(Error::Fenced)?;
-            if may_have_skipped && known_trim.start < state.file_start {
+            if may_have_skipped && state.known_trim.start < state.file_start {
                 self.release_claim().await;
                 return Err(self.named.overtaken());
             }

@@ -73,7 +73,8 @@ impl SourceFile {
 impl Client {
     /// Drops a file's oldest chunks for good, and returns where it now starts. Only whole chunks go, and none with a
     /// record that a reader starting at `before` would return. A trim to a cursor also keeps what that reader may have
-    /// to look back to, which is about [`Config::resend_window`](crate::Config::resend_window) of appends.
+    /// to look back to, which is about [`Config::resend_window`](crate::Config::resend_window) of appends. A trim to
+    /// a time keeps any chunk that was still open a few seconds before then.
     ///
     /// # Errors
     ///
@@ -96,6 +97,9 @@ impl Client {
         let mut offset = source.resolve_stop(before, path).await?.lowest();
         if let Stop::Cursor(cursor) = before {
             offset = offset.min(source.catch_up_start(cursor, amended).await?);
+        }
+        if let Stop::Time(time) = before {
+            offset = offset.min(source.trim_limit_for_window(*time).await?);
         }
         let window = self.config().resend_window;
         if matches!(before, Stop::Cursor(_)) && !window.is_zero() {

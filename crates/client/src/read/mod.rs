@@ -50,6 +50,7 @@ mod tests;
 mod time;
 mod unpack;
 mod visibility;
+mod window;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -30,7 +30,7 @@ impl Client {
     /// Like [`reader`](Self::reader), for a file that has been looked up. `path` only names it in errors.
     #[doc(hidden)]
     pub async fn reader_of(&self, opened: Opened, path: &str, options: ReadOptions) -> Result<Reader, Error> {
-        super::time::check_window(&options.from, options.to.as_ref())?;
+        super::window::check_window(&options.from, options.to.as_ref())?;
         if options.is_numbered() {
             let source = SourceFile {
                 allows_repeats: options.allow_repeats,
@@ -73,6 +73,11 @@ impl Client {
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
             Start::Time(at) => {
                 let position = source.position_at_time(at, super::time::Bound::Start).await?;
+                if !options.allow_repeats
+                    && source.is_window_trimmed(&options.from, options.to.as_ref()).await?
+                {
+                    return Err(Error::WindowTrimmed);
+                }
                 let origin = Origin { scanned_from: position.head.offset, delivered_from: Offset(0) };
                 Cursor { origin: options.is_window().then_some(origin), ..cursor_at(position) }
             }

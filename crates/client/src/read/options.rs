@@ -26,7 +26,8 @@ pub enum Start {
     /// [`Reader::cursor`](crate::Reader::cursor).
     Cursor(Cursor),
     /// The records that the cluster took at or after this time, as far as they haven't been trimmed. A read that
-    /// [stops](Stop::Time) at the same time gives all the others (T10).
+    /// [stops](Stop::Time) at the same time gives all the others (T10). If this read stops at a time too, a trim that may
+    /// have taken some of its records gives [`Error::WindowTrimmed`](crate::Error::WindowTrimmed).
     ///
     /// Opening the reader waits until the time is 2 s in the past. A time more than a minute ahead is refused.
     Time(std::time::SystemTime),
@@ -89,7 +90,8 @@ pub struct ReadOptions {
     /// the reader has returned itself or that is out of order, and no longer once it has passed a frame that was given up on.
     ///
     /// It also goes on without the records of [`Error::Lost`](crate::Error::Lost), and goes back for those of
-    /// [`Error::Missed`](crate::Error::Missed). No start implies either. It passes [`Error::Leapt`](crate::Error::Leapt) too.
+    /// [`Error::Missed`](crate::Error::Missed). No start implies either. It passes [`Error::Leapt`](crate::Error::Leapt)
+    /// and [`Error::WindowTrimmed`](crate::Error::WindowTrimmed) too.
     pub allow_repeats: bool,
     /// Read in the order of the records' [numbers](crate::Record::number), which all readers share however wide the file is.
     /// A follower of a wide file then lags by about a second. Offsets can't bound such a read.

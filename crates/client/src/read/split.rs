@@ -16,8 +16,8 @@ use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::plan::{Extent, Finality, ReadPlan};
 use super::position::{LeasePosition, Place, Position};
-use super::time::check_window;
 use super::visibility::ReadMode;
+use super::window::check_window;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
 use crate::found_file::FILES_AT_ONCE;
 use crate::{Client, Error, FoundFile};
@@ -66,6 +66,12 @@ pub struct Split {
     /// A frame is known to start at `from`, so the rest of its chunk needn't be read.
     #[serde(default)]
     starts_with_frame: bool,
+    /// It is part of a window of time, so an earlier window may have delivered all that is before `origin`.
+    #[serde(default)]
+    follows_window: bool,
+    /// Its window may lack records that were trimmed, and this split fails for that.
+    #[serde(default)]
+    reports_trim: bool,
 }
 
 impl Split {
@@ -106,19 +112,38 @@ impl Client {
         until: Option<SystemTime>,
         target_bytes: u64,
     ) -> Result<Vec<Split>, Error> {
-        check_window(&since.map_or(Start::Beginning, Start::Time), until.map(Stop::Time).as_ref())?;
+        let bounds = &ReadOptions {
+            from: since.map_or(Start::Beginning, Start::Time),
+            to: until.map(Stop::Time),
+            ..ReadOptions::default()
+        };
+        check_window(&bounds.from, bounds.to.as_ref())?;
         let split = |opened: Opened, _| async move {
             let source = self.source(opened.clone(), self.config().timeout);
             let window = source.offsets_between(since, until).await?;
-            let Some(first) = window.ranges().first() else { return Ok(Vec::new()) };
-            let splits = self.splits_of(opened, first.start..window.end(), target_bytes).await?;
-            if let (Some(last), [_, _, ..]) = (splits.last(), window.ranges()) {
-                // Each of the window's ranges begins a split, and none may begin above a provisional seal (W8).
-                source.await_finalized(first.start..last.to).await?;
+            let mut splits = self.splits_within(&opened, &window, target_bytes).await?;
+            splits.iter_mut().for_each(|split| split.follows_window = bounds.is_window());
+            if source.is_window_trimmed(&bounds.from, bounds.to.as_ref()).await? {
+                report_trim(&mut splits, Splitter::new(opened, 0).bare_split(Range::default()));
             }
-            Ok(splits.iter().flat_map(|split| split.parts_within(&window)).collect())
+            Ok(splits)
         };
         self.split_each(self.find_files(path).await?, split).await
+    }
+
+    async fn splits_within(
+        &self,
+        opened: &Opened,
+        window: &OffsetSet,
+        target_bytes: u64,
+    ) -> Result<Vec<Split>, Error> {
+        let Some(first) = window.ranges().first() else { return Ok(Vec::new()) };
+        let splits = self.splits_of(opened.clone(), first.start..window.end(), target_bytes).await?;
+        if let (Some(last), [_, _, ..]) = (splits.last(), window.ranges()) {
+            // Each of the window's ranges begins a split, and none may begin above a provisional seal (W8).
+            self.source(opened.clone(), self.config().timeout).await_finalized(first.start..last.to).await?;
+        }
+        Ok(splits.iter().flat_map(|split| split.parts_within(window)).collect())
     }
 
     /// Divides a read [in the order of numbers](ReadOptions::number_order) into ranges of numbers, of about `target_bytes` each.
@@ -175,10 +200,13 @@ impl Client {
             };
             let parts = source.numbered_parts(&path, options.clone(), within, target_bytes).await?;
             let bare = Splitter::new(opened, 0).bare_split(Range::default());
-            Ok(parts
-                .into_iter()
-                .map(|(part, bytes)| Split { numbered: Some(part), bytes, ..bare.clone() })
-                .collect())
+            let trim_above = parts.first().and_then(|(part, _)| part.known_trim);
+            let split = |(part, bytes)| Split { numbered: Some(part), bytes, ..bare.clone() };
+            let mut splits = Vec::from_iter(parts.into_iter().map(split));
+            if source.is_numbered_window_trimmed(options, trim_above).await? {
+                report_trim(&mut splits, split(Default::default()));
+            }
+            Ok(splits)
         };
         self.split_each(files, split).await
     }
@@ -248,6 +276,9 @@ impl Client {
 
     /// Opens a reader for the records of one split. It leaves out duplicates of records that earlier splits deliver.
     pub async fn read_split(&self, split: &Split) -> Result<Reader, Error> {
+        if split.reports_trim && !split.allow_repeats {
+            return Err(Error::WindowTrimmed);
+        }
         let options = ReadOptions {
             from: Start::Seek(split.from),
             allow_repeats: split.allow_repeats,
@@ -272,8 +303,9 @@ impl Client {
         } else {
             source.place_at(split.from)
         });
+        let delivered_from = if split.follows_window { Offset(0) } else { split.origin };
         let mut cursor = Cursor {
-            origin: Some(Origin::at(split.origin)),
+            origin: Some(Origin { scanned_from: split.origin, delivered_from }),
             amended: split.amended,
             ..source.cursor_at(from)
         };
@@ -286,6 +318,12 @@ impl Client {
         let query = Query { delivered_mode: ReadMode::OtherSplits, ..Query::new(options, to, Some(as_of)) };
         Ok(Reader::new(source, cursor, query))
     }
+}
+
+/// Has a split fail, and not the call that makes them, since a job allows repeats only on its splits.
+fn report_trim(splits: &mut Vec<Split>, empty: Split) {
+    splits.extend(splits.is_empty().then_some(empty));
+    splits[0].reports_trim = true;
 }
 
 /// Groups a file's extents into splits, in offset order.
@@ -331,6 +369,8 @@ impl Splitter {
             path: String::new(),
             numbered: None,
             starts_with_frame: false,
+            follows_window: false,
+            reports_trim: false,
         }
     }
 

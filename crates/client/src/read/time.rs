@@ -22,7 +22,7 @@ use super::plan::{Extent, Finality, ReadPlan};
 use super::position::{LeasePosition, Place, Position};
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
-use crate::{Client, Error, Opened, Start, Stop};
+use crate::{Client, Error, Opened};
 
 /// A time that is further ahead is more likely a mistake than something to wait for.
 const FUTURE_MAX: Duration = Duration::from_secs(60);
@@ -75,24 +75,6 @@ impl Client {
     #[doc(hidden)]
     pub async fn number_at_time_of(&self, opened: Opened, time: SystemTime) -> Result<RecordNumber, Error> {
         self.source(opened, self.config().timeout).number_at_time(time).await
-    }
-}
-
-impl crate::ReadOptions {
-    /// A read between two times may follow another, which delivered all that is before it.
-    pub(super) fn is_window(&self) -> bool {
-        matches!((&self.from, &self.to), (Start::Time(_), Some(Stop::Time(_))))
-    }
-}
-
-/// Refuses a window that ends before it starts.
-pub fn check_window(from: &Start, to: Option<&Stop>) -> Result<(), Error> {
-    match (from, to) {
-        (Start::Time(since), Some(Stop::Time(until))) if until < since => Err(Error::Invalid(
-            "the window ends before it starts; `since` must be the earlier time, and `until` the later"
-                .to_owned(),
-        )),
-        _ => Ok(()),
     }
 }
 
@@ -369,7 +351,7 @@ impl Walk<'_> {
 }
 
 /// The first lease of which a layout has anything, and that lease's first chunk there.
-fn first_lease(layout: &Layout) -> Option<(Version, ChunkIndex)> {
+pub fn first_lease(layout: &Layout) -> Option<(Version, ChunkIndex)> {
     match (layout.chunks.first(), &layout.tail) {
         (Some(chunk), _) => Some((chunk.handle.lease.version, chunk.handle.index)),
         (None, LayoutTail::Open(lease)) => Some((lease.id.version, lease.unrecorded)),

@@ -36,6 +36,17 @@ pub struct TimeCandidates {
     pub chunks: Vec<Range<ChunkIndex>>,
     /// The file's lowest chunk that a second seal could still shorten (S13).
     pub first_provisional: Option<ChunkIndex>,
+    /// Set if a chunk has been trimmed whose row isn't from before the time.
+    pub later_trim: crate::level::Hint<2, Option<LaterTrim>>,
+}
+
+/// What is known of the trimmed records that may be from some time or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterTrim {
+    /// None is older than its file.
+    pub file_created: TimeOfDay,
+    /// Some were in concurrent leases, and so may be newer than the file's first record that is left.
+    pub was_wide: bool,
 }
 
 /// Asks a holder for a frame of a replica that is at exactly `version` (S14).

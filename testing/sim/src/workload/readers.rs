@@ -140,11 +140,13 @@ impl<'a> FileReader<'a> {
     pub fn check_error(&self, error: &Error) {
         tracing::debug!(file = %self.file.id, %error, "a reader gives up");
         let released_below = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below;
+        let start = self.cluster.wire_state.borrow_mut().file(self.file.id).shown_start();
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
-            Error::MayRepeat { .. } => {
-                released_below > Offset(0)
-                    || !self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.is_empty()
+            Error::MayRepeat { offset } => {
+                let mut wire_state = self.cluster.wire_state.borrow_mut();
+                let file = wire_state.file(self.file.id);
+                file.look_back_bound(*offset) < start || !file.given_up.is_empty()
             }
             // A second seal can also cut a copy from before the start of a reader that had the next record.
             Error::OutOfOrder { .. } => {
@@ -159,13 +161,13 @@ impl<'a> FileReader<'a> {
                 wire_state.file(self.file.id).amendments.values().any(|(it, _)| {
                     it.offsets == (*from..*to)
                         && matches!(it.kind, AmendmentKind::Reopened { was_committed, .. }
-                            if was_committed || self.is_in_offset_order.get() || *from < released_below)
+                            if was_committed || self.is_in_offset_order.get() || *from < start)
                 })
             }
             Error::Lost { from, .. } => {
                 self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.contains(from)
             }
-            Error::NumberTrimmed { .. } => released_below > Offset(0),
+            Error::WindowTrimmed | Error::NumberTrimmed { .. } => released_below > Offset(0),
             Error::Leapt { cause, .. } => match cause {
                 LeapCause::GivenUp => {
                     !self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.is_empty()

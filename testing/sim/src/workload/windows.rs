@@ -52,16 +52,17 @@ impl FileReader<'_> {
             let mut reader = match self.open(options).await {
                 // The time may be in the future of this leader.
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
-                opened => opened?,
+                Err(error) => return self.end_with(error),
+                Ok(reader) => reader,
             };
             loop {
                 let has_record = reader.peek().await.map(|record| record.is_some());
-                let is_excused = should_stop() || self.may_repeat_between_windows();
+                let is_excused = should_stop() || self.may_repeat_between_windows(until.is_none());
                 match has_record {
                     Ok(_) | Err(Error::MayRepeat { .. }) if is_excused => return Ok(()),
                     Ok(true) => _ = self.advance(read, &mut reader).await?,
                     Ok(false) => break,
-                    Err(error) => return Err(error),
+                    Err(error) => return self.end_with(error),
                 }
             }
             match until {
@@ -75,10 +76,23 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// A window delivers a resent record, or stops at it, if its first copy is gone, or was put back.
-    fn may_repeat_between_windows(&self) -> bool {
+    /// A trim may stop a window even in a file at rest, though only with an error that is true.
+    fn end_with(&self, error: Error) -> Result<(), Error> {
+        let is_released = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below > Offset(0);
+        if !is_released || error.is_transient() {
+            return Err(error);
+        }
+        self.check_error(&error);
+        Ok(())
+    }
+
+    /// A window delivers a resent record, or stops at it, if its first copy was lost or put back. Only a read with no stop
+    /// delivers one whose first copy was trimmed.
+    fn may_repeat_between_windows(&self, has_no_stop: bool) -> bool {
         let mut wire_state = self.cluster.wire_state.borrow_mut();
         let file = wire_state.file(self.file.id);
-        file.released_below > Offset(0) || !file.given_up.is_empty() || file.reopened().next().is_some()
+        (has_no_stop && file.released_below > Offset(0))
+            || !file.given_up.is_empty()
+            || file.reopened().next().is_some()
     }
 }

@@ -208,16 +208,27 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
 
 #[test]
 fn a_consumer_is_told_of_a_second_trim_among_the_numbers_that_the_first_had_thinned() {
-    Story::on(Settings::plain(1 << 20)).after(3 * SECOND).as_operator().tell(async |cluster, client| {
+    trim_a_wide_file_twice(false);
+}
+
+#[test]
+fn a_consumer_goes_on_after_a_second_trim_that_takes_only_what_it_has_committed() {
+    trim_a_wide_file_twice(true);
+}
+
+fn trim_a_wide_file_twice(commits_first: bool) {
+    Story::on(Settings::plain(1 << 20)).after(3 * SECOND).as_operator().tell(async move |cluster, client| {
         let path = "/wide";
         let file = QueueFile { path: path.to_owned(), id: client.open(path, true).await.unwrap().file };
         client.set_width_limits(path, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
         let mut writers_by_chunk = BTreeMap::new();
+        let mut records_by_chunk = BTreeMap::new();
         while writers_by_chunk.len() < 3 {
             assert!(cluster.world.now() < 60 * SECOND, "the file never became three leases wide");
             let appender = cluster.client().appender(path).await.unwrap();
             let offset = appender.append("early").await.unwrap().await.unwrap();
             writers_by_chunk.insert(offset.0 >> 20, appender);
+            *records_by_chunk.entry(offset.0 >> 20).or_insert(0) += 1;
         }
         // Reading numbers all of those, so the next record, in the lowest chunk, gets the last number.
         count_to_the_end(open(&client, path, false).await).await.unwrap();
@@ -236,11 +247,20 @@ fn a_consumer_is_told_of_a_second_trim_among_the_numbers_that_the_first_had_thin
         };
 
         let first = trim_through(0).await;
-        let consumer = open(&client, path, false).await;
+        let options = ConsumeOptions { batch_records: 1, ..ConsumeOptions::default() };
+        let mut consumer = client.consumer("c", path, options).await.unwrap();
+        let mut left = first.records;
+        while commits_first && records_by_chunk.values().nth(1) > Some(&0) {
+            let batch = next(&mut consumer).await;
+            batch.commit().await.unwrap();
+            *records_by_chunk.get_mut(&(batch.records[0].offset.0 >> 20)).unwrap() -= 1;
+            left -= 1;
+        }
         let second = trim_through(1).await;
         assert!(0 < second.records && second.records < first.records, "{first:?}, {second:?}");
         assert_eq!(second.numbers.unwrap().trimmed_below, first.numbers.unwrap().trimmed_below);
-        assert_eq!(count_to_the_end(consumer).await, Err(Error::Overtaken { name: "c".into() }));
+        let expected = if commits_first { Ok(left) } else { Err(Error::Overtaken { name: "c".into() }) };
+        assert_eq!(count_to_the_end(consumer).await, expected);
     });
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use client::{AppendOptions, Bucket, Client, Error, ReadOptions, Reader, Start, Stop, WidthLimits};
+use client::{AppendOptions, Bucket, Client, Error, ReadOptions, Reader, Split, Start, Stop, WidthLimits};
 use protocol::level::Level;
 use protocol::{Sequence, WriterId};
 use runtime::{sleep, wall_time};
@@ -291,6 +291,8 @@ fn a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_the_window_bef
         assert_eq!(read_window(&client, began, middle).await, "ab");
         assert_eq!(read_window(&client, middle, wall_time()).await, "");
         trim_the_first_chunk(&client).await;
+        let read = read_every_way(&client, middle, wall_time(), false).await;
+        assert!(matches!(read, Err(Error::MayRepeat { .. })), "{read:?}");
         for number_order in [false, true] {
             let options = ReadOptions { number_order, ..window(middle, wall_time()) };
             let read = read_with(&client, options.clone()).await;
@@ -305,13 +307,104 @@ async fn trim_the_first_chunk(client: &Client) {
     client.change(&client.prepare_trim(PATH, &until).await.unwrap()).await.unwrap();
 }
 
+async fn read_splits(client: &Client, splits: Vec<Split>, allow_repeats: bool) -> Result<String, Error> {
+    let mut letters = String::new();
+    for mut split in splits {
+        split.allow_repeats = allow_repeats;
+        letters += &letters_of(client.read_split(&split).await).await?;
+    }
+    Ok(letters)
+}
+
+async fn letters_of(reader: Result<Reader, Error>) -> Result<String, Error> {
+    let (letters, error) = drain(&mut reader?).await;
+    error.map_or(Ok(letters), Err)
+}
+
+/// Reads a window by offset and by number, whole and in splits, and gives the outcome that they all have.
+async fn read_every_way(
+    client: &Client,
+    since: SystemTime,
+    until: SystemTime,
+    allow_repeats: bool,
+) -> Result<String, Error> {
+    let options = ReadOptions { allow_repeats, ..window(since, until) };
+    let by_offset = letters_of(client.reader(PATH, options.clone()).await).await;
+    let by_number = client.reader(PATH, ReadOptions { number_order: true, ..options.clone() }).await;
+    assert_eq!(letters_of(by_number).await, by_offset, "by number");
+    let splits = client.splits_between(PATH, Some(since), Some(until), 1).await.unwrap();
+    assert_eq!(read_splits(client, splits, allow_repeats).await, by_offset, "by splits");
+    let splits = client.splits_by_number(PATH, options.from, options.to, 1).await.unwrap();
+    assert_eq!(read_splits(client, splits, allow_repeats).await, by_offset, "by splits of numbers");
+    by_offset
+}
+
 #[test]
-#[should_panic(expected = "left out in silence")] // Known bug W323
 fn a_window_is_told_of_its_trimmed_records() {
     usual().tell(async |cluster, client| {
-        let times = append_across_steps(cluster, &client, &[(0, "abcdef")]).await;
+        let times = append_across_steps(cluster, &client, &[(0, "ab"), (0, "cdef"), (0, "gh")]).await;
         trim_the_first_chunk(&client).await;
-        let (_, error) = read_with(&client, window(times[0], times[1])).await;
-        assert!(error.is_some(), "trimmed records were left out in silence");
+        for (pair, left) in times.windows(2).zip(["", "ef"]) {
+            assert_eq!(read_every_way(&client, pair[0], pair[1], false).await, Err(Error::WindowTrimmed));
+            assert_eq!(read_every_way(&client, pair[0], pair[1], true).await.unwrap(), left);
+        }
+        assert_eq!(read_every_way(&client, times[2], times[3], false).await.unwrap(), "gh");
+        let long_ago = times[0] - 3600 * SECOND;
+        assert_eq!(read_every_way(&client, long_ago - SECOND, long_ago, false).await.unwrap(), "");
+        let recent = ReadOptions { to: None, ..window(times[0], times[3]) };
+        assert_eq!(read_with(&client, recent).await, ("efgh".to_owned(), None));
+    });
+}
+
+#[test]
+fn a_job_that_trims_each_window_after_reading_it_is_never_stopped() {
+    for trims_to_a_time in [false, true] {
+        usual().tell(async move |cluster, client| {
+            let mut since = wall_time();
+            for letter in "abcdefghijkl".split_inclusive(|_| true) {
+                append(cluster, &client, letter).await;
+                let until = quiet_moment().await;
+                append(cluster, &client, if trims_to_a_time { "-" } else { "" }).await;
+                assert!(read_every_way(&client, since, until, false).await.unwrap().ends_with(letter));
+                let all = Stop::Seek(protocol::Offset(u64::MAX));
+                client.trim(PATH, &if trims_to_a_time { Stop::Time(until) } else { all }).await.unwrap();
+                append(cluster, &client, if trims_to_a_time { "-" } else { "" }).await;
+                since = until;
+            }
+            assert!(client.stat(PATH).await.unwrap().file.unwrap().chunks <= 3);
+        });
+    }
+}
+
+#[test]
+fn a_window_of_a_wide_file_is_told_of_a_trim_though_older_records_are_left() {
+    usual().tell(async |_, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        let (mut times, mut highest) = (Vec::new(), protocol::Offset(0));
+        for letter in ["a", "b"] {
+            for bucket in Bucket::all().take(6) {
+                let options = AppendOptions { bucket: Some(bucket), ..Default::default() };
+                let appender = client.appender_with(PATH, options).await.unwrap();
+                highest = highest.max(appender.append(letter).await.unwrap().await.unwrap());
+            }
+            times.push(quiet_moment().await);
+        }
+        sleep(700 * SECOND).await;
+        client.trim(PATH, &Stop::Seek(highest)).await.unwrap();
+        assert_eq!(read(&client).await, ("aaabbb".to_owned(), None));
+        assert_eq!(read_every_way(&client, times[0], times[1], false).await, Err(Error::WindowTrimmed));
+    });
+}
+
+#[test]
+fn a_window_has_its_own_records_again_once_every_machines_clock_has_been_put_right() {
+    usual().tell(async |cluster, client| {
+        let times = append_across_steps(cluster, &client, &[(0, "abcde"), (0, "f")]).await;
+        for (step, letters) in [(-3600, "ghijk"), (3600, "l")] {
+            cluster.servers.iter().for_each(|node| node.machine.step_wall_time(step));
+            append_across_steps(cluster, &client, &[(step, letters)]).await;
+        }
+        assert_eq!(read_every_way(&client, times[0], times[1], false).await.unwrap(), "abcde");
+        assert_eq!(read_every_way(&client, times[1], wall_time(), false).await.unwrap(), "fghijkl");
     });
 }

@@ -79,8 +79,22 @@ impl ReadOptions {
 
 impl SourceFile {
     pub async fn numbered_reader(self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
+        let asked = options.clone();
         let cursor = self.resolve_numbers(path, &mut options).await?;
+        if !options.allow_repeats && self.is_numbered_window_trimmed(&asked, cursor.known_trim).await? {
+            return Err(Error::WindowTrimmed);
+        }
         Ok(Reader::new(self, cursor, Query::new(options, None, None)))
+    }
+
+    /// A wide file's window by number also has older records, which a trim above its first number may have taken.
+    pub async fn is_numbered_window_trimmed(
+        &self,
+        options: &ReadOptions,
+        trim_above: Option<KnownTrim>,
+    ) -> Result<bool, Error> {
+        Ok((options.is_window() && options.is_numbered() && trim_above.is_some())
+            || self.is_window_trimmed(&options.from, options.to.as_ref()).await?)
     }
 
     /// Turns the read's stop into a number, and returns the cursor at its start.

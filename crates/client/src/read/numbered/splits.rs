@@ -11,11 +11,11 @@ use crate::read::source_file::SourceFile;
 use crate::{Error, ReadOptions, Start, Stop};
 
 /// What a split by numbers reads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NumberedPart {
     pub numbers: Range<RecordNumber>,
-    known_trim: Option<KnownTrim>,
-    /// The job delivers nothing below this offset.
+    pub known_trim: Option<KnownTrim>,
+    /// Neither the job nor the window before it delivers anything below this offset.
     delivered_from: Offset,
     /// Of those numbers, it has only the records at these offsets.
     #[serde(default)]
@@ -31,6 +31,7 @@ impl SourceFile {
         within: Option<OffsetSet>,
         target_bytes: u64,
     ) -> Result<Vec<(NumberedPart, u64)>, Error> {
+        let mut delivered_from = if options.is_window() { Offset(0) } else { Offset(u64::MAX) };
         let start = self.resolve_numbers(path, &mut options).await?;
         let first = start.number.expect("the read is numbered");
         let stop = options.to_number();
@@ -40,7 +41,7 @@ impl SourceFile {
             end = end.min(self.end_number().await?);
         }
         let record_bytes = self.average_record_bytes(path).await?;
-        let (mut starts, mut next, mut delivered_from) = (vec![(first, 0)], first, Offset(u64::MAX));
+        let (mut starts, mut next) = (vec![(first, 0)], first);
         let mut wanted_end = first;
         while next < end {
             let page = self.list_runs(next..end).await?;

@@ -1,0 +1,58 @@
+//! What a read between two times is owed: all of its records, or an error (T10).
+
+use std::time::SystemTime;
+
+use protocol::level::{Added, Feature};
+use protocol::messages::places::{FindTime, SETTLING_DELAY};
+use protocol::{ChunkIndex, Offset, TimeOfDay};
+
+use super::source_file::SourceFile;
+use super::time::{Bound, first_lease};
+use crate::{Error, ReadOptions, Start, Stop};
+
+impl ReadOptions {
+    /// A read between two times may follow another, which delivered all that is before it.
+    pub(super) fn is_window(&self) -> bool {
+        matches!((&self.from, &self.to), (Start::Time(_), Some(Stop::Time(_))))
+    }
+}
+
+/// Refuses a window that ends before it starts.
+pub fn check_window(from: &Start, to: Option<&Stop>) -> Result<(), Error> {
+    match (from, to) {
+        (Start::Time(since), Some(Stop::Time(until))) if until < since => Err(Error::Invalid(
+            "the window ends before it starts; `since` must be the earlier time, and `until` the later"
+                .to_owned(),
+        )),
+        _ => Ok(()),
+    }
+}
+
+impl SourceFile {
+    /// Whether these bounds are a window, and a trim may have taken some of its records. Ask once its start has been
+    /// resolved, since a reader notices any later trim for itself.
+    pub async fn is_window_trimmed(&self, from: &Start, to: Option<&Stop>) -> Result<bool, Error> {
+        let (&Start::Time(since), Some(&Stop::Time(until))) = (from, to) else { return Ok(false) };
+        let candidates = self.call(&FindTime { added: Added, file: self.file, time: since.into() }).await?;
+        let Some(trim) = *candidates.later_trim else { return Ok(false) };
+        if since == until || TimeOfDay::from(until) + SETTLING_DELAY < trim.file_created {
+            return Ok(false);
+        }
+        Ok(trim.was_wide || !self.has_frame_before(since).await?)
+    }
+
+    /// A chunk can be recorded long after its last append, so a frame that is left can say more than a trimmed chunk's time.
+    async fn has_frame_before(&self, time: SystemTime) -> Result<bool, Error> {
+        let start = self.position_at_time(time, Bound::Start).await?.lowest();
+        let first = first_lease(&self.locate(ChunkIndex(0), 1).await?);
+        Ok(first.is_some_and(|(_, chunk)| self.chunk_size.start_of(chunk) < start))
+    }
+
+    /// How far a trim may go, if the window that starts at `time` is still to know that it is whole.
+    pub async fn trim_limit_for_window(&self, time: SystemTime) -> Result<Offset, Error> {
+        let candidates = self.call(&FindTime { added: Added, file: self.file, time: time.into() }).await?;
+        let first = candidates.chunks.iter().find(|chunks| !chunks.is_empty());
+        let first = first.filter(|_| self.client.shared.identity.level().has(Feature::TimesOfTrims));
+        Ok(first.map_or(Offset(u64::MAX), |chunks| self.chunk_size.start_of(chunks.start)))
+    }
+}
