@@ -2211,3 +2211,12 @@ The lab [took a seal in progress for missing replicas](the-labs-reports-of-losse
 
 Since W271's fix such a trim waits. `a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_unsealed_lease` now forgets the three servers first, and asserts the same.
 `a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` expects the refusal, restarts the servers, trims, and also demands that the retry is acknowledged. This has had no independent check.
+
+## Three excuses that have since been narrowed
+
+- The seeds excuse `Missed` after a trim only if some layout has shown the range to be trimmed.
+- They excuse `MayRepeat` after a trim only if a layout has shown a start above the resend's bound. A void anywhere in the file still excuses it.
+  The scan by windows now judges every window of a trimmed file but the last, which has no stop. Such a window may fail with `WindowTrimmed`, or with any other error that the checker finds true.
+- `test_a_cursor_moves_on_while_its_output_is_read` demands progress behind a socket and a pipe, and that nothing is skipped.
+
+These have had no independent check.

@@ -191,6 +191,10 @@ pub enum Feature {
     #[error("finding files that have left a directory")]
     Departures,
 
+    /// The entry that finalizes an upgrade numbers no old record, since a loss may be about to be accepted (T7).
+    #[error("numbering after finalizing")]
+    NumberingAfterFinalizing,
+
     /// A consumer is excused a trim that takes only what it has committed (T6).
     #[error("excusing consumers a trim")]
     PassedTrims,
@@ -300,6 +304,7 @@ impl Feature {
             | Self::KnownCommitters
             | Self::BatchAliases
             | Self::Departures
+            | Self::NumberingAfterFinalizing
             | Self::PassedTrims
             | Self::TimesOfTrims
             | Self::UnnumberedLosses

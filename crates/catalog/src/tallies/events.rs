@@ -62,8 +62,9 @@ impl Catalog {
     /// Starts on the files that were written before the cluster could number them (T7).
     pub(crate) fn begin_numbering(&mut self) {
         self.tallies.set_unvisited_from(Some(FileId(0)));
-        // A restored catalog must leap first, since its lost history may have numbered these records otherwise (T5).
-        if !self.is_restored() {
+        // A catalog from a backup or an old image must leap first, since its lost history may have numbered these records
+        // otherwise (T5). Only the leader knows of an old image.
+        if !self.is_restored() && !self.has(Feature::NumberingAfterFinalizing) {
             self.number_backlog();
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::level::Level;
+use protocol::level::{Added, Level};
 use protocol::messages::upgrade::{
     Finalize, GetUpgrade, ListOldClients, NodeRelease, OldClient, Release, Upgrade,
 };
@@ -15,7 +15,7 @@ use protocol::{Addr, Incarnation, Refusal, Role};
 use rpc::{Identity, Pool};
 
 use super::Leader;
-use crate::catalog::{Catalog, Command, Stage};
+use crate::catalog::{Catalog, Command, Numbering, Stage};
 
 /// How many servers are asked for their releases at once.
 const CONCURRENT_CALLS_MAX: usize = 256;
@@ -53,7 +53,11 @@ impl Leader {
         tracing::info!(%level, "the upgrade is finalized");
         self.spawn(self.clone().hand_over_every_lease());
         // The first entry at the new level is what raises the format of each member's directory.
-        self.propose(Command::AdvanceUptime).await.map(drop)
+        self.propose(Command::AdvanceUptime).await?;
+        if self.read(Catalog::has_numbering_backlog) {
+            self.propose(Command::Numbering(Added, Numbering::CatchUp(Vec::new()))).await?;
+        }
+        Ok(())
     }
 
     /// Finalizes again if the history that was lost had done so. The servers' disks can't go back to the catalog's level.

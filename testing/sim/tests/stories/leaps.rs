@@ -15,7 +15,7 @@ use tallyfs_sim::{Cluster, KafkaConnection, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 use crate::numbered_reads::{expect_by_number, numbered, read_numbered};
-use crate::rolled_back_coordinators::{accept_loss, roll_back};
+use crate::rolled_back_coordinators::{accept_loss, has_lost_history, roll_back};
 
 fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Clone + Send + 'static) {
     usual().tell_twins(async move |cluster, client| {
@@ -278,6 +278,37 @@ fn an_accepted_loss_gives_no_number_of_the_lost_history_again() {
         append(cluster, &client, "ABC").await;
         assert_eq!(leaps_at_rest(cluster).await, [LostHistory]);
         assert_eq!(count_numbered(cluster, &client).await, 9);
+    });
+}
+
+#[test]
+#[should_panic(expected = "numbers name other records")] // Known bug W443
+fn a_wide_files_numbers_outlast_a_return_to_images_from_since_the_last_change() {
+    usual().tell(async |cluster, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        let mut appenders = Vec::new();
+        for bucket in Bucket::all().take(6) {
+            let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
+            let appender = client.appender_with(PATH, options).await.unwrap();
+            appender.append("-").await.unwrap().await.unwrap();
+            appenders.push(appender);
+        }
+        sleep(3 * SECOND).await;
+        let mut before = String::new();
+        let lost = async {
+            for (appender, letter) in appenders.iter().zip(*b"abcdef") {
+                appender.append(vec![letter]).await.unwrap().await.unwrap();
+                before = read_numbered(&client, numbered()).await.0;
+            }
+        };
+        roll_back(cluster, false, lost).await;
+        if !has_lost_history(&client).await {
+            assert_eq!(
+                read_numbered(&client, numbered()).await,
+                (before, None),
+                "numbers name other records"
+            );
+        }
     });
 }
 

@@ -164,3 +164,27 @@ fn accepting_a_loss_raises_an_old_catalog_to_the_level_of_its_disks() {
         assert_eq!(read(&client).await, "ab");
     });
 }
+
+#[test]
+fn images_from_before_there_were_numbers_give_no_number_to_a_second_record() {
+    unfinalized().tell(async |cluster, client| {
+        append(cluster, &client, "abcdefghijkl").await;
+        sleep(60 * SECOND).await;
+        let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        cluster.finalize().await.unwrap();
+        sleep(5 * SECOND).await;
+        // Had this history trimmed the file before finalizing, these would name other records.
+        let given = client.numbers(PATH).await.unwrap();
+
+        cluster.restore_coordinators(&images);
+        sleep(15 * SECOND).await;
+        let alarm = client.call(&GetLoss).await.unwrap().unwrap().alarm;
+        client.change(&AcceptLoss { alarm, without_silent: false }).await.unwrap();
+        sleep(15 * SECOND).await;
+        let numbers = client.numbers(PATH).await.unwrap();
+        assert!(
+            given.end <= numbers.start && numbers.start + 12 == numbers.end,
+            "{given:?}, and then {numbers:?}"
+        );
+    });
+}
