@@ -2220,3 +2220,13 @@ Since W271's fix such a trim waits. `a_request_that_its_client_abandoned_is_not_
 - `test_a_cursor_moves_on_while_its_output_is_read` demands progress behind a socket and a pipe, and that nothing is skipped.
 
 These have had no independent check.
+## Tests that were made strict again
+
+| Test | Change |
+|---|---|
+| The mutants `take-shortest-restarted` and `take-silence-for-loss` | Each names its story again. The stories now judge the seal as it is made, and each was seen to fail with its mutant's edit |
+| `appends_go_on_past_a_lease_with_no_live_replica…` | It runs its old fault too: two sound disks wait, and a wiped third ends the wait |
+| `a_drain_a_warning_and_an_alarm…` | It no longer wipes one of the two sound disks. `a_seal_that_waits_for_a_missing_disk…` already had that back on the defaults |
+| `a_leader_that_is_checking_its_history…` | The leader takes 20 s to miss its servers, so the test fails without W333's fix |
+| `three_of_five_elect_a_leader…`, which was marked for H373 | Its cluster has witnesses, as a real one does from level 1. The demand is the same |
+| `an_open_lease_that_took_no_record…`, which was marked for H380, and its neighbour | They restore the backup itself, and not images of the coordinators. The demands are the same |

@@ -23,9 +23,10 @@ python -m pytest testing/interop -k "backup_timer or not_a_regular_file or repla
 
 A backup's header has its log position, and `BeginBackup` carries that of the backup to be replaced. A backup through a symbolic link is refused, and so is one over a backup in an older format.
 
-## What is left
+## After an accepted loss
 
-After `accept-loss`, a backup of the history that was given up can be replaced.
+A reading of this file found that `backup` still replaced a backup of the history that `accept-loss` had given up, since that counts as part of the history. The leader now demands that it has applied the entry itself.
+So a timer's backups fail until that file is moved away. `a_backup_of_history_that_was_given_up_is_not_replaced` fails without this.
 
 ## Review
 

@@ -39,4 +39,4 @@ A file grows beyond its rule for twice as long as its seal waits. An operator's 
 
 Until an upgrade is finalized, an entry that expires a file is applied by the old rule. The leader proposes one only for chunks before the lease, but that entry can still take the lease with them.
 
-Retention doesn't wait for a recorded chunk whose holders are all down. Readers are stopped there too, but holding every such file would let an outage fill the other disks.
+[L460](L460-retention-passed-a-chunk-out-of-reach.md) later made retention wait for a recorded chunk whose holders are all down.

@@ -5,4 +5,4 @@
 - **Cause.** Any node answers for the members, from what it last knew.
 - **Fix.** `member remove` finds the leader first, and `member list` looks for one if its answer shows none.
 - **Cost.** `member list` takes a second longer with no leader.
-- **Test.** `a_removed_coordinator_is_not_believed_about_who_the_members_are`. It passes without the fix too, probably since the removed member can still ask the peers that it was started with. It needs a member at a new address.
+- **Test.** `test_a_removed_coordinator_that_knows_no_running_member_is_not_believed`, which fails without the fix of `member list`. The older `a_removed_coordinator_is_not_believed_about_who_the_members_are` passes either way, since its removed member can still ask the leader.

@@ -15,10 +15,13 @@ impl Catalog {
 
     /// Whether `log_position` is in this history, or in one that was given up (S19).
     pub fn is_in_history(&self, log_position: LogPosition) -> bool {
+        self.has_applied(log_position) || log_position.index < self.head.lost_history.abandoned_through
+    }
+
+    /// Whether this catalog has the effects of the entry at `log_position`.
+    pub fn has_applied(&self, log_position: LogPosition) -> bool {
         let past = self.epochs.get_next(&log_position.index).map(|(_, epoch)| *epoch);
-        let is_ours =
-            log_position.index <= self.head.applied && past.or(self.head.epoch) == Some(log_position.epoch);
-        is_ours || log_position.index < self.head.lost_history.abandoned_through
+        log_position.index <= self.head.applied && past.or(self.head.epoch) == Some(log_position.epoch)
     }
 
     /// Records that the previous leader epoch ended at its last command. Raft's own entries follow that, at indices
@@ -26,6 +29,12 @@ impl Catalog {
     pub(super) fn begin_epoch(&mut self, epoch: LeaderEpoch, last_command: LogIndex) {
         if let Some(last) = self.head.epoch.replace(epoch) {
             self.epochs.insert(last_command, last);
+        }
+        if self.has(Feature::InheritedExpiry) {
+            let undated = self.unsealed_leases().filter(|grant| grant.renewed_before.is_none());
+            for lease in Vec::from_iter(undated.map(|grant| grant.lease.id)) {
+                *self.leases.get_mut(lease).renewed_before = Some(self.uptime());
+            }
         }
     }
 }

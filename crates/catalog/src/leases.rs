@@ -49,9 +49,11 @@ pub struct Grant {
     pub succession: Succession,
     /// The other disks that its chunks were copied to while it couldn't be sealed, longest first.
     pub copies: Vec<LeaseCopy>,
-    /// It reported to a backup that has been restored, so whatever it took after its commit mark is part of the accepted loss
-    /// (S19). Nothing sets this yet, since a backup doesn't record which leases reported (H380).
-    pub was_abandoned_open: protocol::level::Since<2, bool>,
+    /// This catalog is, or was restored from, a backup to which the lease reported. So whatever it took after its commit mark is
+    /// later than the backup (S19).
+    pub has_reported_to_backup: protocol::level::Since<2, bool>,
+    /// When the first leader epoch after its end began. Every renewal had been asked for by then (S3).
+    pub renewed_before: protocol::level::Since<2, Option<crate::Uptime>>,
 }
 
 impl Grant {

@@ -51,6 +51,16 @@ impl Catalog {
         CatalogInfo { index: self.head.applied, as_of: self.now(), files, chunks }
     }
 
+    /// Marks, in the copy of the catalog that a backup saves, the leases whose commit marks were fetched for it.
+    pub fn mark_reported_to_backup(&mut self, leases: impl IntoIterator<Item = LeaseId>) {
+        for lease in leases {
+            if self.has(Feature::ReportsToBackups) && self.lease(lease).is_some() {
+                *self.leases.get_mut(lease).has_reported_to_backup = true;
+            }
+        }
+        self.leases.finish_entry();
+    }
+
     /// Readies the catalog for a new Raft log, whose leader will change nothing until the loss is accepted.
     pub fn mark_restored(&mut self) {
         self.head.lost_history.skipped = self.head.applied.0;

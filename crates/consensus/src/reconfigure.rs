@@ -29,6 +29,8 @@ pub struct MemberLiveness {
     pub gone: MemberIds,
     /// Silent for long enough to be demoted.
     pub absent: MemberIds,
+    /// Restarted members can then go on without an absent one, so none is demoted. A learner couldn't help to elect a leader.
+    pub has_witnesses: bool,
     /// Answering, and up to date.
     pub caught_up: MemberIds,
     /// The Raft id that answers at each address, if that member is blank or in this cluster.
@@ -50,7 +52,7 @@ pub fn next_membership(
     let deserves_vote =
         |id: &RaftId| (voters.contains(id) || liveness.caught_up.contains(id)) && !liveness.gone.contains(id);
     let mut wanted: MemberIds = membership.members.keys().copied().filter(deserves_vote).collect();
-    for absent in &liveness.absent {
+    for absent in liveness.absent.iter().filter(|_| !liveness.has_witnesses) {
         let others = &wanted - &MemberIds::from([*absent]);
         if may_demote_to(&others, membership) {
             wanted = others;
@@ -169,6 +171,7 @@ impl<M: StateMachine> Member<M> {
     ) -> MemberLiveness {
         let mut liveness =
             MemberLiveness { gone: self.peers.gone.lock().clone(), ..MemberLiveness::default() };
+        liveness.has_witnesses = self.state.live.read().machine.witness_offset().is_some();
         liveness.caught_up.insert(self.peers.me);
         for (id, follower) in self.followers(term) {
             let silence = follower.answered.unwrap_or(began).elapsed();

@@ -67,6 +67,8 @@ struct Route {
     relay: Option<Relay>,
     /// Why the attempts since the leader's last answer have failed, for calls that get no turn to find out.
     trouble: Option<CallError>,
+    /// When a long poll last asked the leader whether it still leads.
+    leader_asked: Option<runtime::Instant>,
 }
 
 /// A route through a follower, which calls take until the leader that it named answers directly.
@@ -346,7 +348,7 @@ impl Caller {
                 // A new leader gives a server only a moment to activate a lease, which it does by a heartbeat.
                 Access::Chunkserver => runtime::sleep(DISCOVERY_DELAY / 4).await,
                 // Appends are stalled for as long as this long poll lasts. Other long polls may wait with nothing wrong.
-                _ if R::METHOD == AwaitLease::METHOD => Box::pin(wait_while_leading(connection)).await,
+                _ if R::METHOD == AwaitLease::METHOD => Box::pin(self.wait_while_leading(connection)).await,
                 _ => runtime::sleep(R::MAX_WAIT + DISCOVERY_DELAY).await,
             }
             Box::pin(self.discover_leader(connection)).await
@@ -425,15 +427,25 @@ impl Caller {
     fn likely_leader(&self) -> Addr {
         self.members.lock().likely_leader().clone()
     }
-}
 
-/// Returns once the member has taken [`DISCOVERY_DELAY`] without showing that it still leads. When a primary is slow, all of
-/// its clients have long polls waiting, and asking the followers instead would cost each client four handshakes.
-async fn wait_while_leading(member: &Connection) {
-    loop {
-        runtime::sleep(DISCOVERY_DELAY / 2).await;
-        if !matches!(runtime::timeout(DISCOVERY_DELAY / 2, member.send(&FindLeader, &[])).await, Ok(Ok(_))) {
-            return;
+    /// Returns once the member has taken [`DISCOVERY_DELAY`] without showing that it still leads. When a primary is slow, all of
+    /// its clients have long polls waiting, and asking the followers instead would cost each client four handshakes.
+    ///
+    /// One poll asks on behalf of all, and its discovery of a new leader aborts the others too.
+    async fn wait_while_leading(&self, member: &Connection) {
+        let interval = DISCOVERY_DELAY / 2;
+        let take_turn = || {
+            let asked = &mut self.route.lock().leader_asked;
+            asked.take_if(|at| at.elapsed() >= interval);
+            asked.is_none().then(|| *asked = Some(runtime::now())).is_some()
+        };
+        loop {
+            runtime::sleep(interval).await;
+            if take_turn()
+                && !matches!(runtime::timeout(interval, member.send(&FindLeader, &[])).await, Ok(Ok(_)))
+            {
+                return;
+            }
         }
     }
 }

@@ -312,3 +312,41 @@ fn a_call_about_membership_that_is_put_aside_keeps_no_other_from_leaving_a_silen
         world.machine("client").run(story).await
     });
 }
+
+#[test]
+fn a_client_asks_a_slow_leader_whether_it_leads_no_more_often_for_many_stalled_files_than_for_one() {
+    let questions_with = |files: u64| {
+        sim_runtime::run(0, async move |world| {
+            let questions = Arc::new(Mutex::new(0));
+            let mut router = Router::default();
+            router.call(&questions, async |questions, FindLeader| {
+                *questions.lock() += 1;
+                Ok(Addr::from("leader:1"))
+            });
+            router.call(&questions, async |_, GetMembers| Ok(Vec::new()));
+            router.call(&questions, async |_, _: AwaitLease| {
+                runtime::sleep(AwaitLease::MAX_WAIT).await;
+                Ok(Vec::new())
+            });
+            world.machine("leader").spawn(async move {
+                rpc::serve(runtime::net::listen("leader:1").await.unwrap(), Identity::default(), router)
+                    .await;
+            });
+            runtime::sleep(A_WHILE).await;
+            let waiting = async move {
+                let coordinators = CoordinatorClient::new(vec!["leader:1".into()], Identity::client());
+                let ask = async |file| {
+                    coordinators
+                        .call(&AwaitLease { file: FileId(file), past: Version(0) }, TIMEOUT)
+                        .await
+                        .unwrap()
+                };
+                join_all((0..files).map(ask)).await;
+            };
+            world.machine("client").run(waiting).await;
+            *questions.lock()
+        })
+    };
+    let (one, many) = (questions_with(1), questions_with(50));
+    assert!(one > 0 && many <= one + 2, "{one} for one file, and {many} for fifty");
+}

@@ -155,6 +155,14 @@ pub enum Feature {
     /// The catalog names the few servers that witness changes (S19).
     #[error("panels of witnesses")]
     WitnessPanels,
+
+    /// A backup says which leases reported to it (S19).
+    #[error("restoring a lease that took no record")]
+    ReportsToBackups,
+
+    /// The wait for a lease to run out goes on through elections (S3).
+    #[error("timing a lease across elections")]
+    InheritedExpiry,
     /// A writer's commit mark counts even after a seal, and no reopening is forgotten (S11).
     #[error("keeping evidence against seals")]
     ShortSeals,
@@ -324,6 +332,8 @@ impl Feature {
             | Self::GuardedTrims
             | Self::RecordedAlarm
             | Self::WitnessPanels
+            | Self::ReportsToBackups
+            | Self::InheritedExpiry
             | Self::InheritedLimits
             | Self::ProvedStops
             | Self::ShortSeals

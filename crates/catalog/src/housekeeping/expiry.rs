@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use protocol::coding::DATA_PIECES;
 use protocol::level::Feature;
 use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::{ChunkIndex, FileId, Lease, LeaseId};
 
 use super::retention::DroppedChunks;
 use super::trim_limit::Trimmer;
-use crate::{Answer, Catalog, ROOT, Row, Uptime};
+use crate::{Answer, Catalog, DiskNumber, ROOT, Row, Uptime};
 
 /// After a late seal, readers get as long to catch up as they were kept waiting, within these limits.
 const CATCH_UP_TIME_MIN: Duration = Duration::from_secs(5 * 60);
@@ -31,6 +32,27 @@ impl Catalog {
     pub fn is_past_retention(&self, file: FileId, now: Uptime) -> bool {
         let retention = self.retention_of(file).filter(|_| self.live_file(file).is_ok());
         retention.is_some_and(|(_, retention)| self.has_expired_chunks(file, retention, now))
+    }
+
+    /// Whether the next `chunks_max` chunks that a file's rule would drop include one that isn't lost, but can't be read from
+    /// the disks that are within reach.
+    pub fn would_expire_out_of_reach(
+        &self,
+        file: FileId,
+        now: Uptime,
+        chunks_max: u32,
+        is_within_reach: impl Fn(DiskNumber) -> bool,
+    ) -> bool {
+        let limit = self
+            .retention_of(file)
+            .and_then(|(_, rule)| self.trim_limit(file, Keep::Within(rule), Trimmer::Rule, now, chunks_max));
+        let Some(limit) = limit else { return false };
+        self.untrimmed_rows(file, ChunkIndex(0)).take_while(|row| row.index < limit).any(|row| {
+            let pieces = self.table.pieces(file, row.index).unwrap_or_default();
+            !row.holders.iter().any(&is_within_reach)
+                && pieces.disks().filter(|disk| is_within_reach(*disk)).count() < DATA_PIECES
+                && !self.is_lost(file, row)
+        })
     }
 
     fn has_expired_chunks(&self, file: FileId, retention: Retention, now: Uptime) -> bool {

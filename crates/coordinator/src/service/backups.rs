@@ -28,8 +28,14 @@ impl Leader {
     pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogInfo, Refusal> {
         if let Some((cluster, earlier)) = begin.replaces
             && cluster == self.cluster()
-            && !self.read(|catalog| catalog.is_in_history(earlier))
+            && !self.read(|catalog| catalog.has_applied(earlier))
         {
+            if self.read(|catalog| catalog.is_in_history(earlier)) {
+                return Err(Refusal::Invalid(
+                    "the backup that is there has history that `accept-loss` gave up, and may be its only copy; move it away"
+                        .to_owned(),
+                ));
+            }
             return Err(Refusal::Invalid(format!(
                 "the backup that is there is newer than the coordinators' data, which lacks its log entry {}, so they may \
                  have lost history; restore it, or move it away",
@@ -38,10 +44,12 @@ impl Leader {
         }
         // The commit marks are all that can tell a restored catalog that a lease's disks no longer hold what was
         // acknowledged before the backup. A lease that can't be sealed mustn't prevent backups, so the wait is bounded.
-        let leases = self.read(|catalog| catalog.leases().map(|grant| grant.lease.id).collect());
-        self.await_reports(leases, BeginBackup::REPORT_TIMEOUT).await;
+        let mut leases: Vec<_> = self.read(|catalog| catalog.leases().map(|grant| grant.lease.id).collect());
+        let unreported = self.await_reports(leases.clone(), BeginBackup::REPORT_TIMEOUT).await;
+        leases.retain(|lease| !unreported.contains(&lease.file));
         self.confirm().await?;
-        let backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
+        let mut backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
+        backup.machine.mark_reported_to_backup(leases);
         let (info, (sender, blocks)) = (backup.machine.info(), mpsc::channel(1));
         *self.backup.lock().await =
             Some(BackupStream { nonce: begin.nonce, blocks, sent_count: 0, last: None });

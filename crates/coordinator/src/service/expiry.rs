@@ -1,9 +1,12 @@
 //! Acts on what expires: chunks past their retention, entries of the trash, and servers' maintenance windows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::messages::housekeeping::Mode;
 use protocol::{FileId, Refusal};
+use runtime::Instant;
 
 use crate::catalog::{Catalog, Housekeeping, Uptime};
 use crate::repair::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
@@ -16,8 +19,44 @@ const ENTRIES_PER_CYCLE: usize = 32;
 /// Freeing a name takes far longer than dropping a chunk, so a purge has this many times as many entries, each smaller.
 const PURGE_SPLIT: u32 = 8;
 
+/// Readers get as long to catch up as retention waited for a chunk's servers, but no longer than this.
+const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5 * 60);
+
+/// The files whose retention waits for servers that are down, since their readers are waiting too (W8).
+#[derive(Default)]
+struct HeldFiles(BTreeMap<FileId, std::ops::Range<Instant>>);
+
+impl HeldFiles {
+    fn remove_from(&mut self, files: &mut Vec<FileId>, leader: &Leader) {
+        let now = runtime::now();
+        leader.read(|catalog| {
+            let registry = leader.registry.read();
+            let is_within_reach = |disk| {
+                registry.disk_report(disk).is_some() && (registry.is_up(disk) || registry.has_failed(disk))
+            };
+            let chunks_max = leader.config.repair.chunks_per_entry;
+            for &file in files.iter().filter(|file| catalog.live_file(**file).is_ok()) {
+                if catalog.would_expire_out_of_reach(file, leader.clock.uptime(), chunks_max, is_within_reach)
+                {
+                    let held = self.0.entry(file).or_insert(now..now);
+                    held.end = now + (now - held.start).min(CATCH_UP_TIME_MAX);
+                } else if self.0.get(&file).is_some_and(|held| held.end < now) {
+                    self.0.remove(&file);
+                }
+            }
+        });
+        files.retain(|file| !self.0.contains_key(file));
+    }
+
+    /// Forgets the files that have nothing left to drop.
+    fn keep_only(&mut self, past_retention: &[FileId]) {
+        self.0 = past_retention.iter().filter_map(|file| self.0.remove_entry(file)).collect();
+    }
+}
+
 pub async fn expiry_loop(leader: Arc<Leader>) {
     let cycle = leader.config.repair.tick_interval * TICKS_PER_CYCLE;
+    let mut held = HeldFiles::default();
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
         let (past_retention, expired): (_, Vec<_>) = runtime::on_disk_thread(async move {
@@ -40,7 +79,7 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         };
         tokio::select! {
             biased;
-            _ = async { tokio::join!(trim(&leader, past_retention), purge(&leader, &expired)) } => {}
+            _ = async { tokio::join!(trim(&leader, past_retention, &mut held), purge(&leader, &expired)) } => {}
             () = ending_meanwhile => {}
         }
         runtime::sleep(pause.max(cycle)).await;
@@ -64,13 +103,22 @@ async fn end_maintenance(leader: &Arc<Leader>) {
     }
 }
 
-async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), Refusal> {
+async fn trim(
+    leader: &Arc<Leader>,
+    past_retention: Vec<FileId>,
+    held: &mut HeldFiles,
+) -> Result<(), Refusal> {
+    held.keep_only(&past_retention);
     let chunks_max = leader.config.repair.chunks_per_entry;
     let now = leader.clock.uptime();
     for batch in past_retention.chunks(chunks_max as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
             leader.fold_before_trim(&files).await;
+            held.remove_from(&mut files, leader);
+            if files.is_empty() {
+                break;
+            }
             chunkserver_calls::discard(leader, Housekeeping::Expire { files: files.clone(), chunks_max })
                 .await?;
             leader.read(|catalog| files.retain(|file| catalog.is_past_retention(*file, now)));

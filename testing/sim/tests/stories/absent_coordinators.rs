@@ -291,3 +291,19 @@ async fn stop_with_an_entry_on_the_leader_alone(
     others.iter().for_each(|member| member.disks[0].1.end_hang());
     (leader, others)
 }
+
+#[test]
+fn any_three_of_five_serve_however_long_the_others_have_been_away() {
+    Story::on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }).tell(async |cluster, client| {
+        let members = &cluster.coordinators;
+        sleep(3 * SECOND).await;
+        cut_power(&members[..2]);
+        sleep(45 * SECOND).await;
+        for (stopped, started) in [(2..3, 2..3), (3..5, 0..2)] {
+            cut_power(&members[stopped]);
+            restart(&members[started]);
+            sleep(35 * SECOND).await;
+            client.make_directory("/new").await.expect("three of five are running");
+        }
+    });
+}

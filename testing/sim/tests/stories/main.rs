@@ -37,6 +37,7 @@ mod repair_beside_appends;
 mod replaced_machines;
 mod restarts;
 mod restored_leases;
+mod retention;
 mod retry_storms;
 mod rolled_back_coordinators;
 mod rotten_logs;

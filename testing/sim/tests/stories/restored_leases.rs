@@ -8,7 +8,7 @@ use protocol::Nonce;
 use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, ListServers, Mode, SetMode};
-use protocol::messages::recovery::{BeginBackup, ForgetUnknown};
+use protocol::messages::recovery::{BeginBackup, ForgetUnknown, ReadBackup};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
@@ -148,6 +148,73 @@ fn a_drain_waits_for_chunks_that_only_audits_know_of_even_if_their_server_stops(
     });
 }
 
+async fn back_up(client: &Client) -> Vec<bytes::Bytes> {
+    let (nonce, mut blocks) = (Nonce(1), Vec::new());
+    client.call(&BeginBackup { nonce, replaces: None }).await.unwrap();
+    while let Some(block) = client.call(&ReadBackup { nonce, block: blocks.len() as u64 }).await.unwrap() {
+        blocks.push(block);
+    }
+    blocks
+}
+
+/// Destroys the coordinators, and does what `tallyfs restore` does.
+async fn restore(cluster: &Cluster, backup: Vec<bytes::Bytes>) {
+    for node in &cluster.coordinators {
+        node.stop(Stop::PowerCut);
+        node.disks[0].1.wipe();
+    }
+    let (first, members) = (cluster.coordinators[0].clone(), cluster.coordinator_addrs());
+    let restoring = async move {
+        let path = std::path::Path::new("/backup");
+        let file = runtime::disk::open(path, runtime::disk::Mode::Create).await.unwrap();
+        file.write_at(0, backup).await.unwrap();
+        let mut backup = coordinator::Backup::read(path).await.unwrap();
+        backup.machine.mark_restored();
+        backup.restore(&first.disks[0].0, &first.addr, &members, rpc::Identity::outsider()).await.unwrap();
+    };
+    cluster.coordinators[0].machine.run(restoring).await;
+    cluster.restore_coordinators(&Vec::from_iter(cluster.coordinators.iter().map(|node| node.images())));
+    cluster.coordinators.iter().for_each(|node| node.restart());
+}
+
+#[test]
+fn a_lease_stays_lost_with_its_servers_if_no_backup_asked_for_its_commit_mark() {
+    Story::on(Settings::plain(4096)).judging_losses().tell(async |cluster, client| {
+        client.appender(PATH).await.unwrap().append("first").await.unwrap().await.unwrap();
+        let lost = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        lost.iter().for_each(|server| server.stop(Stop::PowerCut));
+        let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        assert!(cluster.leaders_catalog().leases().all(|grant| grant.commit.0 == 0));
+        client.make_directory("/later").await.unwrap();
+        cluster.restore_coordinators(&images);
+        sleep(10 * SECOND).await;
+        accept_loss(&client).await;
+        for server in &lost {
+            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        }
+        sleep(60 * SECOND).await;
+        read(&client).await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_backup_of_history_that_was_given_up_is_not_replaced() {
+    Story::on(Settings::plain(4096)).after(3 * SECOND).tell(async |cluster, client| {
+        let kept = cluster.leaders_catalog().log_position();
+        let backup = back_up(&client).await;
+        client.make_directory("/later").await.unwrap();
+        let given_up = cluster.leaders_catalog().log_position();
+        restore(cluster, backup).await;
+        sleep(10 * SECOND).await;
+        accept_loss(&client).await;
+        let id = client.call(&Status).await.unwrap().cluster;
+        let replacing = |position| BeginBackup { nonce: Nonce(2), replaces: Some((id, position)) };
+        client.call(&replacing(kept)).await.unwrap();
+        let refusal = client.call(&replacing(given_up)).await.unwrap_err().to_string();
+        assert!(refusal.contains("move it away"), "{refusal}");
+    });
+}
+
 /// Restores a backup with a lease of which it knows no record, and whose three servers have since been destroyed. If
 /// `is_cut_off`, they were out of touch during the backup. `check` gets what is read after one more append, and the alarms.
 fn restore_an_empty_lease(is_cut_off: bool, check: fn(Result<String, Error>, Vec<String>)) {
@@ -171,15 +238,14 @@ fn restore_an_empty_lease(is_cut_off: bool, check: fn(Result<String, Error>, Vec
                 .network()
                 .partition(&retired.each_ref().map(|it| it.machine.clone()), &coordinators);
         }
-        client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
-        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        let backup = back_up(&client).await;
         cluster.world.network().heal();
         for server in &retired {
             drain(server).await;
         }
         sleep(120 * SECOND).await;
         retired.iter().for_each(|server| server.stop(Stop::PowerCut));
-        cluster.restore_coordinators(&backup);
+        restore(&cluster, backup).await;
         sleep(10 * SECOND).await;
         accept_loss(&client).await;
         for server in &retired {
@@ -192,7 +258,6 @@ fn restore_an_empty_lease(is_cut_off: bool, check: fn(Result<String, Error>, Vec
 }
 
 #[test]
-#[should_panic(expected = "an empty lease is called lost")] // Known bug H380
 fn an_open_lease_that_took_no_record_is_sealed_though_its_servers_are_gone() {
     restore_an_empty_lease(false, |read, alarms| {
         assert_eq!((read, alarms), (Ok("fl".to_owned()), Vec::new()), "an empty lease is called lost")

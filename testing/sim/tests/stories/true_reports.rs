@@ -83,9 +83,13 @@ fn giving_up_changes_nothing_if_the_server_has_just_stopped_and_later_names_a_nu
 
 #[test]
 fn a_leader_that_is_checking_its_history_is_not_called_unreachable() {
-    Story::on(Settings { secured: true, ..Settings::plain(CHUNK_BYTES) }).tell(async |cluster, _| {
-        cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
-        while_down(&cluster.coordinators, || {});
+    let mut settings = Settings { secured: true, ..Settings::plain(CHUNK_BYTES) };
+    // The leader holds a token's calls only until it misses the servers, and then it refuses them.
+    settings.coordinator.heartbeat_timeout = 20 * SECOND;
+    Story::on(settings).after(3 * SECOND).tell(async |cluster, _| {
+        while_down(&cluster.coordinators, || {
+            cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut))
+        });
         sleep(3 * SECOND).await;
         assert_eq!(cluster.client().reach().await, Ok(()));
         cluster.servers.iter().for_each(|server| server.restart());

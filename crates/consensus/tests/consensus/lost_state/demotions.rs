@@ -9,6 +9,7 @@ use tallyfs_consensus::Config;
 
 use super::wipe;
 use crate::cluster::{Cluster, Node, millis, seconds};
+use crate::test_machine::TURN_ON_WITNESSES;
 
 #[test]
 fn a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart() {
@@ -234,11 +235,12 @@ fn one_wipe_of_three_is_not_fatal_however_long_another_has_been_away() {
 }
 
 #[test]
-#[should_panic(expected = "three of five have no leader")] // Known bug H373
 fn three_of_five_elect_a_leader_though_one_of_them_was_cut_off_for_long() {
     sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;
         let [leader, second, _, _, away] = cluster.roles().await;
+        let leadership = leader.consensus().unwrap().leadership().unwrap();
+        leader.machine.run(async move { leadership.propose(TURN_ON_WITNESSES).await }).await.unwrap();
         cluster.isolate(&away);
         runtime::sleep(seconds(60)).await;
         leader.machine.cut_power();

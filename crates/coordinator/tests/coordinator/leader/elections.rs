@@ -7,7 +7,7 @@ use protocol::messages::namespace::Stat;
 use rpc::{Connection, Identity};
 use sim_runtime::{DiskLatency, Machine};
 use tallyfs_coordinator::Settings;
-use tallyfs_coordinator::catalog::Catalog;
+use tallyfs_coordinator::catalog::{Catalog, Stage};
 
 use crate::leader::SECOND;
 use crate::leader::cluster::{Cluster, FILE, addr, scripted, scripted_with_repair_delay};
@@ -48,6 +48,21 @@ fn a_dead_servers_chunks_are_copied_after_its_grace_period_however_often_the_lea
         dead.crash();
         let waited = cluster.hold_elections_until(|catalog| replicas_on(catalog, &dead) == 0).await;
         assert!(waited >= Settings::default().repair_delay, "{waited:?}");
+    });
+}
+
+#[test]
+fn a_lease_with_no_live_replica_runs_out_however_often_the_leader_changes() {
+    scripted(9, |cluster| async move {
+        let (lease, replicas) = cluster.lease().await;
+        let crashed = cluster.world.now();
+        replicas.iter().for_each(Machine::crash);
+        let is_skipped = |catalog: &Catalog| {
+            assert!(cluster.world.now() - crashed < 60 * SECOND, "the lease never runs out");
+            catalog.lease(lease.id).unwrap().stage == Stage::Skipped
+        };
+        let waited = cluster.hold_elections_until(is_skipped).await;
+        assert!(waited >= Settings::default().lease_duration_max(), "{waited:?}");
     });
 }
 

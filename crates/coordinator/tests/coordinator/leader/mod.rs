@@ -84,6 +84,11 @@ fn a_new_leader_finishes_the_failover_that_the_old_one_began() {
 
 #[test]
 fn appends_go_on_past_a_lease_with_no_live_replica_but_only_once_it_has_run_out() {
+    skip_a_lease_and_then_wipe_replica::<1>();
+    skip_a_lease_and_then_wipe_replica::<2>();
+}
+
+fn skip_a_lease_and_then_wipe_replica<const SLOT: usize>() {
     scripted(6, |cluster| async move {
         let (lease, replicas) = cluster.lease().await;
         let cut = cluster.world.now();
@@ -96,8 +101,8 @@ fn appends_go_on_past_a_lease_with_no_live_replica_but_only_once_it_has_run_out(
         assert!(cluster.lease().await.0.first >= lease.limit);
         assert!(cluster.status().await.alarms.iter().any(|alarm| alarm.contains("can't be sealed")));
 
-        // One restarted replica and a new disk can't speak for the third, however long it is silent.
-        replicas[1].disk().wipe();
+        // Two restarted servers can't speak for the third, however long it is silent.
+        replicas[SLOT].disk().wipe();
         replicas[..2].iter().for_each(|replica| cluster.restart(replica));
         runtime::sleep(30 * SECOND).await;
         assert_eq!(cluster.leases().await[0].stage, Stage::Skipped);

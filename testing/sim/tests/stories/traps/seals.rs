@@ -8,10 +8,20 @@ use super::*;
 
 /// Appends a record whose commit mark no coordinator hears of, so that only the replicas' reports can show it. The
 /// coordinators stay cut off from `replicas`.
-async fn append_unreported(cluster: &Cluster, replicas: &[&Node]) {
+async fn append_unreported(cluster: &Cluster, replicas: &[&Node]) -> Offset {
     let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
     cut_off_from_coordinators(cluster, replicas);
-    cluster.append(&appender, "unreported".into()).await.unwrap().await.unwrap();
+    cluster.append(&appender, "unreported".into()).await.unwrap().await.unwrap()
+}
+
+/// Judges the seal as it is made, since a short one would be reopened before the checkers looked.
+async fn expect_a_seal_past(cluster: &Cluster, lease: &Lease, acknowledged: Offset) {
+    while cluster.leaders_catalog().lease(lease.id).is_some() {
+        sleep(SECOND / 1000).await;
+    }
+    let end = cluster.leaders_catalog().seal_end(lease.id);
+    let end = end.map(|end| cluster.chunk_size().end_of(end.index, &end.digest));
+    assert!(end.is_none_or(|end| end > acknowledged), "the lease was sealed short");
 }
 
 #[test]
@@ -38,20 +48,28 @@ fn an_old_image_that_alone_reports_neither_seals_a_lease_nor_starts_the_next() {
         cluster.roll_back(&far, &images);
         append(cluster).await;
         sleep(15 * SECOND).await;
+        assert_eq!(
+            cluster.leaders_catalog().unsealed_leases().count(),
+            1,
+            "the old image has sealed the lease"
+        );
     });
 }
 
 #[test]
 fn an_old_image_among_three_restarted_replicas_does_not_shorten_the_seal() {
     set_trap(async |cluster| {
-        let [primary, near, far] = cluster.replicas(&lease_after(cluster, Version(0)).await);
+        let lease = lease_after(cluster, Version(0)).await;
+        let [primary, near, far] = cluster.replicas(&lease);
         let images = far.images();
-        append_unreported(cluster, &[&primary]).await;
+        let acknowledged = append_unreported(cluster, &[&primary]).await;
         for replica in [&primary, &near] {
             replica.stop(Stop::Crash);
             replica.restart();
         }
         cluster.roll_back(&far, &images);
+        cluster.world.network().heal();
+        expect_a_seal_past(cluster, &lease, acknowledged).await;
     });
 }
 
