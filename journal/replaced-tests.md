@@ -2230,3 +2230,11 @@ These have had no independent check.
 | `a_leader_that_is_checking_its_history…` | The leader takes 20 s to miss its servers, so the test fails without W333's fix |
 | `three_of_five_elect_a_leader…`, which was marked for H373 | Its cluster has witnesses, as a real one does from level 1. The demand is the same |
 | `an_open_lease_that_took_no_record…`, which was marked for H380, and its neighbour | They restore the backup itself, and not images of the coordinators. The demands are the same |
+
+## Tests that took a lone leader's clock to be believed (W380)
+
+| Test | Change |
+|---|---|
+| `a_window_misses_nothing_of_a_primary_that_has_yet_to_hear_of_a_step_forward` | It steps every machine's clock, since the chunkservers would outvote the leader, and waits 1.5 s for their votes. The demands are the same |
+| `after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet` | It steps every machine's clock, for the same reason. The demands are the same |
+| `a_window_keeps_its_records_when_every_machines_clock_steps_back`, which was marked | It also checks the two later windows, a new leader, and the refusal in between |

@@ -32,3 +32,5 @@ Part of that is fixed. Once such a step has been undone, the rows from between t
 
 While the clocks are wrong, or if they pass the old time before they are put right, the cluster sees just what it would if its clocks had begun ahead and been corrected. Refusing to go back would leave such a cluster ahead for good,
 and waiting a while before going back would only move the fault to longer steps. Telling the two apart takes an operator's word, for which there is no command.
+
+[W380](W380-every-clock-set-back.md) has since replaced this rule, and added that command. What this section describes is left only below level 2.

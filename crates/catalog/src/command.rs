@@ -187,6 +187,8 @@ pub enum Command {
     SetWitnessPanel(Added<2>, super::WitnessPanel),
     /// A writer has shown this commit mark, which is beyond its lease's seal (S11).
     NoteShortSeal(Added<2>, LeaseId, protocol::Offset),
+    /// `AdvanceUptime`, and no leader is to take the time of day back over this one by itself (T10).
+    SettleTime(Added<2>, protocol::TimeOfDay),
 }
 
 impl Command {
@@ -376,6 +378,10 @@ impl Catalog {
             }
             Command::RefuseClone(addr, incarnation, disk) => self.refuse_clone(addr, incarnation, disk),
             Command::NoteShortSeal(_, lease, mark) => self.note_short_seal(lease, mark),
+            Command::SettleTime(_, time) => {
+                self.batches.evict(self.head.uptime);
+                self.settle_time(time);
+            }
             Command::NoteLoss(file) => self.note_loss(file),
             Command::NoteAcknowledgedLoss(_, handle, prefix) => self.note_acknowledged_loss(handle, &prefix),
             Command::Numbering(_, command) => self.apply_numbering(command)?,

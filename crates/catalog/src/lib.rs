@@ -208,6 +208,7 @@ struct Head {
     /// The latest disks to have moved, oldest first, each with the silent process that it was taken from.
     displaced: Since<1, VecDeque<(DiskId, Incarnation)>>,
     clock_differences: Since<1, times::ClockDifferences>,
+    settled: Since<2, Option<times::Settled>>,
     witness_panels: Since<2, WitnessPanels>,
     /// The highest commit mark that a writer has shown beyond each seal.
     short_seals: Since<2, BTreeMap<protocol::LeaseId, protocol::Offset>>,

@@ -27,6 +27,13 @@ const DIFFERENCES_MAX: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ClockDifferences(Arc<Vec<(u64, i64)>>);
 
+/// The time of day that no leader goes back over by itself, and since when the cluster has kept that rule.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Settled {
+    since: Uptime,
+    time: TimeOfDay,
+}
+
 impl ClockDifferences {
     fn handle_entry(&mut self, uptime: Uptime, since_epoch: Duration) {
         let difference = (since_epoch.as_millis() as i64).saturating_sub(uptime.0.as_millis() as i64);
@@ -53,12 +60,26 @@ impl ClockDifferences {
         time_at(second, difference) + ROW_MARGIN
     }
 
+    /// The second of uptime of each step, with the times before and after it.
+    fn steps(&self) -> impl DoubleEndedIterator<Item = (u64, TimeOfDay, TimeOfDay)> {
+        self.0
+            .windows(2)
+            .map(|pair| (pair[1].0, time_at(pair[1].0, pair[0].1), time_at(pair[1].0, pair[1].1)))
+    }
+
+    /// The last second from `first` on in which the time went back to before `time`. Such a step passed nothing that was
+    /// settled, or was an operator's, so all that was recorded by then is earlier.
+    fn last_correction_before(&self, time: TimeOfDay, first: u64) -> Option<u64> {
+        let mut back = self.steps().filter(|(second, from, to)| first <= *second && *to + ROW_MARGIN < *from);
+        back.rfind(|(.., to)| *to + ROW_MARGIN < time).map(|(second, ..)| second)
+    }
+
     /// The seconds of uptime from each step to the one that undid it, with the time that their records count as having.
     /// That is when a step forward was undone, or when a step back was made.
-    fn undone_steps(&self) -> Vec<(RangeInclusive<u64>, UndoneStep)> {
-        let step =
-            |pair: &[(u64, i64)]| (pair[1].0, time_at(pair[1].0, pair[0].1), time_at(pair[1].0, pair[1].1));
-        let steps = Vec::from_iter(self.0.windows(2).map(step));
+    ///
+    /// This is for the seconds before `end`, in which every leader's clock was believed.
+    fn undone_steps(&self, end: u64) -> Vec<(RangeInclusive<u64>, UndoneStep)> {
+        let steps = Vec::from_iter(self.steps().filter(|(second, ..)| *second < end));
         let back = steps.iter().enumerate().filter(|(_, (_, from, to))| *to + ROW_MARGIN < *from);
         let undone = back.filter_map(|(nth, &(second, reached, time))| {
             let forward = steps[..nth].iter().rfind(|(_, from, _)| *from <= time);
@@ -88,6 +109,27 @@ impl Catalog {
         if self.has(Feature::Times) {
             self.head.clock_differences.handle_entry(self.head.uptime, self.head.clock);
         }
+        if self.has(Feature::ClockVotes) {
+            let (since, now) = (self.head.uptime, TimeOfDay::from(self.now()));
+            // Before an upgrade, any time that is in the log may have been resolved.
+            let time = if since == Uptime::ZERO { TimeOfDay(0) } else { now };
+            let settled = self.head.settled.get_or_insert(Settled { since, time });
+            // An operator has set the time back.
+            if now + ROW_MARGIN < settled.time {
+                settled.time = now;
+            }
+        }
+    }
+
+    pub(super) fn settle_time(&mut self, time: TimeOfDay) {
+        if let Some(settled) = &mut *self.head.settled {
+            settled.time = settled.time.max(time);
+        }
+    }
+
+    /// Every later leader's time of day begins after this. From level 2 on, it also stays after it.
+    pub fn settled_time(&self) -> TimeOfDay {
+        self.head.settled.map_or(self.now().into(), |settled| settled.time)
     }
 
     /// To be called as a chunk is trimmed, with a time by which it had all its records.
@@ -115,8 +157,10 @@ impl Catalog {
         let &FindTime { file, time, .. } = request;
         let stored = self.readable_file(file)?;
         let start = self.chunk_size().index_of(stored.start);
-        let (mut ahead, mut behind) = (Vec::new(), Vec::new());
-        for (seconds, step) in self.head.clock_differences.undone_steps() {
+        let checked_since = self.head.settled.map_or(u64::MAX, |settled| settled.since.0.as_secs());
+        let corrected = self.head.clock_differences.last_correction_before(time, checked_since);
+        let (mut ahead, mut behind) = (Vec::from_iter(corrected.map(|second| 0..=second)), Vec::new());
+        for (seconds, step) in self.head.clock_differences.undone_steps(checked_since) {
             match step {
                 UndoneStep::Forward(put_right) if put_right < time => ahead.push(seconds),
                 UndoneStep::Back(reached) if time <= reached => behind.push(seconds),

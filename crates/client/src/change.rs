@@ -11,6 +11,7 @@ use protocol::messages::members::{
     Absence, AddMember, ForgetMember, GetAbsence, GetMembersRevision, OverMembers, RemoveMember,
 };
 use protocol::messages::namespace::{Creation, MakeDirectory, Remove, Rename};
+use protocol::messages::places::SetTimeBack;
 use protocol::messages::quotas::{SetByteQuota, SetQuota};
 use protocol::messages::recovery::{AcceptLoss, ForgetUnknown, Resume};
 use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
@@ -75,7 +76,7 @@ macro_rules! sent_over_members {
 }
 
 sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
-sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, Finalize);
+sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, Finalize, SetTimeBack);
 sent_as_they_are!(CreateTopic, AddPartitions);
 sent_over_members!(AddMember, RemoveMember);
 

@@ -125,7 +125,14 @@ impl SourceFile {
         let request = FindTime { added: Added, file: self.file, time: time.into() };
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
-            let candidates = self.call(&request).await?;
+            let candidates = match self.call(&request).await {
+                // The leader is finding out whether the clocks have gone back.
+                Err(error @ Error::Unavailable(_)) => {
+                    retries.handle_failure(error).await?;
+                    continue;
+                }
+                outcome => outcome?,
+            };
             let ahead = request.time.since(candidates.now);
             if ahead > FUTURE_MAX {
                 return Err(Error::Invalid(format!(

@@ -10,7 +10,7 @@ use protocol::messages::layout::{
     DeclareRetryTime, FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader,
     Watch,
 };
-use protocol::messages::places::{FindTime, SETTLING_DELAY, TimeCandidates};
+use protocol::messages::places::{FindTime, TimeCandidates};
 use protocol::{ChunkIndex, Offset, Principal, Refusal, Version};
 use rpc::CallError;
 
@@ -97,11 +97,7 @@ impl Leader {
     }
 
     pub async fn find_time(self: Arc<Self>, request: FindTime) -> Result<TimeCandidates, Refusal> {
-        let now = self.clock.time_of_day().into();
-        if request.time + SETTLING_DELAY <= now {
-            // This much covers a resent frame's rounding, and lets no reader cause over two entries a second.
-            self.log_time_after((request.time + SETTLING_DELAY * 3 / 4).into()).await?;
-        }
+        let now = self.settle_time(request.time).await?;
         self.read(|catalog| catalog.find_time(&request, now))
     }
 

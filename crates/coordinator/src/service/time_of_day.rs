@@ -1,85 +1,147 @@
-//! The cluster's time of day, by which frames are stamped and file tokens expire (T10).
+//! The cluster's time of day, by which frames are stamped and tokens expire (T10).
 //!
-//! It follows the leader's clock forward. If that clock falls behind it, either of the two may be the wrong one, and going back
-//! would move records between windows that have been read. So it goes back only if most chunkservers' clocks agree.
+//! It follows the machines' clocks, but never goes back over a *settled* time: one that a reader has been answered for, or that
+//! most clocks have shown. While the clocks are behind that, nobody can tell whether they are wrong now or were wrong before.
+//! So the time runs on without them, and no time is resolved.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use protocol::Incarnation;
+use humantime::format_rfc3339_seconds;
+use protocol::Refusal;
 use runtime::Instant;
 
-/// The time stands still for a clock that is no further behind than this, and otherwise runs on without it.
+use super::clock_votes::{ClockVotes, Reading, VOTE_INTERVALS};
+use crate::catalog::ServerNumber;
+
+/// The time stands still for clocks that are no further behind than this.
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
 
-/// The leader's two clocks at one moment.
-#[derive(Clone, Copy)]
-pub struct Reading {
-    pub now: Instant,
-    pub wall: SystemTime,
-}
+/// When most clocks step forward together, they settle nothing for this long, so that the step can be undone.
+const PROBATION: Duration = Duration::from_secs(600);
+
+/// How far an operator's clock may be from those that the operator vouches for.
+const OPERATOR_TOLERANCE: Duration = Duration::from_secs(60);
 
 pub struct TimeOfDayClock {
-    last: (Instant, SystemTime),
+    last: Reading,
+    pub votes: ClockVotes,
     /// Whether chunkservers report their clocks. Below level 2 they don't, and the leader's clock is believed.
     has_voters: bool,
-    /// While the time runs on without the leader's clock, when the first vote came, and what each server's clock showed then.
-    votes: Option<(Instant, BTreeMap<Incarnation, SystemTime>)>,
+    settled: SystemTime,
+    /// From when a majority's time counts as settled. It is `None` until this leader has had a majority.
+    settles_from: Option<Instant>,
+    /// Since when the time has run on without the clocks.
+    ahead_since: Option<Instant>,
+    /// Votes that were held up, as by a pause of the leader, can make the clocks seem behind for less than this.
+    patience: Duration,
     /// The time has gone back, and the file tokens from before that have yet to be ended.
     pub has_gone_back: bool,
 }
 
 impl TimeOfDayClock {
-    pub fn resume(logged: SystemTime, now: Instant, has_voters: bool) -> Self {
-        Self { last: (now, logged), has_voters, votes: None, has_gone_back: false }
-    }
-
-    pub fn read(&mut self, reading @ Reading { now, wall }: Reading) -> SystemTime {
-        let (then, last) = self.last;
-        if last <= wall + STANDSTILL_MAX {
-            self.votes = None;
-            self.last = (now, last.max(wall));
-        } else if self.has_voters {
-            self.last = (now, last + (now - then));
-        } else {
-            self.go_back(reading);
+    pub fn resume(logged: Reading, settled: SystemTime, has_voters: bool, interval: Duration) -> Self {
+        Self {
+            last: logged,
+            votes: ClockVotes::new(interval, logged.now),
+            has_voters,
+            settled,
+            settles_from: None,
+            ahead_since: None,
+            patience: (VOTE_INTERVALS + 1) * interval,
+            has_gone_back: false,
         }
-        self.last.1
     }
 
-    /// Takes a chunkserver's clock. The votes are counted once they have been coming in for `poll_time`.
+    pub fn read(&mut self, own: Reading) -> SystemTime {
+        let now = own.now;
+        let shown = self.votes.shown(own);
+        if self.last.wall <= shown + STANDSTILL_MAX {
+            self.follow(shown, now);
+            return self.last.wall;
+        }
+        let has_lasted = now - *self.ahead_since.get_or_insert(now) >= self.patience;
+        let is_harmless = self.votes.majority(now).is_some() && self.settled <= shown;
+        if !self.has_voters || (has_lasted && is_harmless) {
+            self.go_back(shown, now);
+        } else {
+            self.last = Reading { now, wall: self.last.at(now) };
+        }
+        self.last.wall
+    }
+
+    fn follow(&mut self, shown: SystemTime, now: Instant) {
+        if self.settles_from.is_some() && self.last.at(now) + STANDSTILL_MAX < shown {
+            self.settles_from = Some(now + PROBATION);
+        }
+        self.ahead_since = None;
+        self.last = Reading { now, wall: self.last.wall.max(shown) };
+        if let Some(agreed) = self.votes.majority(now)
+            && *self.settles_from.get_or_insert(now) <= now
+        {
+            self.settled = self.settled.max(agreed.min(shown));
+        }
+    }
+
+    fn go_back(&mut self, wall: SystemTime, now: Instant) {
+        self.last = Reading { now, wall };
+        self.settled = self.settled.min(wall);
+        self.ahead_since = None;
+        self.has_gone_back = true;
+    }
+
+    /// Takes a server's clock, and gives the time by which it is to stamp frames, if that is known. A frame
+    /// with no stamp goes by the next one, whereas an early stamp would hide it from readers.
     pub fn handle_vote(
         &mut self,
-        (server, vote): (Incarnation, SystemTime),
-        reading: Reading,
-        poll_time: Duration,
-    ) {
+        server: ServerNumber,
+        vote: SystemTime,
+        own: Reading,
+    ) -> Option<SystemTime> {
         self.has_voters = true;
-        let time = self.read(reading);
-        let Some(lead) = time.duration_since(reading.wall).ok().filter(|lead| *lead > STANDSTILL_MAX) else {
-            return;
-        };
-        let (began, votes) = self.votes.get_or_insert((reading.now, BTreeMap::new()));
-        let elapsed = reading.now - *began;
-        votes.insert(server, vote - elapsed);
-        if elapsed < poll_time {
-            return;
-        }
-        let mut times = Vec::from_iter(votes.values().copied());
-        times.sort_unstable();
-        let median = times[times.len() / 2] + elapsed;
-        self.votes = None;
-        if median < reading.wall + lead / 2 {
-            self.go_back(reading);
-        } else {
-            tracing::warn!(behind = ?lead, "this coordinator's clock is behind the chunkservers'; put it right");
-            // The time that passed without a leader is in no entry of the log.
-            self.last.1 = time.max(median);
-        }
+        self.votes.handle_vote(server, vote, own);
+        let time = self.read(own);
+        (!self.votes.may_yet_side_with(server, self.last)).then_some(time)
     }
 
-    fn go_back(&mut self, Reading { now, wall }: Reading) {
-        self.last = (now, wall);
-        self.has_gone_back = true;
+    pub fn settled(&self) -> SystemTime {
+        self.settled
+    }
+
+    /// The time, for a reader who needs everything up to `needed` to be settled. That is done if it has passed.
+    pub fn settle(&mut self, needed: SystemTime, own: Reading) -> Result<SystemTime, Refusal> {
+        let time = self.read(own);
+        let Some(since) = self.ahead_since else {
+            if needed <= time {
+                self.settled = self.settled.max(needed);
+            }
+            return Ok(time);
+        };
+        let has_majority = self.votes.majority(own.now).is_some();
+        let text = format!(
+            "reads by time have stopped, since the cluster's time is {}, but {} {}; put the clocks right, or if \
+             they are right, run `tallyfs repair set-time-back`",
+            format_rfc3339_seconds(time),
+            if has_majority { "most machines' clocks show" } else { "the leader's clock shows" },
+            format_rfc3339_seconds(self.votes.shown(own).max(SystemTime::UNIX_EPOCH)),
+        );
+        let is_lasting = own.now - since >= 2 * self.patience;
+        Err(if is_lasting { Refusal::Invalid(text) } else { Refusal::Unavailable(text) })
+    }
+
+    /// Goes back to the clocks, whatever is settled, on the word of an operator whose own clock shows `vouched`.
+    pub fn set_back(&mut self, vouched: SystemTime, own: Reading) -> Result<(), Refusal> {
+        self.read(own);
+        let shown = self.votes.shown(own);
+        let apart = shown.duration_since(vouched).unwrap_or_else(|it| it.duration());
+        if apart > OPERATOR_TOLERANCE {
+            return Err(Refusal::Invalid(format!(
+                "this machine's clock and the cluster's machines' are {} s apart; put the wrong ones right first",
+                apart.as_secs()
+            )));
+        }
+        if self.ahead_since.is_some() {
+            self.go_back(shown, own.now);
+        }
+        Ok(())
     }
 }

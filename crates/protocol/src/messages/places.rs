@@ -11,6 +11,7 @@ use crate::{ChunkIndex, DiskId, FileId, Handle, Rights, TimeOfDay, Version};
 requests! {
     240: FindTime => TimeCandidates, |it| File(Rights::READ, it.file), reads 0;
     310: FindFrame => FoundFrame, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
+    747: SetTimeBack => (), |_| Operator, repeatable "it is refused once the clocks have moved on";
 }
 
 /// A time is resolved once it is this far in the past. A resent frame's stamp is rounded down by up to a second, and the
@@ -19,6 +20,14 @@ pub const SETTLING_DELAY: Duration = Duration::from_secs(2);
 
 /// The most of a replica that a [`FindFrame`] has in memory at once.
 pub const SEARCH_READ_BYTES: u32 = 1 << 20;
+
+/// An operator's word that the machines' clocks are right, though the cluster's time of day is ahead of them (T10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetTimeBack {
+    pub added: Added<2>,
+    /// The operator's own clock. The request is refused unless the machines' are within a minute of it.
+    pub to: TimeOfDay,
+}
 
 /// Asks the leader which of a file's chunks may hold frames from `time` or later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

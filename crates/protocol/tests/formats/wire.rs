@@ -139,7 +139,7 @@ proptest! {
             amendments: ListAmendments;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch;
-            places: FindTime FindFrame;
+            places: FindTime FindFrame SetTimeBack;
             width: GetWidth;
             changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;

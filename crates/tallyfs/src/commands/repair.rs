@@ -1,8 +1,10 @@
 use anyhow::Result;
 use client::Client;
+use protocol::level::Added;
 use protocol::messages::housekeeping::{
     GetRepairInfo, GiveUp, Limits, Rebalance, RepairInfo, SetLimits, UnreadableFrame,
 };
+use protocol::messages::places::SetTimeBack;
 use protocol::{DiskId, Handle};
 use serde_json::{Value, json};
 
@@ -46,7 +48,16 @@ pub enum Repair {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Set the cluster's time back to the machines' clocks, if those were ahead and have been put right
+    SetTimeBack {
+        #[command(flatten)]
+        consent: Consent,
+    },
 }
+
+const WINDOWS_WILL_CHANGE: &str = "\
+If the cluster's time is ahead of the clocks, every record with a later time will count as appended now.
+Windows of those times will change, though they may have been read. Check first that the clocks are right.";
 
 /// Show or change the budgets for repair, rebalancing and scrubbing. A change takes effect at once, and lasts
 ///
@@ -86,6 +97,12 @@ impl Repair {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
         match self {
+            Self::SetTimeBack { consent } => {
+                consent.ask(WINDOWS_WILL_CHANGE)?;
+                client.change(&SetTimeBack { added: Added, to: runtime::wall_time().into() }).await?;
+                say!("The cluster's time agrees with the clocks.");
+                Ok(())
+            }
             Self::Status { wait } => {
                 let info = follow(&client, |info| !wait || is_done(info)).await?;
                 if global.json { output::json(&to_json(&info)) } else { print(&info) }

@@ -55,6 +55,7 @@ mod unreadable_frames;
 mod upgrades;
 mod witness_panel;
 mod witnesses;
+mod wrong_clocks;
 
 /// The system's allocator takes a tenth of a simulated run's time.
 #[global_allocator]

@@ -12,11 +12,11 @@ use tallyfs_sim::{Cluster, Settings, Story};
 use crate::hidden_losses::reopened_seals::drain;
 use crate::hidden_losses::story::*;
 
-fn window(since: SystemTime, until: SystemTime) -> ReadOptions {
+pub fn window(since: SystemTime, until: SystemTime) -> ReadOptions {
     ReadOptions { from: Start::Time(since), to: Some(Stop::Time(until)), ..Default::default() }
 }
 
-async fn read_window(client: &Client, since: SystemTime, until: SystemTime) -> String {
+pub async fn read_window(client: &Client, since: SystemTime, until: SystemTime) -> String {
     let (letters, error) = drain(&mut client.reader(PATH, window(since, until)).await.unwrap()).await;
     assert_eq!(error, None);
     letters
@@ -63,7 +63,7 @@ fn a_read_waits_for_a_time_that_is_near_and_refuses_one_that_is_far() {
     });
 }
 
-fn step_the_coordinators_clocks(cluster: &Cluster, seconds: i64) {
+pub fn step_the_coordinators_clocks(cluster: &Cluster, seconds: i64) {
     cluster.coordinators.iter().for_each(|node| node.machine.step_wall_time(seconds));
 }
 
@@ -74,9 +74,11 @@ fn a_window_misses_nothing_of_a_primary_that_has_yet_to_hear_of_a_step_forward()
         let began = wall_time();
         let (_, [primary, ..]) = append(cluster, &client, "a").await;
         stop_reports(cluster, &primary);
-        step_the_coordinators_clocks(cluster, 3600);
+        crate::wrong_clocks::step_every_clock(cluster, 3600);
+        // The leader follows once it has heard from most of the others.
+        sleep(SECOND * 3 / 2).await;
         let writing = async {
-            sleep(SECOND).await;
+            sleep(SECOND / 5).await;
             append(cluster, &client, "b").await;
             heal_and_lose_heartbeats(cluster);
             sleep(5 * SECOND).await;
@@ -93,7 +95,7 @@ fn after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet() {
     usual().tell(async |cluster, client| {
         let began = wall_time();
         for (nth, letter) in ALPHABET.chars().enumerate() {
-            step_the_coordinators_clocks(cluster, if nth == 10 { -8 } else { 0 });
+            crate::wrong_clocks::step_every_clock(cluster, if nth == 10 { -8 } else { 0 });
             append(cluster, &client, &letter.to_string()).await;
             sleep(SECOND).await;
         }
@@ -208,7 +210,11 @@ fn a_window_by_number_has_the_records_that_their_primary_has_yet_to_report() {
 }
 
 /// Appends each of `parts` in a window of its own, after stepping the coordinators' clocks by so many seconds.
-async fn append_across_steps(cluster: &Cluster, client: &Client, parts: &[(i64, &str)]) -> Vec<SystemTime> {
+pub async fn append_across_steps(
+    cluster: &Cluster,
+    client: &Client,
+    parts: &[(i64, &str)],
+) -> Vec<SystemTime> {
     let mut times = vec![wall_time()];
     for (step, letters) in parts {
         step_the_coordinators_clocks(cluster, *step);
@@ -260,17 +266,6 @@ fn stamps_are_right_again_once_a_clock_that_was_ahead_has_been_put_right() {
             append_across_steps(cluster, &client, &[(0, "a"), (3600, "b"), (-3600, "c"), (0, "d")]).await;
         assert_eq!(read_window(&client, times[0], times[3]).await, "abc");
         assert_eq!(read_window(&client, times[3], times[4]).await, "d");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the window has changed")] // Known bug W380
-fn a_window_keeps_its_records_when_every_machines_clock_steps_back() {
-    usual().tell(async |cluster, client| {
-        let times = append_across_steps(cluster, &client, &[(0, "abcde")]).await;
-        cluster.servers.iter().for_each(|node| node.machine.step_wall_time(-3600));
-        append_across_steps(cluster, &client, &[(-3600, "fghij"), (3600, "k")]).await;
-        assert_eq!(read_window(&client, times[0], times[1]).await, "abcde", "the window has changed");
     });
 }
 
@@ -398,13 +393,17 @@ fn a_window_of_a_wide_file_is_told_of_a_trim_though_older_records_are_left() {
 
 #[test]
 fn a_window_has_its_own_records_again_once_every_machines_clock_has_been_put_right() {
-    usual().tell(async |cluster, client| {
-        let times = append_across_steps(cluster, &client, &[(0, "abcde"), (0, "f")]).await;
-        for (step, letters) in [(-3600, "ghijk"), (3600, "l")] {
-            cluster.servers.iter().for_each(|node| node.machine.step_wall_time(step));
-            append_across_steps(cluster, &client, &[(step, letters)]).await;
-        }
-        assert_eq!(read_every_way(&client, times[0], times[1], false).await.unwrap(), "abcde");
-        assert_eq!(read_every_way(&client, times[1], wall_time(), false).await.unwrap(), "fghijkl");
-    });
+    for level in [Level(1), Level(2)] {
+        let mut settings = Settings::plain(CHUNK_BYTES);
+        settings.cluster.level = level.into();
+        Story::on(settings).damaging_disks().tell(async |cluster, client| {
+            let times = append_across_steps(cluster, &client, &[(0, "abcde"), (0, "f")]).await;
+            for (step, letters) in [(-3600, "ghijk"), (3600, "l")] {
+                cluster.servers.iter().for_each(|node| node.machine.step_wall_time(step));
+                append_across_steps(cluster, &client, &[(step, letters)]).await;
+            }
+            assert_eq!(read_every_way(&client, times[0], times[1], false).await.unwrap(), "abcde");
+            assert_eq!(read_every_way(&client, times[1], wall_time(), false).await.unwrap(), "fghijkl");
+        });
+    }
 }

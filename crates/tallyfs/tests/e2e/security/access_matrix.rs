@@ -88,7 +88,7 @@ fn needs(method: u16) -> Needs {
         | 808 => Needs::AdminRoot,
         702 | 703 | 705 | 791 | 793 | 803 | 809 | 900 | 901 => Needs::Operator,
         631 | 794 => Needs::Coordinator,
-        710 => Needs::Operator,
+        710 | 747 => Needs::Operator,
         711 => Needs::AdminRoot,
         400..=403 | 500..=505 => Needs::Chunkserver,
         600..=609 | 620 | 630 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,

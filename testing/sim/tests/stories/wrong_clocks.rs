@@ -1,0 +1,167 @@
+//! The cluster's time of day while machines' clocks are wrong (T10).
+
+use std::time::SystemTime;
+
+use client::{Client, Error};
+use protocol::level::Added;
+use protocol::messages::places::SetTimeBack;
+use protocol::messages::tokens::CreateToken;
+use protocol::{FilePath, Rights, Secret, TokenId, TokenKey};
+use runtime::{sleep, wall_time};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
+
+use crate::hidden_losses::story::*;
+use crate::times::{append_across_steps, read_window, step_the_coordinators_clocks, window};
+
+pub fn step_every_clock(cluster: &Cluster, seconds: i64) {
+    step_the_coordinators_clocks(cluster, seconds);
+    cluster.servers.iter().for_each(|node| node.machine.step_wall_time(seconds));
+}
+
+/// Appends the letters, and gives a window that has just them.
+async fn append_alone(cluster: &Cluster, client: &Client, letters: &str) -> [SystemTime; 2] {
+    append_across_steps(cluster, client, &[(0, letters)]).await.try_into().unwrap()
+}
+
+async fn expect_a_refusal(client: &Client, [since, until]: [SystemTime; 2]) {
+    let error = client.reader(PATH, window(since, until)).await.unwrap_err();
+    assert!(matches!(&error, Error::Invalid(text) if text.contains("repair set-time-back")), "{error}");
+}
+
+#[test]
+fn a_window_keeps_its_records_when_every_machines_clock_steps_back() {
+    for is_new_leader in [false, true] {
+        usual().tell(async move |cluster, client| {
+            let first = append_alone(cluster, &client, "abcde").await;
+            step_every_clock(cluster, -3600);
+            if is_new_leader {
+                while_down(&cluster.coordinators, || {});
+                sleep(10 * SECOND).await;
+            }
+            let second = append_alone(cluster, &client, "fghij").await;
+            expect_a_refusal(&client, first).await;
+            step_every_clock(cluster, 3600);
+            let third = append_alone(cluster, &client, "k").await;
+            for ([since, until], letters) in [(first, "abcde"), (second, "fghij"), (third, "k")] {
+                assert_eq!(read_window(&client, since, until).await, letters);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_few_machines_that_start_first_with_a_wrong_time_change_no_window() {
+    for step in [-86_400, 86_400] {
+        usual().tell(async move |cluster, client| {
+            let [since, until] = append_alone(cluster, &client, "abcde").await;
+            let (early, late) = cluster.servers.split_at(2);
+            late.iter().for_each(|node| node.stop(Stop::PowerCut));
+            let wrong = [&cluster.coordinators[..], early].concat();
+            while_down(&wrong, || wrong.iter().for_each(|node| node.machine.step_wall_time(step)));
+            sleep(20 * SECOND).await;
+            late.iter().for_each(|node| node.restart());
+            sleep(20 * SECOND).await;
+            let later = append_alone(cluster, &client, "fghij").await;
+            assert_eq!(read_window(&client, since, until).await, "abcde");
+            assert_eq!(read_window(&client, later[0], later[1]).await, "fghij");
+        });
+    }
+}
+
+#[test]
+fn a_fast_leader_and_then_a_slow_one_change_no_window() {
+    usual().tell(async |cluster, client| {
+        let [since, until] = append_alone(cluster, &client, "abcde").await;
+        for step in [3600, -4200] {
+            while_down(&cluster.coordinators, || step_the_coordinators_clocks(cluster, step));
+            sleep(10 * SECOND).await;
+        }
+        let later = append_alone(cluster, &client, "fghij").await;
+        step_the_coordinators_clocks(cluster, 600);
+        assert_eq!(read_window(&client, since, until).await, "abcde");
+        assert_eq!(read_window(&client, later[0], later[1]).await, "fghij");
+    });
+}
+
+#[test]
+fn a_slow_leader_stamps_no_record_early_after_an_outage() {
+    for step in [-35, -86_400] {
+        usual().tell(async move |cluster, client| {
+            append_alone(cluster, &client, "a").await;
+            let nodes = || cluster.coordinators.iter().chain(&cluster.servers);
+            nodes().for_each(|node| node.stop(Stop::PowerCut));
+            sleep(40 * SECOND).await;
+            step_the_coordinators_clocks(cluster, step);
+            let booted = wall_time();
+            nodes().for_each(|node| node.restart());
+            append(cluster, &client, "bcdefg").await;
+            step_the_coordinators_clocks(cluster, -step);
+            let [_, until] = append_alone(cluster, &client, "h").await;
+            assert_eq!(read_window(&client, booted, until).await, "bcdefgh");
+        });
+    }
+}
+
+#[test]
+fn a_step_forward_of_every_clock_can_be_undone_though_it_has_lasted_longer_than_its_size() {
+    usual().tell(async |cluster, client| {
+        let [began, _] = append_alone(cluster, &client, "a").await;
+        step_every_clock(cluster, 100);
+        sleep(110 * SECOND).await;
+        append_alone(cluster, &client, "bcdef").await;
+        step_every_clock(cluster, -100);
+        sleep(12 * SECOND).await;
+        let [since, until] = append_alone(cluster, &client, "g").await;
+        assert_eq!(read_window(&client, began, since).await, "abcdef");
+        assert_eq!(read_window(&client, since, until).await, "g");
+    });
+}
+
+#[test]
+fn only_an_operator_takes_the_time_back_over_a_window_that_has_been_read() {
+    usual().tell(async |cluster, client| {
+        let first @ [began, _] = append_alone(cluster, &client, "a").await;
+        step_every_clock(cluster, 3600);
+        let [_, until] = append_alone(cluster, &client, "bcdef").await;
+        let ahead = until + 3600 * SECOND;
+        assert_eq!(read_window(&client, began, ahead).await, "abcdef");
+        step_every_clock(cluster, -3600);
+        while_down(&cluster.coordinators, || {});
+        expect_a_refusal(&client, first).await;
+
+        let set_back = |to: SystemTime| SetTimeBack { added: Added, to: to.into() };
+        client.change(&set_back(ahead)).await.unwrap_err();
+        expect_a_refusal(&client, first).await;
+        client.change(&set_back(wall_time())).await.unwrap();
+        sleep(10 * SECOND).await;
+        let [since, until] = append_alone(cluster, &client, "g").await;
+        assert_eq!(read_window(&client, began, first[1]).await, "a");
+        assert_eq!(read_window(&client, first[1], since).await, "bcdef");
+        assert_eq!(read_window(&client, since, until).await, "g");
+    });
+}
+
+#[test]
+fn slow_clocks_neither_revive_a_token_nor_lengthen_its_life() {
+    for (step, after) in [(step_every_clock as fn(&Cluster, i64), 250), (step_the_coordinators_clocks, 150)] {
+        let settings = Settings { secured: true, ..Settings::plain(CHUNK_BYTES) };
+        Story::on(settings).after(3 * SECOND).run(async move |cluster| {
+            let key = TokenKey { id: TokenId(7), secret: Secret::draw(runtime::random) };
+            let request = CreateToken {
+                id: key.id,
+                secret: key.secret.fingerprint(),
+                name: String::new(),
+                rights: Rights::READ,
+                scope: FilePath::root(),
+                lifetime: Some(200 * SECOND),
+            };
+            cluster.operator_client().change(&request).await.unwrap();
+            cluster.client_of(key).stat("/").await.unwrap();
+            sleep(after * SECOND).await;
+            step(&cluster, -3600);
+            sleep(51 * SECOND).await;
+            let refusal = cluster.client_of(key).stat("/").await.unwrap_err();
+            assert!(matches!(refusal, Error::Unauthenticated(_)), "{refusal}");
+        });
+    }
+}
