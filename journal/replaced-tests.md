@@ -2225,6 +2225,8 @@ These have had no independent check.
 | Test | Change |
 |---|---|
 | The mutants `take-shortest-restarted` and `take-silence-for-loss` | Each names its story again. The stories now judge the seal as it is made, and each was seen to fail with its mutant's edit |
+| `run_without_some_coordinators` | It restarts each member that may have rot, waits until that votes, and then kills any minority. `a_majority_serves_soon…` keeps its 40 s, since 25 s of that is the product's own wait |
+| `run_on_old_images`, and the seeds' old images | Nothing was left to do. No witness is spared, and only runs under `third_disk_timeout` are held to one image |
 | `appends_go_on_past_a_lease_with_no_live_replica…` | It runs its old fault too: two sound disks wait, and a wiped third ends the wait |
 | `a_drain_a_warning_and_an_alarm…` | It no longer wipes one of the two sound disks. `a_seal_that_waits_for_a_missing_disk…` already had that back on the defaults |
 | `a_leader_that_is_checking_its_history…` | The leader takes 20 s to miss its servers, so the test fails without W333's fix |

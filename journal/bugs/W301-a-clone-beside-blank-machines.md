@@ -20,3 +20,9 @@ Three clones now get no second lease. They still seal without the originals' las
 ## The cost
 
 Appends wait 11.25 s after all three of a lease's servers reboot. A disk that was replaced meanwhile needs one command. The second rule needs level 2.
+
+## What is left
+
+Three clones are three fresh images, which is the case of [L55](L55-two-old-images-and-an-erased-log.md). In one history the power fails after record "b". In another, the disks are copied after "b", the originals are cut off and acknowledge "c", and the copies boot.
+Every node that the leader can reach has the same bytes in both, for as long as the cut lasts. So a rule that seals the first without an operator seals the second short.
+Only a fourth machine in every append, or an operator after every power cut, would tell them apart. `copies_of_all_three_do_not_seal_a_running_lease_short` is marked for it, and the probe `three_clones` reports it as a limit.

@@ -109,12 +109,9 @@ impl LossBudget {
         self.coordinators.values().any(|is_undetectable| *is_undetectable)
     }
 
-    /// Whether these coordinators may die for good. They must be a minority together with those that may have rot, which a
-    /// member can carry unnoticed until its next start.
-    pub fn allows_deaths(&self, dead: &[Rc<Node>], settings: &Settings) -> bool {
-        let maybe_rotten = self.coordinators.iter().filter(|(_, is_undetectable)| **is_undetectable);
-        let lost = maybe_rotten.map(|(addr, _)| addr).chain(dead.iter().map(|node| &node.addr));
-        BTreeSet::from_iter(lost).len() <= settings.coordinators / 2
+    /// The same for one coordinator.
+    pub fn may_be_rotten(&self, coordinator: &Addr) -> bool {
+        self.coordinators.get(coordinator) == Some(&true)
     }
 
     /// A minority of the voters may lose their disks, and some of those without being able to tell (S18).

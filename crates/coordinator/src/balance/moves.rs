@@ -7,7 +7,7 @@ use protocol::LeaseId;
 use runtime::Instant;
 
 use crate::catalog::DiskNumber;
-use crate::servers::{PlacementRequest, ServerRegistry, decay};
+use crate::servers::{Placement, PlacementRequest, ServerRegistry, decay};
 
 /// A disk is overloaded while it has over this many times the median disk's delay. A high rate alone moves nothing.
 const DELAY_RATIO_MAX: f64 = 1.3;
@@ -28,6 +28,14 @@ const BUDGET_MEMORY: f64 = 15.0;
 /// A cluster with fewer busy leases than this has the budget of one with this many.
 const BUDGET_LEASES_MIN: usize = 8;
 
+/// A leader that must allow this long for its own lateness moves leases only off sick disks. Each move adds to its work, and
+/// sends the lease's writers to it.
+const LATENESS_ALLOWANCE_MAX: Duration = Duration::from_secs(1);
+/// A disk that was left with a delay of this long gets no moved lease for [`STALL_MEMORY`]. Its slowness is capped, so a trial
+/// placement would take it for far quicker than another such disk.
+const STALL_DELAY: Duration = Duration::from_secs(1);
+const STALL_MEMORY: Duration = Duration::from_secs(60);
+
 /// Bounds the work of a round.
 const TRIALS_PER_ROUND: usize = 32;
 /// A disk's turn ends once this many of its leases have had nowhere better to go.
@@ -39,6 +47,8 @@ pub(super) struct Mover {
     spent: f64,
     /// Each disk that has lately been overloaded, and the sum of its excess since its last turn.
     excesses: BTreeMap<DiskNumber, f64>,
+    /// When each disk was last left with a delay of [`STALL_DELAY`].
+    stalls: BTreeMap<DiskNumber, Instant>,
 }
 
 struct Round {
@@ -51,6 +61,7 @@ impl Mover {
     /// Picks the leases to move, and counts each in `registry` as if it had, so that the next sees the cluster as it will be.
     pub fn poll(&mut self, registry: &mut ServerRegistry, elapsed: Duration, now: Instant) -> Vec<LeaseId> {
         self.spent *= decay(elapsed.as_secs_f64(), BUDGET_MEMORY);
+        self.stalls.retain(|_, left| now - *left < STALL_MEMORY);
         let add_excess = |disk| {
             let lag = registry.delays().lag(disk);
             let excess = lag - DELAY_RATIO_MAX.ln();
@@ -59,8 +70,9 @@ impl Mover {
             (sum > 0.0).then_some((disk, sum))
         };
         // Evening out load gains nothing if every lease would use the same devices.
-        let disks =
-            registry.disks().filter(|disk| registry.device_count() > 3 || registry.delays().is_slow(*disk));
+        let may_even_out =
+            registry.device_count() > 3 && registry.lateness_allowance(now) < LATENESS_ALLOWANCE_MAX;
+        let disks = registry.disks().filter(|disk| may_even_out || registry.delays().is_slow(*disk));
         self.excesses = disks.filter_map(add_excess).collect();
 
         let mut due: Vec<_> = self.excesses.iter().map(|(disk, excess)| (*excess, *disk)).collect();
@@ -89,6 +101,10 @@ impl Mover {
         GAIN_MIN * (self.spent / registry.busy_lease_count().max(BUDGET_LEASES_MIN) as f64).exp2()
     }
 
+    fn has_stalled_disk(&self, placement: &Placement) -> bool {
+        placement.disks().any(|disk| self.stalls.contains_key(&disk))
+    }
+
     /// Moves the disk's busiest leases, each if a trial placement promises enough, until its expected delay is `target`.
     fn relieve(&mut self, registry: &mut ServerRegistry, disk: DiskNumber, target: f64, round: &mut Round) {
         let mut failed_trials = 0;
@@ -103,7 +119,12 @@ impl Mover {
                 PlacementRequest { predecessors: &[lease.version], ..PlacementRequest::new(lease.file, 1) };
             let gain = self.gain_needed(registry);
             match registry.plan(request, round.now) {
-                Ok(placement) if placement.expected_delay * gain < delay_here => {
+                Ok(placement)
+                    if placement.expected_delay * gain < delay_here && !self.has_stalled_disk(&placement) =>
+                {
+                    if registry.delays().delay(disk) >= Some(STALL_DELAY) {
+                        self.stalls.insert(disk, round.now);
+                    }
                     registry.reserve(request, &placement);
                     self.spent += placement.expected_delay / delay_here;
                     round.moves.push(lease);

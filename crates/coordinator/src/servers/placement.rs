@@ -44,6 +44,12 @@ pub struct Placement {
     disks: Vec<ReplicaDisks>,
 }
 
+impl Placement {
+    pub fn disks(&self) -> impl Iterator<Item = DiskNumber> {
+        self.disks.iter().flatten().copied()
+    }
+}
+
 impl ServerRegistry {
     /// Fails, saying why, if there aren't three servers to put a lease on.
     pub fn can_place(&self) -> Result<(), Refusal> {

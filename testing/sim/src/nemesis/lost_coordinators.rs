@@ -25,11 +25,12 @@ impl Cluster {
     /// liveness phase with no operator.
     pub(crate) async fn run_without_some_coordinators(self: &Rc<Self>) {
         self.until_all_coordinators_vote().await;
+        self.heal_coordinators().await;
         workload::resume(self);
         self.sleep_between_ms(500, 2000).await;
         Nemesis::new(self, Vec::new()).start_appends().await;
         runtime::cover("a coordinator never returns from a power cut");
-        let dead = self.coordinators_to_kill(self.random().between(1..=self.coordinators.len() / 2));
+        let dead = self.some_of(&self.coordinators, self.random().between(1..=self.coordinators.len() / 2));
         cut_power(&dead);
         self.permanent_faults.borrow_mut().extend(dead.into_iter().map(|node| (Fault::PowerCut, node)));
         let site = [&self.coordinators[..], &self.servers].concat();
@@ -123,16 +124,15 @@ impl Cluster {
         self.operator.run(waiting).await;
     }
 
-    /// Any minority can be made up, since a member that already counts as lost may always die.
-    fn coordinators_to_kill(&self, count: usize) -> Vec<Rc<Node>> {
-        let mut dead = Vec::new();
-        for node in self.some_of(&self.coordinators, self.coordinators.len()) {
-            dead.push(node);
-            if dead.len() > count || !self.loss_budget.borrow().allows_deaths(&dead, &self.settings) {
-                dead.pop();
+    /// Restarts each member that may have rot, which it can carry unnoticed until then. Any minority may die afterwards.
+    async fn heal_coordinators(self: &Rc<Self>) {
+        for node in &self.coordinators {
+            if self.loss_budget.borrow().may_be_rotten(&node.addr) {
+                node.stop(Stop::PowerCut);
+                node.restart();
+                self.until_all_coordinators_vote().await;
             }
         }
-        dead
     }
 
     fn some_of(&self, nodes: &[Rc<Node>], count: usize) -> Vec<Rc<Node>> {

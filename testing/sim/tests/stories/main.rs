@@ -30,6 +30,7 @@ mod network_faults;
 mod numbered_batches;
 mod numbered_reads;
 mod operators;
+mod overload;
 mod packs;
 mod permanent_faults_and_attacks;
 mod readers;

@@ -166,3 +166,19 @@ fn one_clone_and_two_blank_machines_do_not_seal_a_running_lease_short() {
 fn two_clones_and_a_blank_machine_do_not_seal_a_running_lease_short() {
     expect_an_error_until_the_originals_return(&[true, true, false]);
 }
+
+#[test]
+#[should_panic(expected = "the clones have sealed the lease")] // Known bug W301
+fn copies_of_all_three_do_not_seal_a_running_lease_short() {
+    usual().tell(async |cluster, client| {
+        let (lease, originals) = append(cluster, &client, "a").await;
+        let writer = cluster.world.machine("writer");
+        let replacing = async {
+            sleep(SECOND).await;
+            cut_off_and_replace(cluster, &originals, &writer, &[true; 3]);
+            sleep(3 * SECOND + cluster.wait_after_reboot()).await;
+        };
+        futures::join!(writer.run(append_b_and_later_c(cluster.clone())), replacing);
+        assert!(cluster.leaders_catalog().lease(lease.id).is_some(), "the clones have sealed the lease");
+    });
+}

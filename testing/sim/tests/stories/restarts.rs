@@ -349,6 +349,8 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
             while_down(&replicas[first_down..], || make_frame_unreadable(&replicas[0], &lease, 2));
             sleep(30 * SECOND).await;
             assert!(!client.call(&Status).await.unwrap().healthy);
+            let alarms = client.call(&Status).await.unwrap().alarms;
+            assert!(alarms.iter().any(|it| it.contains("`tallyfs repair give-up ")), "{alarms:?}");
             give_up(&client).await;
             sleep(10 * SECOND).await;
             assert!(client.call(&Status).await.unwrap().healthy);

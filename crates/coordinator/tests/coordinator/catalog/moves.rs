@@ -205,6 +205,25 @@ fn a_sick_disk_is_left_even_if_it_is_the_only_one_in_its_rack() {
     });
 }
 
+#[test]
+fn a_leader_that_is_behind_moves_leases_only_off_sick_disks() {
+    with_servers(12, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+        let run_late = |cluster: &mut Cluster| {
+            let one_second = |_| {
+                cluster.harness.registry.note_lateness(Duration::from_secs(1), cluster.harness.now);
+                cluster.run(1)
+            };
+            (0..10).map(one_second).sum::<usize>()
+        };
+        cluster.disks[4] = Disk { sync: 2 * HEALTHY.sync, ..HEALTHY };
+        assert_eq!(run_late(&mut cluster), 0);
+        assert!(cluster.run(10) > 0);
+        cluster.disks[5] = THIN;
+        assert!(run_late(&mut cluster) > 0);
+    });
+}
+
 fn unequal_disks() -> Vec<Disk> {
     (0..24).map(|nth| Disk { capacity: [50, 100, 200][nth / 4 % 3] * MB, ..HEALTHY }).collect()
 }

@@ -77,3 +77,12 @@ fn the_alarm_names_an_only_holder_that_had_recorded_the_frame_which_it_lost() {
         expect_a_healthy_file_past_losses(&client, "abc").await;
     });
 }
+
+#[test]
+#[should_panic(expected = "and no other disk can give it")] // Known bug H461
+fn a_primary_that_loses_a_frame_beyond_its_last_commit_mark_needs_no_operator() {
+    Story::on(finalizing_late()).damaging_disks().tell(async |cluster, client| {
+        lose_the_log_of_the_only_holder(cluster, &client).await;
+        expect_a_healthy_file(&client, "abc").await;
+    });
+}
