@@ -46,7 +46,7 @@ Numbering an old catalog of 2.4 million chunks in 1.2 million leases took 361 en
 
 ## The limits
 
-- If a quorum of the coordinators goes back to images so recent that no chunkserver can tell (S19), a followed wide file's last reports may be numbered again in another order. Closing that would take a round of witnesses for each page of runs.
+- If a quorum of the coordinators goes back to images so recent that no chunkserver can tell (S19), a followed wide file's last reports may be numbered again in another order. Closing that would take a round of witnesses for each page of runs, which [W443](bugs/W443-a-wide-file-is-numbered-again.md) has since added.
 - If the coordinators go back to images from before the upgrade was finalized, and not to a backup, old records are numbered from 0 again before the loss is accepted. Those numbers differ from the lost ones if the file was trimmed in between. [W442](bugs/W442-numbers-from-zero-on-old-images.md) has since fixed that at level 2.
 - An unfollowed wide file numbers only its lowest open lease, so its next number lags by up to a lease's life.
 

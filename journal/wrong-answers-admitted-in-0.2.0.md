@@ -13,6 +13,7 @@ A row that names no test or bug file rests on reading the code.
 | A window repeats a resend, or gains records | [W323](bugs/W323-silent-windows.md) and [W390](bugs/W390-a-slow-clock-empties-windows.md) |
 | A snapshot lacks a file that was just moved in | [W270](bugs/W270-a-file-that-joins-a-waiting-snapshot.md) |
 | Old records are numbered from 0 again | [W442](bugs/W442-numbers-from-zero-on-old-images.md) |
+| A wide file is numbered again after a return to very recent images | [W443](bugs/W443-a-wide-file-is-numbered-again.md) |
 | A consumer stops at a harmless trim | [H441](bugs/H441-a-consumer-stopped-by-a-harmless-trim.md) |
 
 ## Not wrong answers
@@ -28,7 +29,6 @@ A row that names no test or bug file rests on reading the code.
 
 | What was admitted | Why |
 |---|---|
-| A wide file is numbered again after a return to very recent images | [W443](bugs/W443-a-wide-file-is-numbered-again.md) |
 | Three clones give a narrow file two leases | [W260](bugs/W260-copies-of-two-running-replicas.md) |
 | A numbered batch is stored twice if its retry spans a restore or a give-up | Nobody knows whether the first copy survived, and storing it again is the side that loses nothing |
 | Ctrl-C can interrupt a Python `append` that has been sent, if a handler takes 100 ms to raise | It wasn't tried again. Repeating the record stores it once |

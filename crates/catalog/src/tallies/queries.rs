@@ -263,6 +263,13 @@ impl Catalog {
         self.tallies.followed().contains(&file)
     }
 
+    /// Whether the file's last number is that of a record in a concurrent lease.
+    pub fn has_numbered_wide_lease_last(&self, file: FileId) -> bool {
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        let last = tally.runs_from(RecordNumber(tally.next().0.saturating_sub(1)), &view).next();
+        last.is_some_and(|run| self.was_wide_at(file, run.start.chunk))
+    }
+
     pub fn followed_files(&self) -> impl Iterator<Item = FileId> {
         self.tallies.followed().iter().copied()
     }

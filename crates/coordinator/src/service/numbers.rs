@@ -27,13 +27,16 @@ const FILES_PER_ENTRY: usize = 1024;
 pub(super) struct NumberWaiters {
     pub watchers: FileWatchers,
     last_waits: Mutex<BTreeMap<FileId, Instant>>,
+    /// For each wide file that has been asked about, the number below which its order has been witnessed.
+    witnessed: Mutex<BTreeMap<FileId, RecordNumber>>,
     /// Held while one waiter proposes what all of a file's waiters need.
     proposing: WeakMap<FileId, tokio::sync::Mutex<()>>,
 }
 
 impl Leader {
     pub async fn list_runs(self: Arc<Self>, request: ListRuns) -> Result<RunPage, Refusal> {
-        self.read(|catalog| catalog.run_page(self.cluster(), &request))
+        let page = self.read(|catalog| catalog.run_page(self.cluster(), &request))?;
+        self.await_witnesses_of_order(request.file).await.map(|()| page)
     }
 
     pub async fn await_runs(
@@ -66,7 +69,30 @@ impl Leader {
     }
 
     pub async fn find_number(self: Arc<Self>, request: FindNumber) -> Result<RecordNumber, Refusal> {
-        self.read(|catalog| catalog.find_number(&request))
+        let number = self.read(|catalog| catalog.find_number(&request))?;
+        self.await_witnesses_of_order(request.file).await.map(|()| number)
+    }
+
+    /// Only the log decides how concurrent leases are interleaved, so nobody may hear of that until its loss could be shown (S19).
+    async fn await_witnesses_of_order(&self, file: FileId) -> Result<(), Refusal> {
+        let next = self.read(|catalog| is_wide_now(catalog, file).then(|| catalog.file_numbers(file).next));
+        let witnessed = self.number_waiters.witnessed.lock().get(&file).copied().unwrap_or_default();
+        if let Some(next) = next.filter(|next| witnessed < *next) {
+            let index = self.read(Catalog::log_position).index;
+            self.until_witnessed(index).await.map_err(|cause| {
+                Refusal::NotYet(format!("the order of the file's last numbers could yet be undone: {cause}"))
+            })?;
+            self.number_waiters.witnessed.lock().insert(file, next);
+        }
+        Ok(())
+    }
+
+    /// The order of leases that have ended is witnessed unasked, so that their readers need only the servers with their chunks.
+    pub(super) fn handle_numbered(&self, file: FileId) {
+        self.number_waiters.watchers.notify(file);
+        if self.read(|catalog| catalog.has_numbered_wide_lease_last(file) && !is_wide_now(catalog, file)) {
+            self.call_witnesses();
+        }
     }
 
     /// Waits until `answer` gives something or the long poll times out, and has the file numbered meanwhile.
@@ -81,7 +107,7 @@ impl Leader {
             let answer = self.read(&answer)?;
             self.number_waiters.last_waits.lock().insert(file, runtime::now());
             if answer.is_some() || runtime::now() >= deadline {
-                return Ok(answer);
+                return self.await_witnesses_of_order(file).await.map(|()| answer);
             }
             let progress = async {
                 self.hasten_numbering(file).await;
@@ -105,6 +131,9 @@ impl Leader {
         loop {
             runtime::sleep(self.config.heartbeat_interval).await;
             self.number_waiters.watchers.prune();
+            self.read(|catalog| {
+                self.number_waiters.witnessed.lock().retain(|file, _| is_wide_now(catalog, *file))
+            });
             if self.require_checked_history().is_err() || !self.read(|it| it.has(Feature::Numbers)) {
                 continue;
             }
@@ -132,6 +161,10 @@ impl Leader {
             idle.take_while(|_| self.began.elapsed() >= FOLLOW_TIMEOUT).take(FILES_PER_ENTRY).collect()
         })
     }
+}
+
+fn is_wide_now(catalog: &Catalog, file: FileId) -> bool {
+    catalog.leases_of(file).any(|grant| grant.stage.is_open() && catalog.concurrent_lease(grant).is_some())
 }
 
 /// What stands between somebody who waits for a file's numbers and the numbers of all that has been reported.

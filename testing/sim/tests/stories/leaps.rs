@@ -282,8 +282,7 @@ fn an_accepted_loss_gives_no_number_of_the_lost_history_again() {
 }
 
 #[test]
-#[should_panic(expected = "numbers name other records")] // Known bug W443
-fn a_wide_files_numbers_outlast_a_return_to_images_from_since_the_last_change() {
+fn images_that_lack_only_the_order_of_a_wide_files_numbers_raise_the_alarm() {
     usual().tell(async |cluster, client| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
         let mut appenders = Vec::new();
@@ -302,13 +301,7 @@ fn a_wide_files_numbers_outlast_a_return_to_images_from_since_the_last_change() 
             }
         };
         roll_back(cluster, false, lost).await;
-        if !has_lost_history(&client).await {
-            assert_eq!(
-                read_numbered(&client, numbered()).await,
-                (before, None),
-                "numbers name other records"
-            );
-        }
+        assert!(has_lost_history(&client).await, "the order {before} has been lost in silence");
     });
 }
 
