@@ -1,4 +1,4 @@
-# W471: A Kafka consumer got records that were appended to its file after a move
+# W420: A Kafka consumer got records that were appended to its file after a move
 
 **Found by** an independent reading of the journal.
 

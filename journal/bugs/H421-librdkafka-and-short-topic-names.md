@@ -1,4 +1,4 @@
-# H400: librdkafka couldn't parse the metadata of topics with short names
+# H421: librdkafka couldn't parse the metadata of topics with short names
 
 **Found by** an independent test on real processes.
 
