@@ -5,12 +5,10 @@ import re
 ROOT = pathlib.Path(__file__).resolve().parents[3]
 BREAKS = {
     "W323": [94], "W390": [94],
-    "W271": [101], "W272": [101], "W312": [103],
+    "W312": [103], "X32": [89],
     "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H60": [14, 15], "H63": [67], "H126": [15],
     "H373": [13], "H380": [67], "H390": [12], "X10": [89], "X11": [89], "X40": [89],
 }
-# Wrong answers that have no name and no probe, by words from their entries in the known issues.
-UNNAMED = {"the producer is forgotten": 101}
 
 
 def open_bugs():
@@ -20,9 +18,7 @@ def open_bugs():
 
 
 def against(promise):
-    text = (ROOT / "docs/known-issues.md").read_text()
-    unnamed = [f'"{words}"' for words, broken in UNNAMED.items() if broken == promise and words in text]
-    return [bug for bug in open_bugs() if promise in BREAKS.get(bug, [])] + unnamed
+    return [bug for bug in open_bugs() if promise in BREAKS.get(bug, [])]
 
 
 def is_named(promise):
