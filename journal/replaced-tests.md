@@ -2240,3 +2240,6 @@ These have had no independent check.
 | `a_window_misses_nothing_of_a_primary_that_has_yet_to_hear_of_a_step_forward` | It steps every machine's clock, since the chunkservers would outvote the leader, and waits 1.5 s for their votes. The demands are the same |
 | `after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet` | It steps every machine's clock, for the same reason. The demands are the same |
 | `a_window_keeps_its_records_when_every_machines_clock_steps_back`, which was marked | It also checks the two later windows, a new leader, and the refusal in between |
+## A group's first offset in an empty partition
+
+`a_groups_place_in_an_empty_partition_outlives_its_gateway` expected "no offset" as its first answer, which was the bug W422. It now expects 0. This has had no independent check.

@@ -121,6 +121,8 @@ pub struct Context {
     feeds: Arc<fetch::Feeds>,
     /// A batch on its connection has failed, which may be why a later one leaves a gap.
     has_failed_batch: Arc<AtomicBool>,
+    /// Its connection's last heartbeat during a lapse was accepted.
+    has_excused_heartbeat: Arc<AtomicBool>,
 }
 
 impl Context {

@@ -92,6 +92,11 @@ impl Registry {
         }
     }
 
+    /// Whether its registration has lapsed, though it hasn't left.
+    pub fn is_out_of_touch(&self) -> bool {
+        self.view.borrow().registered_until.is_some_and(|it| it <= runtime::now())
+    }
+
     /// Whether this gateway has left the registry until it reaches a chunkserver again.
     pub fn is_withdrawn(&self) -> bool {
         self.view.borrow().is_withdrawn

@@ -83,6 +83,7 @@ type Found = Result<Arc<Topic>, ResponseError>;
 #[derive(Clone)]
 struct LookUp {
     began: Instant,
+    used: Instant,
     found: Shared<Task<Found>>,
     earlier: Option<Arc<Topic>>,
 }
@@ -151,10 +152,13 @@ impl Topics {
         self.require_finalized().await?;
         let begin =
             || look_up(self.client.clone(), path).map(|it| it.map_err(|error| errors::for_topic(&error)));
-        let LookUp { began, found, earlier } =
+        let LookUp { began, found, earlier, .. } =
             self.cache.lock().look_up(name, age_max, || Task::spawn(begin()));
         let found = match earlier {
-            Some(earlier) => runtime::timeout_at(began + wait, found).await.unwrap_or(Ok(earlier)),
+            Some(earlier) => match runtime::timeout_at(began + wait, found).await {
+                Ok(Err(ResponseError::NotLeaderOrFollower)) | Err(_) => Ok(earlier),
+                Ok(found) => found,
+            },
             None => found.await,
         };
         found.inspect_err(|_| self.forget(name))
@@ -259,20 +263,21 @@ async fn look_up(client: Client, path: FilePath) -> Result<Arc<Topic>, Error> {
 impl Cache {
     fn look_up(&mut self, name: &str, age_max: Duration, begin: impl FnOnce() -> Task<Found>) -> LookUp {
         let now = runtime::now();
+        self.topics.get_mut(name).into_iter().for_each(|last| last.used = now);
         let earlier = match self.topics.get(name) {
             Some(last) if now - last.began < age_max => return last.clone(),
             Some(last) => match last.found.clone().now_or_never() {
                 None if now - last.began >= CACHE_AGE_MAX => return last.clone(),
-                None => last.earlier.clone(),
+                None | Some(Err(ResponseError::NotLeaderOrFollower)) => last.earlier.clone(),
                 Some(found) => found.ok(),
             },
             None => None,
         };
         if now - self.swept >= CACHE_AGE_MAX {
-            self.topics.retain(|_, last| now - last.began < UNUSED_TIMEOUT);
+            self.topics.retain(|_, last| now - last.used < UNUSED_TIMEOUT);
             self.swept = now;
         }
-        let look_up = LookUp { began: now, found: begin().shared(), earlier };
+        let look_up = LookUp { began: now, used: now, found: begin().shared(), earlier };
         self.topics.insert(name.to_owned(), look_up.clone());
         look_up
     }

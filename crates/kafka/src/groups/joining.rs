@@ -2,6 +2,7 @@
 //!
 //! Whatever a group keeps is copied out of its request, since a slice would keep the whole request in memory.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -131,6 +132,11 @@ async fn ask(
 }
 
 pub async fn heartbeat(context: Context, request: HeartbeatRequest) -> HeartbeatResponse {
+    // With no leader no gateway has the group, and a client that is always refused gives up its partitions and its places in them.
+    // This gateway may only be cut off, though, so every other heartbeat still sends the client to look for another.
+    if context.broker.registry.is_out_of_touch() && !context.has_excused_heartbeat.fetch_not(Relaxed) {
+        return HeartbeatResponse::default();
+    }
     let from = Identity {
         member: &request.member_id,
         instance: request.group_instance_id.as_deref(),

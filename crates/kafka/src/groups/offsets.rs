@@ -8,7 +8,7 @@
 use std::sync::{Arc, Weak};
 
 use client::{Client, Error, ErrorKind, Opened};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use protocol::level::Added;
@@ -71,43 +71,56 @@ impl GroupRef<'_> {
         }
     }
 
-    /// Stores a partition's start as the offset of a group that has none there, in two cases. If the partition is empty, every
-    /// reset policy begins there, and a member that had to join again would skip to a later end. If the group's offset may have
-    /// been lost, only the start skips nothing, so it is also returned, to be given in place of "no offset".
+    /// Stores and returns a partition's start as the offset of a group that has none there, where a reset to the end could skip
+    /// records. That is if the partition `is_new` to the group's topic, if the offset may have been lost, or if the partition is
+    /// empty, so that every reset policy begins there.
     pub async fn begin(
         &self,
         opened: Opened,
         is_followed: bool,
+        is_new: bool,
     ) -> Result<Option<ConsumerState>, ResponseError> {
         let file = opened.file;
         let (predates_loss, mark) =
             self.update(0, |group| Ok((group.predates_loss, group.history_mark())))?;
         let was_seen =
             |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
-        let may_be_lost = (predates_loss && is_followed) || mark.is_some_and(was_seen);
-        if !is_followed && !may_be_lost {
+        let is_owed_all = is_new || (predates_loss && is_followed) || mark.is_some_and(was_seen);
+        if !is_followed && !is_owed_all {
             return Ok(None);
         }
-        let numbers = self.context.session.client.catalog_numbers_of(opened).await;
-        let numbers = numbers.map_err(|error| for_group(&error))?;
-        if log_start(numbers) < numbers.next && !may_be_lost {
+        let client = &self.context.session.client;
+        let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|error| for_group(&error))?;
+        let start = log_start(numbers);
+        // The catalog's numbers may be a heartbeat behind.
+        if !is_owed_all
+            && (start < numbers.next
+                || start < client.end_number_of(opened).await.map_err(|it| for_group(&it))?)
+        {
             return Ok(None);
         }
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
-        let change = ConsumerChange::OpenForGroup {
-            place: Some(log_start(numbers).min(numbers.next)),
-            has_members: is_followed,
-        };
+        let change =
+            ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: is_followed };
         match self.change(file, None, change).await {
             Ok(made) => {
                 *open = made.as_ref().map(OpenConsumer::new);
-                Ok(made.filter(|_| may_be_lost))
+                Ok(made)
             }
             // A token with no room for the consumer may still read, and learns of that when it commits.
-            Err(Error::Invalid(_)) if !may_be_lost => Ok(None),
+            Err(Error::Invalid(_)) if !is_owed_all => Ok(None),
             Err(error) => Err(for_group(&error)),
         }
+    }
+
+    /// The cluster's newest file when the group first had an offset in a topic.
+    pub async fn newest_file_at_start_in(&self, topic: &str) -> Result<Option<FileId>, ResponseError> {
+        let offsets = list_offsets(self.context, Some(&self.key.name)).await?;
+        let files = Vec::from_iter(offsets.iter().filter(|it| it.topic.as_str() == topic).map(|it| it.file));
+        let states: Vec<_> =
+            stream::iter(files).map(|file| self.read(file)).buffered(LOOK_UPS_MAX).try_collect().await?;
+        Ok(states.into_iter().filter_map(|it| *it?.newest_file).min())
     }
 
     /// With no `place`, the group is left with no offset.

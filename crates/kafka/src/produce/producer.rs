@@ -47,6 +47,8 @@ struct Unanswered {
     claim: Claim,
     /// The current session began after it arrived.
     was_looked_up: bool,
+    /// Its records have been compared with those that are stored under its sequence numbers.
+    was_compared: bool,
     /// It has gone to a primary, and so may be stored.
     was_sent: bool,
     /// It was deferred, and has come again with no earlier batch ahead of it. Clients resend from the oldest that they await.
@@ -133,6 +135,7 @@ impl Producer {
             submission,
             claim,
             was_looked_up: false,
+            was_compared: false,
             was_sent: false,
             is_oldest,
         });
@@ -172,6 +175,7 @@ impl Producer {
                     self.defer_oldest();
                     continue;
                 }
+                Verdict::Differs(_) if !next.was_compared => return self.session = None,
                 Verdict::Differs(_) => {
                     let message = "other records are stored under the batch's sequence numbers";
                     self.answer_oldest(Err(Failure::new(ResponseError::OutOfOrderSequenceNumber, message)));
@@ -262,9 +266,12 @@ impl Producer {
 
     /// Some clients build a batch afresh for each try, with new timestamps. Such a retry takes the stored batch's checksum.
     async fn recognise_rebuilt_batches(&mut self) -> Result<(), Error> {
-        for Unanswered { submission: Submission { batch, .. }, claim, .. } in &mut self.unanswered {
+        for Unanswered { submission: Submission { batch, .. }, claim, was_compared, .. } in
+            &mut self.unanswered
+        {
             let verdict =
                 self.sequences.judge(self.sequences.extend(*claim), batch.pack.records, batch.checksum);
+            *was_compared = matches!(verdict, Verdict::Differs(_));
             let Verdict::Differs(NumberedBatch { number: Some(number), checksum, .. }) = verdict else {
                 continue;
             };

@@ -112,12 +112,12 @@ impl<'a> Member<'a> {
     }
 
     async fn committed(&mut self) -> Result<i64, ResponseError> {
-        self.committed_on("0").await
+        self.committed_on("0", 0).await
     }
 
-    async fn committed_on(&mut self, topic: &'static str) -> Result<i64, ResponseError> {
+    async fn committed_on(&mut self, topic: &'static str, partition: i32) -> Result<i64, ResponseError> {
         let topic = OffsetFetchRequestTopic::default().with_name(TopicName(topic.into()));
-        let topics = Some(vec![topic.with_partition_indexes(vec![0])]);
+        let topics = Some(vec![topic.with_partition_indexes(vec![partition])]);
         let response =
             self.call(OffsetFetchRequest::default().with_group_id(group()).with_topics(topics)).await;
         let answer = &response.topics[0].partitions[0];
@@ -233,7 +233,7 @@ fn a_groups_place_in_an_empty_partition_outlives_its_gateway() {
         write_each(&client, PATH, "").await;
         sleep(5 * SECOND).await;
         let mut member = Member::join(cluster).await;
-        assert_eq!(member.committed().await, Ok(-1));
+        assert_eq!(member.committed().await, Ok(0));
         member.gateway.pause();
         write_each(&client, PATH, "x").await;
         sleep(5 * SECOND).await;
@@ -389,7 +389,7 @@ fn an_offset_on_a_topic_that_inherited_members_did_not_follow_expels_nobody() {
             if follows_it_now {
                 member.subscribe(WIDER_SUBSCRIPTION).await;
             }
-            assert_eq!(member.committed_on("1").await, Ok(0), "it follows the topic: {follows_it_now}");
+            assert_eq!(member.committed_on("1", 0).await, Ok(0), "it follows the topic: {follows_it_now}");
             assert_eq!(member.heartbeat().await, None);
         });
     }
@@ -412,5 +412,55 @@ fn a_gateway_that_has_not_heard_of_its_successor_undoes_no_commit_of_that_one() 
         old.gateway.resume();
         _ = old.connection.call(&old.commit_request(-1, 2)).await;
         assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 3);
+    });
+}
+
+#[test]
+fn a_group_begins_at_the_start_only_of_a_partition_that_was_added_after_its_first_commit() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        write_each(&client, PATH, "a").await;
+        assert_eq!(gateway.grow("0", 2).await, Ok(()));
+        write_each(&client, "/queues/0/1", "b").await;
+        sleep(5 * SECOND).await;
+        let mut member = Member::join(cluster).await;
+        assert_eq!(member.commit(1).await, None);
+        write_each(&client, "/queues/0/2", "c").await;
+        member.change_gateway(cluster).await;
+        assert_eq!([member.committed_on("0", 1).await, member.committed_on("0", 2).await], [Ok(-1), Ok(0)]);
+    });
+}
+
+#[test]
+fn a_group_begins_at_the_start_of_a_topic_that_has_replaced_its_own() {
+    tell_of_member(async |_, client, mut member| {
+        assert_eq!(member.commit(3).await, None);
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, PATH, "x").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(member.committed().await, Ok(STRIDE as i64));
+    });
+}
+
+#[test]
+fn a_members_session_lasts_while_there_is_no_leader() {
+    tell_of_member(async |cluster, _, mut member| {
+        cluster.coordinators.iter().for_each(|it| it.machine.pause());
+        sleep(5 * SECOND).await;
+        for answer in [None, Some(NotCoordinator), None] {
+            assert_eq!(member.heartbeat().await, answer);
+        }
+        cluster.coordinators.iter().for_each(|it| it.machine.resume());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the member would skip to the end")] // Known bug W423
+fn a_member_that_began_at_the_end_and_has_committed_nothing_keeps_its_place_when_it_joins_again() {
+    tell_of_member(async |_, client, mut member| {
+        assert_eq!(member.committed().await, Ok(-1));
+        write_each(&client, PATH, "d").await;
+        member.connection.fetch(RecordNumber(3), RecordNumber(4)).await.unwrap();
+        member.subscribe(SUBSCRIPTION).await;
+        assert_eq!(member.committed().await, Ok(3), "the member would skip to the end");
     });
 }

@@ -513,13 +513,29 @@ fn other_records_under_a_stored_batchs_sequence_number_are_refused() {
 fn a_retry_whose_client_has_given_it_a_new_time_is_still_a_retry() {
     tell(async |_, client, [mut one, mut other]| {
         assert_eq!(one.produce(batch("ab")).await, at(0));
-        let mut later = batch("ab").to_vec();
-        later[34] += 1;
-        let checksum = crc(&later[21..]);
-        later[17..21].copy_from_slice(&checksum.to_be_bytes());
-        assert_eq!(other.produce(later.into()).await, at(0));
+        assert_eq!(other.produce(with_later_time("ab")).await, at(0));
         expect_stored(&client, "ab").await;
     });
+}
+
+#[test]
+fn a_retry_with_a_new_time_that_arrives_together_with_its_first_try_is_still_a_retry() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        replicas(cluster)[0].stop(Stop::PowerCut);
+        gateway.send(batch("b")).await;
+        gateway.send(with_later_time("b")).await;
+        assert_eq!([gateway.answer().await, gateway.answer().await], [at(1); 2]);
+        expect_stored(&client, "ab").await;
+    });
+}
+
+fn with_later_time(text: &str) -> Bytes {
+    let mut later = batch(text).to_vec();
+    later[34] += 1;
+    let checksum = crc(&later[21..]);
+    later[17..21].copy_from_slice(&checksum.to_be_bytes());
+    later.into()
 }
 
 #[test]

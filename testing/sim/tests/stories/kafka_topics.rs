@@ -91,7 +91,7 @@ impl Gateway {
         )
     }
 
-    async fn grow(&mut self, name: &'static str, count: i32) -> Result<(), ResponseError> {
+    pub async fn grow(&mut self, name: &'static str, count: i32) -> Result<(), ResponseError> {
         let topics = vec![
             CreatePartitionsTopic::default().with_name(topic(name)).with_count(count).with_assignments(None),
         ];
@@ -474,8 +474,8 @@ fn a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one()
         crate::rolled_back_coordinators::accept_loss(&client).await;
         sleep(10 * SECOND).await;
         write_each(&client, PATH, "xyz").await;
-        assert!(is_out_of_range(gateway.consume(2, 3).await), "it skipped the new file's first records");
         let [_, end] = gateway.watermarks().await;
+        assert!(is_out_of_range(gateway.consume(2, 3).await), "it skipped the new file's first records");
         assert_eq!(gateway.consume(0, end).await.unwrap(), "xyz");
     });
 }
@@ -531,6 +531,34 @@ fn a_consumer_that_has_had_a_record_of_a_lease_gets_the_next_with_no_leader() {
         gateway.produce_each("b").await;
         assert_eq!(consumer.consume(1, 2).await.unwrap(), "b");
         assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
+        cluster.coordinators.iter().for_each(|it| it.machine.resume());
+    });
+}
+
+#[test]
+fn a_consumer_that_resets_to_the_end_of_a_replaced_topic_skips_none_of_it() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("a").await;
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, PATH, "xy").await;
+        gateway.metadata().await;
+        assert!(is_out_of_range(gateway.consume(1, 2).await));
+        assert_eq!(gateway.watermarks().await, [STRIDE, STRIDE]);
+        assert_eq!(gateway.watermarks().await, [STRIDE, STRIDE + 2]);
+    });
+}
+
+#[test]
+fn a_topic_keeps_its_partitions_through_a_long_time_with_no_leader() {
+    tell(async |cluster, _, [mut gateway, _]| {
+        let named = MetadataRequestTopic::default().with_name(Some(topic("0")));
+        let request = MetadataRequest::default().with_topics(Some(vec![named]));
+        gateway.metadata().await;
+        cluster.coordinators.iter().for_each(|it| it.machine.pause());
+        for _ in 0..15 {
+            assert_eq!(gateway.0.call(&request).await.unwrap().topics[0].partitions.len(), 1);
+            sleep(5 * SECOND).await;
+        }
         cluster.coordinators.iter().for_each(|it| it.machine.resume());
     });
 }
