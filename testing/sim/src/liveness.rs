@@ -42,7 +42,11 @@ impl Cluster {
 
     /// Gives up on a frame, and lets the checkers accept a void in its place.
     pub async fn give_up(&self, client: &Client, frame: &UnreadableFrame) -> Result<(), Error> {
-        self.wire_state.borrow_mut().file(frame.handle.lease.file).given_up.insert(frame.offset);
+        let file = frame.handle.lease.file;
+        self.wire_state.borrow_mut().file(file).given_up.insert(frame.offset);
+        if !self.level().has(Feature::Amendments) {
+            self.wire_state.borrow_mut().file(file).given_up_untold.insert(frame.offset);
+        }
         client.change(&frame.give_up()).await
     }
 
@@ -116,6 +120,9 @@ impl LivenessPhase<'_> {
             let consumed = self.cluster.finish_consumers(&self.client, file, contents).await;
             consumed
                 .unwrap_or_else(|error| panic!("a healthy cluster can't consume file {}: {error}", file.id));
+        }
+        for (file, contents) in files.iter().zip(&contents) {
+            self.read_after_each_void(file, contents).await;
         }
     }
 
@@ -259,9 +266,12 @@ impl LivenessPhase<'_> {
             };
             let may_stay = |path: &PathBuf| {
                 let bytes = server.volumes().find_map(|disk| disk.read(path)).unwrap_or_default();
-                let mut extents =
-                    SegmentId::at(path).into_iter().flat_map(|id| store::extents_in_segment(id, &bytes));
-                extents.any(|(handle, _)| is_partial(handle))
+                let extents =
+                    SegmentId::at(path).map_or(Vec::new(), |id| store::extents_in_segment(id, &bytes));
+                let config = &self.cluster.settings.chunkserver.store;
+                let is_long = |length| length as usize > config.transfer_bytes / config.run_extents;
+                extents.iter().any(|(handle, _)| is_partial(*handle))
+                    && extents.iter().any(|(_, extent)| is_long(extent.length))
             };
             let is_left_over = |(path, length): &&(PathBuf, usize)| {
                 SegmentId::at(path).is_some()
@@ -347,7 +357,7 @@ impl LivenessPhase<'_> {
         let has_late_record = Cell::new(false);
         // A reader stops at a void, or at a resent record whose first copy was given up on or trimmed, and goes on only if told to.
         let at_rest = read_once::file_at_rest(self.cluster, file.id, contents);
-        let unless_past_hole = |from, outcome: Result<(), Error>| {
+        let unless_at_hole = |from, outcome: Result<(), Error>| {
             match outcome.as_ref().err().and_then(|error| at_rest.cause_of(error, from)) {
                 Some(Hole::Void) => runtime::cover("a void stops a reader"),
                 Some(Hole::Trim | Hole::PutBack) => has_late_record.set(true),
@@ -355,10 +365,13 @@ impl LivenessPhase<'_> {
             }
             Ok(())
         };
-        unless_past_hole(Offset(0), reader.scan(Start::Beginning, None).await)?;
-        unless_past_hole(Offset(0), reader.scan_splits().await)?;
-        unless_past_hole(Offset(0), reader.scan_by_cursors().await)?;
-        unless_past_hole(Offset(0), reader.scan_by_past_windows().await)?;
+        let judge = |from, outcome: Result<(), Error>| {
+            unless_at_hole(from, outcome.map(|()| at_rest.on_clean_end(from)))
+        };
+        judge(Offset(0), reader.scan(Start::Beginning, None).await)?;
+        judge(Offset(0), reader.scan_splits().await)?;
+        judge(Offset(0), reader.scan_by_cursors().await)?;
+        unless_at_hole(Offset(0), reader.scan_by_past_windows().await)?;
         for _ in 0..3 {
             let from = reader.recent_offset();
             // A read of one record has had no later one.
@@ -367,7 +380,7 @@ impl LivenessPhase<'_> {
             {
                 match outcome {
                     Err(error @ Error::Trimmed { .. }) => reader.check_error(&error),
-                    other => unless_past_hole(from, other)?,
+                    other => judge(from, other)?,
                 }
             }
         }
@@ -375,6 +388,23 @@ impl LivenessPhase<'_> {
             self.read_allowing_repeats(file, contents).await?;
         }
         Ok(())
+    }
+
+    /// A plain reader that begins after a void is owed all that follows it, up to the next hole.
+    async fn read_after_each_void(&self, file: &QueueFile, contents: &Contents) {
+        let reader = FileReader::new(self.cluster, &self.client, file.clone());
+        let at_rest = read_once::file_at_rest(self.cluster, file.id, contents);
+        for from in at_rest.voids.iter().map(|void| void.end).filter(|end| *end >= at_rest.released_below) {
+            match reader.scan(Start::Seek(from), None).await {
+                Ok(()) => at_rest.on_clean_end(from),
+                Err(error) => assert!(
+                    at_rest.cause_of(&error, from).is_some(),
+                    "a healthy cluster can't read file {} from {from}, after a void: {error}",
+                    file.id
+                ),
+            }
+            read_once::at_the_end(self.cluster, file.id, contents);
+        }
     }
 
     /// Such a reader stops at nothing, and misses none of the records that the disks hold.

@@ -217,8 +217,11 @@ fn was_left_to_a_trimmed_range(
     let first_number = file.numbers.number_of(first);
     let commits_of =
         |number| history.claims.iter().filter(move |it| it.is_committed && it.numbers.contains(&number));
-    let was_dropped_without_a_batch = commits_of(number).any(|it| it.asked <= trimmed_at)
-        && first_number.is_some_and(|number| commits_of(number).all(|it| it.may_allow_gaps));
+    if first_number.is_some_and(|number| commits_of(number).any(|it| !it.may_allow_gaps)) {
+        return false;
+    }
+    let was_dropped_without_a_batch =
+        first_number.is_some() && commits_of(number).any(|it| it.asked <= trimmed_at);
     let was_dropped_in_time = was_dropped_without_a_batch
         || history.batches.iter().any(|it| it.numbers.contains(&number) && it.asked <= trimmed_at);
     let was_gap_allowed = history.allowing_gaps > 0 || first < history.gaps_allowed_below;

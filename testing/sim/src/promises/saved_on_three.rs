@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::coding::PIECES;
 use protocol::frame::{self, Kind};
+use protocol::level::Feature;
 use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
 
 use super::{Contents, frames, saved_as_pieces};
@@ -59,6 +60,7 @@ pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = H
 /// Reads a file off its holders' disks, or says why it isn't yet on three current replicas that agree.
 pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Contents, String> {
     let mut contents = Contents::new();
+    let mut voids = BTreeSet::new();
     for chunk in chunks {
         let mut offset = cluster.chunk_size().start_of(chunk.handle.index);
         let (file, mut follows_void) = (chunk.handle.lease.file, false);
@@ -75,15 +77,21 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
                         );
                     }
                 }
-                Kind::Void => require!(
-                    follows_void || cluster.wire_state.borrow_mut().file(file).given_up.contains(&offset),
-                    "file {file} has a void at offset {offset}, where no operator gave up on a frame"
-                ),
-                Kind::Record | Kind::Pad => {}
+                Kind::Void if !follows_void => {
+                    require!(
+                        cluster.wire_state.borrow_mut().file(file).given_up.contains(&offset),
+                        "file {file} has a void at offset {offset}, where no operator gave up on a frame"
+                    );
+                    voids.insert(offset);
+                }
+                Kind::Record | Kind::Pad | Kind::Void => {}
             }
             follows_void = header.kind == Kind::Void;
             offset = offset + header.frame_bytes() as u64;
         }
+    }
+    if let Some(chunk) = chunks.first() {
+        cluster.wire_state.borrow_mut().file(chunk.handle.lease.file).stored_voids = voids;
     }
     Ok(contents)
 }
@@ -111,7 +119,8 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
         if cluster.is_out_for_good(server, replica.disk) {
             return Err(format!("the replica on {addr} is counted on, though it is out of use for good"));
         }
-        if !replica.name.is_whole && !cluster.is_starved_for_good(server) && !has_found_flash(cluster) {
+        let may_stay = has_found_flash(cluster) && server.log_home(mounted).0 == mounted.0;
+        if !replica.name.is_whole && !cluster.is_starved_for_good(server) && !may_stay {
             return Err(format!("the replica on {addr} hasn't been drained"));
         }
         let bytes = with_replica_on(server, mounted, chunk.handle, chunk.version, <[u8]>::to_vec);
@@ -129,6 +138,7 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
 /// Whether some store may be leaving long extents in its log for good.
 pub(crate) fn has_found_flash(cluster: &Cluster) -> bool {
     cluster.settings.seek_time.is_zero()
+        && cluster.level().has(Feature::Shelf)
         && cluster.world.coverage().contains_key("a disk is found to be flash")
 }
 

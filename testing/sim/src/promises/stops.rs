@@ -1,6 +1,6 @@
-//! When a reader of a file at rest may stop at a void with `Lost`, or at a resent record with `OutOfOrder` or `MayRepeat` (S16).
+//! When a reader of a file at rest must stop at a void with `Lost`, and when it may stop at a resent record with `OutOfOrder` or `MayRepeat` (S16).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use client::Error;
@@ -23,11 +23,19 @@ pub(crate) struct FileAtRest<'a> {
     /// The lower bound of each frame that is marked as resent, whether or not any copy of it was acknowledged.
     pub bounds: BTreeMap<Offset, Offset>,
     pub voids: Vec<Range<Offset>>,
+    /// The starts of the voids that are on the disks, and that readers must be told of.
+    pub losses: BTreeSet<Offset>,
     pub released_below: Offset,
     pub reopened: Vec<Range<Offset>>,
 }
 
 impl FileAtRest<'_> {
+    /// Judges a reader that went from `from` to the end of the file with no error.
+    pub fn on_clean_end(&self, from: Offset) {
+        let passed = self.losses.range(from.max(self.released_below)..).next();
+        require!(passed.is_none(), "a reader from {from} passed the void at {passed:?} in silence");
+    }
+
     /// The hole that justifies this error of a reader that began at `from`, if one does.
     pub fn cause_of(&self, error: &Error, from: Offset) -> Option<Hole> {
         if let Error::Lost { from: lost, to } = *error {
@@ -70,6 +78,7 @@ mod tests {
             contents: &[10, 20, 30].map(Offset).into_iter().zip(sequences.map(record)).collect(),
             bounds: [(Offset(30), Offset(10))].into(),
             voids: vec![Offset(void)..Offset(void + 5)],
+            losses: [Offset(void)].into(),
             released_below: Offset(0),
             reopened: vec![Offset(10)..Offset(25)],
         };
