@@ -12,7 +12,9 @@ use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::heartbeat::Register;
 use protocol::messages::recovery::{CatalogInfo, LOST_VERSIONS_MIN};
 use protocol::messages::width::MAX_SUCCESSORS;
-use protocol::{ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal, Version};
+use protocol::{
+    ChunkIndex, DiskId, FileId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use super::grants::GRANT_COUNTER_MAX;
@@ -43,6 +45,8 @@ pub(super) struct LostHistory {
     pub suspensions: Since<1, Suspensions>,
     /// The newest position outside our history that a server has shown, until its loss is accepted.
     shown: Since<2, Option<LogPosition>>,
+    /// How many of the servers' numbers went to servers that had only changed address.
+    moved_servers: Since<2, u32>,
 }
 
 impl Catalog {
@@ -166,7 +170,19 @@ impl Catalog {
 
     /// This includes the unknown servers, so that they are still counted if history is lost again before they are back.
     pub(super) fn servers_ever_joined(&self) -> u32 {
-        self.head.last_server.0.saturating_add(*self.head.lost_history.unknown_servers)
+        let lost = &self.head.lost_history;
+        self.head.last_server.0.saturating_sub(*lost.moved_servers).saturating_add(*lost.unknown_servers)
+    }
+
+    /// Keeps a server that is getting a new number out of the count of those that joined, if it has every disk of a known one.
+    /// Any catalog that lacks this entry awaits those disks already, under the old address or as an unknown server's.
+    pub(super) fn recognise_moved_server(&mut self, disks: &[DiskId]) {
+        let is_move = (disks.iter().filter_map(|id| self.disk_number(*id)))
+            .filter_map(|disk| self.server(self.disk(disk).server))
+            .any(|former| former.disks.iter().all(|disk| disks.contains(&self.disk(*disk).id)));
+        if is_move && self.has(Feature::MovedServers) {
+            *self.head.lost_history.moved_servers += 1;
+        }
     }
 
     /// Takes a server that is about to be registered off the count of unknown ones, if it is one. A blank server is none of

@@ -270,6 +270,7 @@ impl Catalog {
         let Register { addr, rack, incarnation, disks, details, listener, .. } = register;
         let listener = listener.filter(|_| self.has(Feature::ProvedStops));
         let number = self.server_at(&addr).unwrap_or_else(|| {
+            self.recognise_moved_server(&disks);
             self.head.last_server.0 += 1;
             self.head.last_server
         });

@@ -40,7 +40,12 @@ impl Catalog {
     }
 
     pub fn is_retention_suspended(&self, file: FileId) -> bool {
-        self.deciding_rules(self.ancestors(file)).any(|(set_on, _)| self.is_rule_suspended(set_on))
+        self.suspended_rules_along(self.ancestors(file)) > 0
+    }
+
+    /// How many of the rules that would govern a node with these ancestors are suspended.
+    pub(super) fn suspended_rules_along(&self, ancestors: impl Iterator<Item = FileId>) -> usize {
+        self.deciding_rules(ancestors).filter(|(set_on, _)| self.is_rule_suspended(*set_on)).count()
     }
 
     /// Whether the entry of the trash that was to expire at this time is kept.

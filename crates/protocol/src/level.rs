@@ -251,6 +251,14 @@ pub enum Feature {
     #[error("checking the trash")]
     TrashChecks,
 
+    /// A server that changes its address isn't counted as one more that has joined (S19).
+    #[error("telling moved servers from new ones")]
+    MovedServers,
+
+    /// A disk shows that it can give up on a frame before the loss is noted (S10).
+    #[error("dry runs of giving up")]
+    GiveUpDryRuns,
+
     /// A file can be purged out of the directory that it was removed with.
     #[error("purging part of a removed directory")]
     PurgesInsideTheTrash,
@@ -325,6 +333,8 @@ impl Feature {
             | Self::UndeletedRules
             | Self::MaintenanceByUptime
             | Self::TrashChecks
+            | Self::MovedServers
+            | Self::GiveUpDryRuns
             | Self::PurgesInsideTheTrash
             | Self::TrimsOfAbandonedLeases
             | Self::LogMounts

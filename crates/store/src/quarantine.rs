@@ -166,9 +166,19 @@ pub async fn keep_torn_groups(disk: &Disk, segment: SegmentId, offset: usize, by
 ///
 /// The replica stays in quarantine, in case its sectors read again. The copy that takes its place has zeros for them, and a
 /// mark in place of the frame's header. The frames around it still count towards the seal.
-pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Result<(), StoreError> {
+pub async fn give_up(
+    disk: Arc<Disk>,
+    handle: Handle,
+    after: ChunkDigest,
+    is_dry_run: bool,
+) -> Result<(), StoreError> {
     disk.state().check_writable()?;
     if lost_frames::was_whole(&disk, handle) {
+        if is_dry_run && disk.state().replicas.get(handle).is_none() {
+            let mut mark = Draft::create(&disk, handle, Class::Repair).await?;
+            mark.write(lost_frames::mark(0, Some(LostFrame::CHUNK_END)).into()).await?;
+            return mark.finish_and_discard().await;
+        }
         replace_if_missing(&disk, handle).await?;
     }
     let guard = disk.lock_closed(handle).await.ok_or(StoreError::NoReplica)?;
@@ -191,13 +201,21 @@ pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Res
         (length, Vec::new())
     };
     let kept = lasting_path(&disk.dir, name);
+    let mut original = None;
     if is_rotten && !name.is_whole {
-        let mut original = Draft::create(&disk, handle, Class::Repair).await?;
-        original.copy_from(handle, 0..length).await?;
-        original.rename(&kept).await?;
+        let draft = original.insert(Draft::create(&disk, handle, Class::Repair).await?);
+        draft.copy_from(handle, 0..length).await?;
     }
     let (copy, length) = lost_frames::patched_copy(&disk, &guard, length, position, mark.into()).await?;
-    if !is_rotten || name.is_whole {
+    if is_dry_run {
+        for draft in original.into_iter().chain([copy]) {
+            draft.finish_and_discard().await?;
+        }
+        return Ok(());
+    }
+    if let Some(mut original) = original {
+        original.rename(&kept).await?;
+    } else {
         // A link, so that the replica's name always leads to the original or to the copy. After a crash that left
         // neither, the seal would go on without the frames that can be read.
         disk.write_unsynced(disk::hard_link(&name.path(&disk.dir), &kept)).await?;

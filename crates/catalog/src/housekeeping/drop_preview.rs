@@ -19,6 +19,8 @@ pub struct DropTarget {
     /// What the change would keep of each file at or beneath `top` that has no nearer rule, if not everything.
     keep: Option<Keep>,
     kind: Kind,
+    /// An undelete takes the node from a suspended rule to one that is in force.
+    ends_suspension: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,11 +33,12 @@ enum Kind {
 
 impl Catalog {
     pub fn drop_target(&self, change: &PreviewDrop) -> Result<DropTarget, Refusal> {
+        let mut ends_suspension = false;
         let (top, retention, kind) = match change {
             PreviewDrop::Trim(Trim { path, file, keep }) => {
                 self.check_node_at(path, *file)?;
                 self.resolve_file(path)?;
-                return Ok(DropTarget { top: *file, keep: Some(*keep), kind: Kind::Trim });
+                return Ok(DropTarget { top: *file, keep: Some(*keep), kind: Kind::Trim, ends_suspension });
             }
             PreviewDrop::SetRetention { path, retention } => {
                 let above = self.retention_at(path, []);
@@ -48,10 +51,12 @@ impl Catalog {
             }
             PreviewDrop::Undelete { from, to } => {
                 let top = self.last_removed_from(from)?;
-                (top, Some(self.undeleted_rules(top, to).retention), Kind::Undelete)
+                let rules = self.undeleted_rules(top, to);
+                ends_suspension = rules.ends_suspension;
+                (top, Some(rules.retention), Kind::Undelete)
             }
         };
-        Ok(DropTarget { top, keep: retention.and_then(limit_of), kind })
+        Ok(DropTarget { top, keep: retention.and_then(limit_of), kind, ends_suspension })
     }
 
     /// The files that a change would put a limit on, each with that limit.
@@ -89,15 +94,26 @@ impl Catalog {
         path: &FilePath,
         nearer: impl IntoIterator<Item = FileId>,
     ) -> Option<Retention> {
-        let above =
-            path.split_last().into_iter().flat_map(|_| self.ancestors(self.nearest_directory_above(path)));
-        self.retention_along(nearer.into_iter().chain(above)).map(|(_, retention)| retention)
+        self.retention_along(self.ancestors_at(path, nearer)).map(|(_, retention)| retention)
     }
 
-    /// The rule that a node would come under by moving to `to`, unless it is under the same limits already.
+    /// `nearer`, and then the directories that are above `path` now.
+    pub(super) fn ancestors_at(
+        &self,
+        path: &FilePath,
+        nearer: impl IntoIterator<Item = FileId>,
+    ) -> impl Iterator<Item = FileId> {
+        let above =
+            path.split_last().into_iter().flat_map(|_| self.ancestors(self.nearest_directory_above(path)));
+        nearer.into_iter().chain(above)
+    }
+
+    /// The rule that a node would come under by moving to `to`, unless the same limits have as much force on it already.
     fn retention_after_move(&self, id: FileId, to: &FilePath) -> Option<Retention> {
         let before = self.retention_of(id).map(|(_, retention)| retention);
-        self.retention_at(to, [id]).filter(|after| Some(*after) != before)
+        let ends_suspension = self.suspended_rules_along(self.ancestors_at(to, [id]))
+            < self.suspended_rules_along(self.ancestors(id));
+        self.retention_at(to, [id]).filter(|after| ends_suspension || Some(*after) != before)
     }
 
     /// Drops the chunks from this copy of the catalog, by the code that would drop them from the real one, and
@@ -114,6 +130,7 @@ impl Catalog {
         let retention = rule_of(target.keep);
         let mut preview = DropPreview { node: target.top, retention, ..DropPreview::default() };
         *preview.keeps_as_much = target.kind == Kind::Undelete
+            && !target.ends_suspension
             && retention.unwrap_or_default().keeps_as_much_as(self.retention_when_removed(target.top));
         let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();

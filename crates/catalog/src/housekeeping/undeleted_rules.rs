@@ -38,6 +38,8 @@ pub(super) struct UndeletedRules {
     own_retention: Option<Retention>,
     /// The limits that will govern the node.
     pub retention: Retention,
+    /// A rule that governed the node is suspended, and the one that takes its place is in force.
+    pub ends_suspension: bool,
 }
 
 impl Catalog {
@@ -81,7 +83,12 @@ impl Catalog {
             replaced = self.origin_of(id).filter(|it| self.resolve(&directory) != Ok(it.directory));
         }
         let remade = rules.originals.iter().copied().flatten();
-        let found = self.retention_at(to, [id].into_iter().chain(remade)).unwrap_or_default();
+        let nearer = [id].into_iter().chain(remade);
+        let found = self.retention_at(to, nearer.clone()).unwrap_or_default();
+        let left = self.origin_of(id).map(|it| it.directory).filter(|it| self.namespace.get(*it).is_some());
+        let former = self.ancestors(id).chain(left.into_iter().flat_map(|it| self.ancestors(it)));
+        rules.ends_suspension =
+            self.suspended_rules_along(self.ancestors_at(to, nearer)) < self.suspended_rules_along(former);
         if let Some(origin) = replaced {
             rules.own_retention =
                 Some(self.retention_when_removed(id)).filter(|had| !found.keeps_as_much_as(*had));

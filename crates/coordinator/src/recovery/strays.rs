@@ -25,8 +25,8 @@ pub struct Strays {
     searched: BTreeSet<DiskNumber>,
     found: BTreeMap<Handle, BTreeSet<DiskNumber>>,
     coded: BTreeMap<Handle, CodedStray>,
-    /// Whether the search was over, and until when that answer stands. Every lease asks often, and each server is looked at.
-    is_over: Option<(bool, Instant)>,
+    /// Whether no known disk was awaited, and until when that answer stands. Every lease asks often, and each server is looked at.
+    has_searched_known: Option<(bool, Instant)>,
 }
 
 #[derive(Default)]
@@ -82,7 +82,7 @@ impl Strays {
         let Lease { id, unrecorded, limit, .. } = grant.lease;
         let is_searched =
             |disk| self.searched.contains(disk) || catalog.disk(*disk).state == DiskState::Destroyed;
-        if !(catalog.is_abandoned(id) && self.is_over?.0 && grant.disks.iter().all(is_searched)) {
+        if !(catalog.is_abandoned(id) && self.was_over(catalog) && grant.disks.iter().all(is_searched)) {
             return None;
         }
         let handles = || id.handle(unrecorded)..id.handle(limit);
@@ -111,10 +111,16 @@ impl Strays {
     }
 
     pub fn is_over(&mut self, catalog: &Catalog, registry: &ServerRegistry, now: Instant) -> bool {
-        let recent = self.is_over.filter(|(_, until)| now < *until);
+        let recent = self.has_searched_known.filter(|(_, until)| now < *until);
         let answer = recent
             .unwrap_or_else(|| (self.awaited_disks(catalog, registry).is_empty(), now + CHECK_INTERVAL));
-        self.is_over.insert(answer).0 && catalog.unknown_servers() <= UNSEARCHED_SERVERS_MAX
+        self.has_searched_known = Some(answer);
+        self.was_over(catalog)
+    }
+
+    fn was_over(&self, catalog: &Catalog) -> bool {
+        matches!(self.has_searched_known, Some((true, _)))
+            && catalog.unknown_servers() <= UNSEARCHED_SERVERS_MAX
     }
 
     /// The disks that the search is waiting for: each that is up, and those that are down if they could have a whole chunk

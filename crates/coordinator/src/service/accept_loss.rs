@@ -23,7 +23,7 @@ fn describe_silent(silent: &[Addr]) -> Option<String> {
     })
 }
 
-fn describe_unreported(catalog: &Catalog) -> Option<String> {
+pub(super) fn describe_unreported(catalog: &Catalog) -> Option<String> {
     let files = catalog.files_with_unreported_records();
     let paths = describe_first_few(files.into_iter(), |file| catalog.path_of(file).to_string(), "files");
     (!paths.is_empty()).then(|| {

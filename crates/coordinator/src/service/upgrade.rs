@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::level::{Added, Level};
+use protocol::level::{Added, Feature, Level};
+use protocol::messages::heartbeat::Register;
 use protocol::messages::upgrade::{
     Finalize, GetUpgrade, ListOldClients, NodeRelease, OldClient, Release, Upgrade,
 };
@@ -15,6 +16,7 @@ use protocol::{Addr, Incarnation, Refusal, Role};
 use rpc::{Identity, Pool};
 
 use super::Leader;
+use super::accept_loss::describe_unreported;
 use crate::catalog::{Catalog, Command, Numbering, Stage};
 
 /// How many servers are asked for their releases at once.
@@ -26,6 +28,8 @@ pub(super) struct Releases {
     members: Pool,
     /// What each server's process has answered.
     of_servers: Mutex<BTreeMap<Incarnation, Release>>,
+    /// The level of each process that was refused registration because history has been lost. No survey would find those.
+    of_refused: Mutex<BTreeMap<Incarnation, Level>>,
     /// Held while servers are asked, so that however many callers there are, each server is asked once.
     surveying: tokio::sync::Mutex<()>,
 }
@@ -33,7 +37,12 @@ pub(super) struct Releases {
 impl Releases {
     pub fn new(identity: &Identity) -> Self {
         let members = Pool::new(identity.to_coordinators());
-        Self { members, of_servers: Mutex::default(), surveying: Default::default() }
+        Self {
+            members,
+            of_servers: Mutex::default(),
+            of_refused: Mutex::default(),
+            surveying: Default::default(),
+        }
     }
 }
 
@@ -45,9 +54,29 @@ impl Leader {
 
     /// A server that goes back to the old release just after it has answered is refused like one that was down.
     pub async fn finalize(self: Arc<Self>, Finalize { level }: Finalize) -> Result<(), Refusal> {
-        if level <= self.read(Catalog::level) {
-            return Ok(());
+        self.until_servers_have_reported().await?;
+        if self.alarm_raised().is_some() && !self.read(|catalog| catalog.has(Feature::Witnesses)) {
+            return self.finalize_before_accepting_loss(level).await;
         }
+        self.check_history()?;
+        self.confirm().await?;
+        if level > self.read(Catalog::level) {
+            self.raise_level(level).await?;
+        }
+        self.await_witnesses().await
+    }
+
+    /// Level 0 can't record what an accepted loss suspends, so an operator may leave it while the leader has stopped.
+    async fn finalize_before_accepting_loss(&self, level: Level) -> Result<(), Refusal> {
+        // No later level has this doubt, so it would go unsaid.
+        if let Some(doubt) = self.read(describe_unreported) {
+            return Err(Refusal::Invalid(doubt));
+        }
+        self.survey_afresh(Finalize::SURVEY_TIMEOUT).await.check_all_support(level)?;
+        self.leadership.propose(self.clock.stamp(Command::Finalize(level))).await.map(drop)
+    }
+
+    async fn raise_level(self: &Arc<Self>, level: Level) -> Result<(), Refusal> {
         self.survey_afresh(Finalize::SURVEY_TIMEOUT).await.check_all_support(level)?;
         self.propose(Command::Finalize(level)).await?;
         tracing::info!(%level, "the upgrade is finalized");
@@ -60,6 +89,17 @@ impl Leader {
         Ok(())
     }
 
+    /// Asks a server that can't register for its level, since the catalog may lack its address. It tries again if this fails.
+    pub(super) async fn note_level_of_refused(&self, Register { addr, incarnation, .. }: &Register) {
+        let levels = &self.releases.of_refused;
+        if self.read(Catalog::level) < Level::NEWEST && !levels.lock().contains_key(incarnation) {
+            let pool = Pool::new(self.identity.clone());
+            if let Ok(release) = pool.release_of(addr, self.config.heartbeat_timeout).await {
+                levels.lock().insert(*incarnation, release.level);
+            }
+        }
+    }
+
     /// Finalizes again if the history that was lost had done so. The servers' disks can't go back to the catalog's level.
     pub(super) async fn raise_level_to_servers(&self) -> Result<(), Refusal> {
         if self.read(Catalog::level) == Level::NEWEST {
@@ -67,7 +107,10 @@ impl Leader {
         }
         let mut upgrade = self.survey_afresh(self.config.heartbeat_timeout).await;
         let levels = upgrade.nodes.iter().filter_map(|node| Some(node.release.as_ref()?.level));
-        let Some(level) = levels.max().filter(|level| *level > upgrade.level) else { return Ok(()) };
+        let of_refused = self.releases.of_refused.lock().values().copied().max();
+        let Some(level) = levels.chain(of_refused).max().filter(|level| *level > upgrade.level) else {
+            return Ok(());
+        };
         upgrade.nodes.retain(|node| node.role == Role::Coordinator && node.release.is_some());
         upgrade.check_all_support(level)?;
         let command = Command::Finalize(level.min(Level::NEWEST));

@@ -2,8 +2,9 @@
 
 use client::Client;
 use protocol::Rights;
-use protocol::level::Added;
+use protocol::level::{Added, Level};
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::PreviewDrop;
 use protocol::messages::recovery::{Resume, Suspended};
 use protocol::messages::tokens::RevokeToken;
 use runtime::sleep;
@@ -109,4 +110,60 @@ fn a_late_request_to_resume_does_not_end_the_next_suspension() {
         sleep(10 * SECOND).await;
         resume(&client, Suspended::Retention).await;
     });
+}
+
+#[test]
+fn leaving_a_suspended_rule_for_an_equal_one_in_force_is_previewed_as_a_drop() {
+    usual().tell(async |cluster, client| {
+        append_one(&client).await;
+        client.make_directory("/queues/removed").await.unwrap();
+        client.make_directory("/new").await.unwrap();
+        set_retention(&client, "/queues", Some(300)).await;
+        roll_back(cluster, false, set_retention(&client, "/queues", None)).await;
+        accept_loss(&client).await;
+        set_retention(&client, "/new", Some(300)).await;
+        sleep(900 * SECOND).await;
+        client.remove("/queues/removed", true).await.unwrap();
+        for (to, is_in_force) in [("/queues/1", false), ("/new/0", true)] {
+            let path = |text: &str| text.parse().unwrap();
+            let rename = PreviewDrop::Rename { from: path(PATH), to: path(to) };
+            assert_eq!(client.call(&rename).await.unwrap().may_drop(), is_in_force, "{rename:?}");
+            let undelete = PreviewDrop::Undelete { from: path("/queues/removed"), to: path(to) };
+            assert_eq!(*client.call(&undelete).await.unwrap().keeps_as_much, !is_in_force, "{undelete:?}");
+        }
+    });
+}
+
+/// A cluster at level 0 loses the lifting of a retention rule.
+fn lose_a_lifted_rule_at_level_0(is_finalized_first: bool) {
+    let mut settings = Settings::plain(1 << 20);
+    settings.cluster.level = Level::OLDEST.into();
+    Story::on(settings).as_operator().tell(async move |cluster, client| {
+        append_one(&client).await;
+        cluster.release(&cluster.files()[0], protocol::Offset(u64::MAX));
+        set_retention(&client, PATH, Some(300)).await;
+        let lifting = async {
+            set_retention(&client, PATH, None).await;
+            // At this level only the end of the lease shows the servers how far the log went.
+            sleep(150 * SECOND).await;
+        };
+        roll_back(cluster, false, lifting).await;
+        if is_finalized_first {
+            cluster.finalize().await.unwrap();
+        }
+        accept_loss(&client).await;
+        sleep(900 * SECOND).await;
+        assert_eq!(count_records(&client).await, Ok(1), "the lifted rule has dropped records");
+    });
+}
+
+#[test]
+fn finalizing_before_a_loss_is_accepted_has_the_old_rules_suspended() {
+    lose_a_lifted_rule_at_level_0(true);
+}
+
+#[test]
+#[should_panic(expected = "the lifted rule has dropped records")] // Known bug L401
+fn a_loss_that_is_accepted_at_level_0_suspends_the_old_rules() {
+    lose_a_lifted_rule_at_level_0(false);
 }

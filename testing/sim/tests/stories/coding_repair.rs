@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::Client;
 use protocol::level::{Added, Level};
 use protocol::messages::coding::{CodingRule, SetCoding};
-use protocol::messages::housekeeping::{Limits, ListServers, Mode, RepairInfo, SetLimits, SetMode};
+use protocol::messages::housekeeping::{Forget, Limits, ListServers, Mode, RepairInfo, SetLimits, SetMode};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Stop};
 
@@ -288,5 +288,21 @@ fn a_drain_to_eight_servers_turns_the_pieces_of_a_removed_file_into_replicas() {
         }
         await_repair(client, |info| is_settled(info) && piece_counts(cluster) == [0; 12]).await;
         assert_eq!(stored_counts(cluster), (3 * CHUNKS, 0));
+    });
+}
+
+#[test]
+fn a_removed_file_that_loses_a_piece_with_no_server_to_spare_goes_back_to_replicas() {
+    tell(settings(12, 4096), async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        code(cluster, client).await;
+        client.remove(PATH, false).await.unwrap();
+        let gone = &cluster.servers[..4];
+        for server in gone {
+            server.stop(Stop::PowerCut);
+            sleep(30 * SECOND).await;
+            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        }
+        await_repair(client, |info| is_settled(info) && piece_counts(cluster)[4..] == [0; 8]).await;
     });
 }

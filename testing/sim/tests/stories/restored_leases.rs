@@ -12,7 +12,7 @@ use protocol::messages::recovery::{BeginBackup, ForgetUnknown, ReadBackup};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
-use crate::rolled_back_coordinators::accept_loss;
+use crate::rolled_back_coordinators::{accept_loss, roll_back};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -41,13 +41,7 @@ fn restore_after_a_drain_to(
         Story::on(settings).seed(seed).run(async move |cluster| {
             let client = cluster.client();
             let joining = if others_are == Others::New { &cluster.servers[3..] } else { &[] };
-            for server in joining {
-                sleep(SECOND).await;
-                server.stop(Stop::PowerCut);
-                sleep(10 * SECOND).await;
-                client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
-                server.disks[0].1.wipe();
-            }
+            forget_and_wipe(&client, joining).await;
             let appender = client.appender(PATH).await.unwrap();
             for letter in LETTERS.bytes() {
                 appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
@@ -77,6 +71,16 @@ fn restore_after_a_drain_to(
             sleep(60 * SECOND).await;
             assert_eq!((read(&client).await, alarms(&client).await), (Ok(LETTERS.to_owned()), Vec::new()));
         });
+    }
+}
+
+async fn forget_and_wipe(client: &Client, servers: &[Rc<Node>]) {
+    for server in servers {
+        sleep(SECOND).await;
+        server.stop(Stop::PowerCut);
+        sleep(10 * SECOND).await;
+        client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        server.disks[0].1.wipe();
     }
 }
 
@@ -299,6 +303,57 @@ fn the_seal_waits_for_servers_that_joined_after_the_backup() {
 #[test]
 fn they_are_found_on_servers_that_joined_after_the_backup_if_those_are_up() {
     restore_after_a_drain_to(Others::New, async |_, client, _, _| accept_loss(client).await);
+}
+
+/// The backup knows that the lease has records, and the drained servers show that they no longer have them.
+#[test]
+fn no_trim_is_advised_while_unknown_servers_may_have_the_chunks() {
+    Story::on(Settings { disks_by_server: vec![1; 6], ..Settings::plain(4096) }).run(async move |cluster| {
+        let (client, (old, new)) = (cluster.client(), cluster.servers.split_at(3));
+        forget_and_wipe(&client, new).await;
+        client.appender(PATH).await.unwrap().append("a").await.unwrap().await.unwrap();
+        client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
+        let replacing = async {
+            new.iter().for_each(|server| server.restart());
+            sleep(3 * SECOND).await;
+            for server in old {
+                client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+            }
+            sleep(120 * SECOND).await;
+            new.iter().for_each(|server| server.stop(Stop::PowerCut));
+        };
+        roll_back(&cluster, false, replacing).await;
+        accept_loss(&client).await;
+        sleep(60 * SECOND).await;
+        let alarms = alarms(&client).await.join("\n");
+        assert!(alarms.contains("3 servers joined") && !alarms.contains("tallyfs trim"), "{alarms}");
+        new.iter().for_each(|server| server.restart());
+        sleep(60 * SECOND).await;
+        assert_eq!(read(&client).await.unwrap(), "a");
+    });
+}
+
+pub(super) async fn move_to_new_addresses(cluster: &Cluster, servers: &[Rc<Node>]) {
+    for server in servers {
+        server.stop(Stop::Crash);
+        cluster.start_at_new_address(&format!("moved-{}", server.name()), server);
+        sleep(20 * SECOND).await;
+    }
+}
+
+#[test]
+fn the_seal_does_not_take_servers_that_changed_address_for_unknown_ones() {
+    Story::on(Settings { disks_by_server: vec![1; 6], ..Settings::plain(4096) }).run(async move |cluster| {
+        let client = cluster.client();
+        client.appender(PATH).await.unwrap().append("a").await.unwrap().await.unwrap();
+        let replicas = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let mut others = cluster.servers.clone();
+        others.retain(|server| replicas.iter().all(|it| it.addr != server.addr));
+        roll_back(&cluster, false, move_to_new_addresses(&cluster, &others)).await;
+        accept_loss(&client).await;
+        sleep(60 * SECOND).await;
+        assert_eq!((read(&client).await, alarms(&client).await), (Ok("a".to_owned()), Vec::new()));
+    });
 }
 
 /// Four of the six that joined after the backup are gone for good. The other two have every chunk between them.

@@ -4,14 +4,16 @@ use std::cell::RefCell;
 use std::path::PathBuf;
 
 use chunkserver::{Chunkserver, StartOptions};
-use client::{Error, ReadOptions, Start};
-use protocol::RecordNumber;
+use client::{Client, Error, ReadOptions, Start};
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{GetRepairInfo, Keep, ListServers, Mode, Retention, SetMode, Trim};
+use protocol::messages::housekeeping::{
+    GetRepairInfo, GiveUp, Keep, ListServers, Mode, Retention, SetMode, Trim,
+};
 use protocol::stats::{ChunkserverStats, StatsSource};
+use protocol::{Lease, RecordNumber};
 use runtime::sleep;
 use sim_runtime::Hang;
-use tallyfs_sim::{Settings, Stop, Story};
+use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 use crate::rolled_back_coordinators::accept_loss;
@@ -50,18 +52,44 @@ fn a_restored_lease_whose_first_chunks_were_trimmed_keeps_the_rest() {
     });
 }
 
+/// Rots the last copy of an acknowledged frame, and returns the request that gives it up.
+async fn lose_a_frame(cluster: &Cluster, client: &Client) -> (Lease, GiveUp) {
+    let (lease, replicas) = append(cluster, client, "abc").await;
+    sleep(3 * SECOND).await;
+    while_down(&replicas, || {
+        rot(&replicas[0], lease.id.handle(lease.first), 1);
+        replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
+    });
+    sleep(60 * SECOND).await;
+    let mut give_up = client.call(&GetRepairInfo).await.unwrap().unreadable_frames[0].give_up();
+    give_up.even_if_acknowledged = true;
+    (lease, give_up)
+}
+
+#[test]
+fn giving_up_changes_nothing_on_a_full_disk_and_says_why() {
+    usual().tell_twins(async |cluster, client| {
+        let (lease, give_up) = lose_a_frame(cluster, &client).await;
+        let amended = || cluster.leaders_catalog().live_file(lease.id.file).unwrap().amended();
+        let before = amended();
+        let server = cluster.servers.iter().find(|it| it.disk_named(give_up.disk).is_some()).unwrap();
+        let volume = &server.disks[0].1;
+        volume.set_capacity(Some(0));
+        let error = client.change(&give_up).await.unwrap_err().to_string();
+        assert_eq!(amended(), before, "{error}");
+        assert!(error.contains("nothing was given up") && error.contains("full"), "{error}");
+
+        volume.set_capacity(None);
+        sleep(30 * SECOND).await;
+        client.change(&give_up).await.unwrap();
+        assert_ne!(amended(), before);
+    });
+}
+
 #[test]
 fn giving_up_changes_nothing_if_the_server_has_just_stopped_and_later_names_a_number_that_reads() {
     usual().tell_twins(async |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "abc").await;
-        sleep(3 * SECOND).await;
-        while_down(&replicas, || {
-            rot(&replicas[0], lease.id.handle(lease.first), 1);
-            replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
-        });
-        sleep(60 * SECOND).await;
-        let mut give_up = client.call(&GetRepairInfo).await.unwrap().unreadable_frames[0].give_up();
-        give_up.even_if_acknowledged = true;
+        let (lease, give_up) = lose_a_frame(cluster, &client).await;
         let amended = || cluster.leaders_catalog().live_file(lease.id.file).unwrap().amended();
         let (before, server) =
             (amended(), cluster.servers.iter().find(|it| it.disk_named(give_up.disk).is_some()).unwrap());

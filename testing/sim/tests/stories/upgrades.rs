@@ -12,6 +12,9 @@ use runtime::sleep;
 use sim_runtime::DiskLatency;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
+use crate::restored_leases::move_to_new_addresses;
+use crate::rolled_back_coordinators::{accept_loss, roll_back};
+
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
 /// How long every call to a disk takes.
@@ -186,5 +189,20 @@ fn images_from_before_there_were_numbers_give_no_number_to_a_second_record() {
             given.end <= numbers.start && numbers.start + 12 == numbers.end,
             "{given:?}, and then {numbers:?}"
         );
+    });
+}
+
+#[test]
+fn accepting_a_loss_takes_the_level_of_servers_at_addresses_that_the_catalog_lacks() {
+    unfinalized().tell(async |cluster, client| {
+        sleep(3 * SECOND).await;
+        let upgrading_and_moving = async {
+            cluster.finalize().await.unwrap();
+            sleep(5 * SECOND).await;
+            move_to_new_addresses(cluster, &cluster.servers).await;
+        };
+        roll_back(cluster, false, upgrading_and_moving).await;
+        accept_loss(&client).await;
+        assert_eq!(client.call(&GetUpgrade).await.unwrap().level, Level::NEWEST);
     });
 }

@@ -27,7 +27,7 @@ pub(super) fn restart(nodes: &[Rc<Node>]) {
 }
 
 pub(super) async fn set_retention(client: &Client, path: &str, age_seconds: Option<u32>) {
-    let node = client.open(path, false).await.unwrap().file;
+    let node = client.revision(Some(&path.parse().unwrap())).await.unwrap().node.unwrap();
     let retention = Some(Retention::new(age_seconds.map(|age| age * SECOND), None));
     client.change(&SetRetention { path: path.parse().unwrap(), node, retention }).await.unwrap();
 }

@@ -46,9 +46,9 @@ impl RepairManager {
                     planned => planned,
                 },
                 Err(Skip::Stuck(_)) if priority == Priority::LastCopy => replica(),
-                // An operator can't turn this file's coding off to let the drain end.
+                // An operator can't turn this file's coding off to let the repair or the drain end.
                 Err(Skip::Stuck(_))
-                    if priority == Priority::Drain
+                    if priority <= Priority::Drain
                         && context.catalog.coding_goal(health.handle.lease.file).is_beyond_rules() =>
                 {
                     replica()

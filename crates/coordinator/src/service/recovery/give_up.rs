@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use protocol::Refusal;
 use protocol::level::{Added, Feature};
 use protocol::messages::chunkserver_control::SetAside;
+use protocol::messages::heartbeat::DiskHealth;
 use protocol::messages::housekeeping::GiveUp;
 use protocol::messages::upgrade::GetLevel;
+use protocol::{Addr, Refusal};
+use rpc::CallError;
 
-use crate::catalog::Command;
+use crate::catalog::{Command, DiskNumber};
 use crate::recovery::unreadable_frames::{Expendable, Objection};
 use crate::repair::chunkserver_calls;
 use crate::service::Leader;
@@ -18,16 +20,21 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let judged =
         leader.read(|catalog| leader.repair.unreadable_frames.lock().judge_giving_up(catalog, &request));
     let Expendable { frame, disk: number, prefix, is_late } = judged.map_err(|it| refusal(&request, it))?;
-    // The loss has to be noted before the disk acts, and noting it renumbers records. So the server must be there first.
+    // The loss has to be noted before the disk acts, and noting it renumbers records. So the disk must be able to act.
+    let log_position = leader.read(|catalog| catalog.log_position());
+    let set_aside = SetAside { log_position, disk, handle, after: prefix, is_dry_run: false.into() };
     if !*frame.is_past_old_image {
-        chunkserver_calls::call(&leader, &frame.addr, number, &GetLevel).await.map_err(|error| {
+        check_can_set_aside(&leader, &frame.addr, number, &set_aside).await.map_err(|error| {
+            let error = match error {
+                CallError::Refused(Refusal::Full) => "the disk is full; free some of its space".to_owned(),
+                error => error.to_string(),
+            };
             Refusal::Unavailable(format!(
-                "nothing was given up, since {} doesn't answer: {error}",
+                "nothing was given up, since {} can't set the replica on disk {disk} aside: {error}",
                 frame.addr
             ))
         })?;
     }
-    let log_position = leader.read(|catalog| catalog.log_position());
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     // A commit mark can show that the frame was acknowledged, but nothing can show that it wasn't.
     let note = match leader.read(|catalog| catalog.has(Feature::Amendments)) {
@@ -47,9 +54,24 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
             .map(drop)
             .map_err(|error| unfinished(&error));
     }
-    let request = SetAside { log_position, disk, handle, after: prefix };
-    let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request).await;
+    let reply = chunkserver_calls::call(&leader, &frame.addr, number, &set_aside).await;
     reply.map_err(|error| unfinished(&error))
+}
+
+async fn check_can_set_aside(
+    leader: &Arc<Leader>,
+    addr: &Addr,
+    disk: DiskNumber,
+    request: &SetAside,
+) -> Result<(), CallError> {
+    if leader.read(|catalog| catalog.has(Feature::GiveUpDryRuns)) {
+        let dry_run = SetAside { is_dry_run: true.into(), ..request.clone() };
+        return chunkserver_calls::call(leader, addr, disk, &dry_run).await;
+    }
+    if leader.registry.read().disk_report(disk).is_some_and(|report| report.health == DiskHealth::Full) {
+        return Err(CallError::Refused(Refusal::Full));
+    }
+    chunkserver_calls::call(leader, addr, disk, &GetLevel).await.map(drop)
 }
 
 fn refusal(GiveUp { handle, disk, .. }: &GiveUp, objection: Objection) -> Refusal {
