@@ -2243,3 +2243,7 @@ These have had no independent check.
 ## A group's first offset in an empty partition
 
 `a_groups_place_in_an_empty_partition_outlives_its_gateway` expected "no offset" as its first answer, which was the bug W422. It now expects 0. This has had no independent check.
+## Unread replies on a slow machine
+
+`test_short_replies_hold_no_more_of_a_chunkserver_than_its_budget[unread]` appends 600 MiB while one connection reads nothing. A server closes such a connection after 30 s, by design, so the test failed whenever the appends took longer.
+It now opens another unread connection and goes on, but still fails if the server closes one sooner. The workload and the limit are the same, and the limit now holds for the peak and not only for the end.
