@@ -13,5 +13,14 @@
 - **Cause.** Only a mount point further up counted as a missing device. A bind mount of a bare directory has the same mount point, and a mount that hides the log has one further down.
 - **Fix.** `log-mount` also has the mount's root within its file system. A missing log counts as lost only if both are as recorded. A file system's id wouldn't do, since a replacement has a new one too.
 - **Cost.** A replacement that is mounted in another way, such as a container's new volume, needs `log-is-lost`.
-- **Limit.** Another device that is mounted just as the old one was still counts as its replacement. Nothing is recorded before level 2.
 - **Test.** `testing/interop/test_log_mounts.py`.
+
+## A wrong device in the right place
+
+- **How it showed.** Another device that was mounted just as the old one had been counted as its replacement, so the log was taken for lost.
+- **Fix.** `log-mount` also identifies the file system. Another one replaces it only if it has no files. The first disk to find it so leaves a note, `replaces-ID`, for the server's other disks. Demanding `log-is-lost` for every missing log would be simpler, but would break the documented way to replace an SSD, and keep a server closed whose SSD is wiped at each boot.
+- **Cost.** A replacement that has other files needs `log-is-lost`.
+- **Limit.** A wrong device that is empty can't be told from a replacement. Nothing is recorded before level 2.
+- **Test.** The cases `a_data_disk` and `another_servers` of `test_log_mounts.py`.
+
+A bad sector in an index also kept a log from moving, though a start makes the index again. A move now copies such a file only as far as it reads, and so does it with the shelf's files. The test is `a_log_moves_though_an_index_cannot_be_read`.

@@ -11,12 +11,21 @@ from test_replaced_directories import listens
 
 THROUGH_A_BIND = "mount --bind ssd inside"
 WITH_A_DEVICE = f"mount -t tmpfs device ssd && {THROUGH_A_BIND}"
+WITH_OTHER_FILES = f"{WITH_A_DEVICE} && touch ssd/identity"
+WITH_ANOTHER_LOG = f"{WITH_A_DEVICE} && install -D /dev/null ssd/logs/{'1' * 16}/log/session-{'2' * 16}"
+EMPTIED = "rm -r inside/logs"
 
 
 @pytest.mark.parametrize(
     "first, second, is_lost",
-    [(WITH_A_DEVICE, THROUGH_A_BIND, False), ("true", WITH_A_DEVICE, False), (WITH_A_DEVICE, WITH_A_DEVICE, True)],
-    ids=["away", "mounted_over", "replaced"],
+    [
+        pytest.param(WITH_A_DEVICE, THROUGH_A_BIND, False, id="away"),
+        pytest.param("true", WITH_A_DEVICE, False, id="mounted_over"),
+        pytest.param(WITH_A_DEVICE, WITH_A_DEVICE, True, id="replaced"),
+        pytest.param(WITH_A_DEVICE, WITH_OTHER_FILES, False, id="a_data_disk"),
+        pytest.param(WITH_A_DEVICE, WITH_ANOTHER_LOG, False, id="another_servers"),
+        pytest.param("true", EMPTIED, True, id="emptied"),
+    ],
 )
 def test_a_new_log_begins_only_on_a_device_in_the_old_ones_place(tmp_path, first, second, is_lost):
     if os.geteuid() or subprocess.call(["unshare", "--mount", "true"]):
@@ -26,18 +35,21 @@ def test_a_new_log_begins_only_on_a_device_in_the_old_ones_place(tmp_path, first
     (tmp_path / "inside").mkdir()
     with Cluster.start(servers=3) as cluster:
         server = next(node for node in cluster.nodes if node["role"] == "chunkserver")
-        disk = Path(server["argv"][server["argv"].index("--dir") + 1])
+        disks = [Path(server["argv"][server["argv"].index("--dir") + 1]), tmp_path / "second"]
         cluster.signal(signal.SIGKILL, server["addr"])
         eventually("the server has ended", lambda: not listens(server["addr"]))
 
         def started(mounts, **options):
-            argv = [*server["argv"], "--log-dir", tmp_path / "inside/logs"]
+            argv = [*server["argv"], "--dir", disks[1], "--log-dir", tmp_path / "inside/logs"]
             return running(["unshare", "--mount", "sh", "-c", f'{mounts} && exec "$0" "$@"', *argv], cwd=tmp_path, **options)
 
+        def have_new_logs():
+            return [os.listdir(disk / "log") != pointer for disk, pointer in zip(disks, pointers)]
+
         with started(first):
-            eventually("the mount is recorded", (disk / "log-mount").exists)
-        pointer = os.listdir(disk / "log")
+            eventually("the mount is recorded", lambda: all((disk / "log-mount").exists() for disk in disks))
+        pointers = [os.listdir(disk / "log") for disk in disks]
         with (tmp_path / "stderr").open("w") as stderr, started(second, stderr=stderr) as again:
-            eventually("it ends or begins a log", lambda: again.poll() is not None or os.listdir(disk / "log") != pointer)
-            assert (os.listdir(disk / "log") != pointer) == is_lost
+            eventually("it ends or begins its logs", lambda: again.poll() is not None or all(have_new_logs()))
+            assert have_new_logs() == [is_lost] * 2
             assert is_lost or (again.wait(TIMEOUT) == 1 and "log-is-lost" in (tmp_path / "stderr").read_text())

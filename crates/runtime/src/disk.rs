@@ -146,6 +146,8 @@ pub struct Mount {
     pub point: PathBuf,
     /// The directory of that file system which is seen at `point`. A bind mount may show another than `/`.
     pub root: PathBuf,
+    /// Tells that file system from others. It may change at a boot, where it is made from the device's number.
+    pub file_system: u128,
 }
 
 pub fn open(path: &Path, mode: Mode) -> Io<Arc<dyn File>> {

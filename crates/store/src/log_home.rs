@@ -13,7 +13,7 @@ use protocol::DiskId;
 use protocol::level::{Feature, Level};
 use runtime::disk::{self, BLOCK_BYTES, Mode, Mount};
 
-use crate::layout::{FREE, LOG, QUARANTINE, RESERVE, SUMS, SegmentId};
+use crate::layout::{FREE, LIST, LOG, QUARANTINE, RESERVE, SUMS, SegmentId, TENANTS};
 use crate::log::LEAD_BYTES;
 use crate::{OpenError, stamp};
 
@@ -21,6 +21,8 @@ use crate::{OpenError, stamp};
 /// disk for one whose log is empty.
 const POINTER_NUMBER: u32 = u32::MAX - 1;
 const SESSION_PREFIX: &str = "session-";
+/// A file beside the homes says which file system's place theirs took while it was empty.
+const REPLACES_PREFIX: &str = "replaces-";
 const PROBE: &str = "probe";
 /// A file in the disk's directory that says where the log's device was last mounted. See [`encode_mount`].
 const LOG_MOUNT: &str = "log-mount";
@@ -78,11 +80,14 @@ pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), Open
         }
         let old_home = if pointer.home.as_os_str().is_empty() { home } else { &pointer.home };
         let (old, new) = (disk::mount_of(old_home).await.ok().flatten(), disk::mount_of(home).await?);
-        // A bare mount point is on a file system further up, so a bind mount of it has another root. A mount further down may
-        // hide the log.
-        let former = disk::read(&dir.join(LOG_MOUNT)).await?;
-        let is_mounted_otherwise =
-            former.is_some_and(|former| old.as_ref().is_none_or(|old| encode_mount(old) != former));
+        let is_mounted_otherwise = match (disk::read(&dir.join(LOG_MOUNT)).await?, &old) {
+            (None, _) => false,
+            (Some(_), None) => true,
+            (Some(former), Some(old)) => {
+                let mount = new.as_ref().filter(|new| new.point == old.point).unwrap_or(old);
+                !is_same_or_replacement(mount, &former).await?
+            }
+        };
         let is_same_device =
             old.zip(new).is_some_and(|(old, new)| old.point == new.point && new.point.parent().is_some());
         let changes_device = old_home != home && !is_same_device;
@@ -92,6 +97,44 @@ pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), Open
         true => Err(OpenError::MissingLog { dir: dir.to_owned(), home: pointer.home }),
         false => Ok(()),
     }
+}
+
+/// Whether the mount that has a home is the one that was recorded as `former`, or was empty when it took that one's place.
+async fn is_same_or_replacement(mount: &Mount, former: &[u8]) -> io::Result<bool> {
+    let Some(file_system) = former.first_chunk().copied().map(u128::from_le_bytes) else { return Ok(false) };
+    // A bare mount point is on a file system further up, so a bind mount of it has another root. A mount further down may
+    // hide the log.
+    if encode_mount(&Mount { file_system, ..mount.clone() }) != former {
+        return Ok(false);
+    }
+    if file_system == mount.file_system {
+        return Ok(true);
+    }
+    // The device is no longer empty when the server's next disk comes to it, so the first leaves a note.
+    let note = mount.path.with_file_name(format!("{REPLACES_PREFIX}{file_system:032x}"));
+    if !has_files(&mount.point).await? {
+        let log_dir = note.parent().expect("the note has a directory");
+        disk::create_dir_all(log_dir).await?;
+        disk::open(&note, Mode::Create).await?;
+        disk::sync_dir(log_dir).await?;
+    }
+    Ok(disk::read(&note).await?.is_some())
+}
+
+/// Whether there is anything but directories beneath `top`. One that we may not read counts as having files.
+async fn has_files(top: &Path) -> io::Result<bool> {
+    let mut unvisited = vec![top.to_owned()];
+    while let Some(dir) = unvisited.pop() {
+        let entries = match disk::list(&dir).await {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(true),
+            entries => entries?,
+        };
+        if entries.iter().any(|it| !it.is_dir) {
+            return Ok(true);
+        }
+        unvisited.extend(entries.iter().filter(|it| it.name != "lost+found").map(|it| dir.join(&it.name)));
+    }
+    Ok(false)
 }
 
 /// Notes where a separate log's device is mounted. A full disk must still open, and tries again at its next start.
@@ -112,9 +155,10 @@ pub async fn record_mount(dir: &Path, home: &Path, level: Level) {
     }
 }
 
-/// The mount's point, a zero byte, and its root. A device that replaces another has the same two.
+/// The mount's file system, its point, a zero byte, and its root. A device that replaces another differs only in the first.
 fn encode_mount(mount: &Mount) -> Bytes {
-    [&mount.point, &mount.root].map(|path| path.as_os_str().as_bytes()).join(&0).into()
+    let place = [&mount.point, &mount.root].map(|path| path.as_os_str().as_bytes()).join(&0);
+    [&mount.file_system.to_le_bytes()[..], &place].concat().into()
 }
 
 pub fn unmounted(mount_point: &Path) -> io::Error {
@@ -272,9 +316,18 @@ async fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
     let (original, copy) = (disk::open(from, Mode::ReadDirect).await?, disk::open(to, Mode::Create).await?);
     original.sync().await?;
     for position in (0..original.length().await?).step_by(PIECE_BYTES) {
-        copy.write_at(position, vec![original.read_at(position, PIECE_BYTES).await?]).await?;
+        match original.read_at(position, PIECE_BYTES).await {
+            // The copy is then as damaged as the original, and is made again in the same way.
+            Err(_) if is_derived(from) => break,
+            piece => copy.write_at(position, vec![piece?]).await?,
+        }
     }
     copy.sync().await
+}
+
+/// Whether a file of the log has a checksum, and only repeats what the segments say.
+fn is_derived(path: &Path) -> bool {
+    [".index", LIST, TENANTS].iter().any(|suffix| path.as_os_str().as_bytes().ends_with(suffix.as_bytes()))
 }
 
 async fn clear(home: &Path) -> io::Result<()> {

@@ -193,6 +193,11 @@ impl Disk for Process {
 
     fn mount_of(&self, path: &Path) -> Io<Option<Mount>> {
         let (point, _) = self.hardware.mounted_above(path);
-        Box::pin(std::future::ready(Ok(Some(Mount { path: path.to_owned(), point, root: "/".into() }))))
+        Box::pin(std::future::ready(Ok(Some(Mount {
+            path: path.to_owned(),
+            point,
+            root: "/".into(),
+            file_system: 0,
+        }))))
     }
 }

@@ -12,7 +12,15 @@ pub fn mount_of(path: &Path) -> Option<Mount> {
     // The root of a chroot needn't be listed.
     let point = path.ancestors().find(|dir| dir.parent().is_none() || mounted.contains_key(*dir))?;
     let root = mounted.get(point).map_or("/".into(), PathBuf::clone);
-    Some(Mount { point: point.to_owned(), root, path })
+    Some(Mount { point: point.to_owned(), root, file_system: file_system_at(point), path })
+}
+
+/// XFS gives its device's number as its id, and two drives may swap those at a boot. So the time of its making counts too.
+fn file_system_at(point: &Path) -> u128 {
+    let id = rustix::fs::statvfs(point).map_or(0, |stats| stats.f_fsid);
+    let made = fs::metadata(point).and_then(|it| it.created()).ok();
+    let made = made.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok()).unwrap_or_default();
+    u128::from(id) << 64 | made.as_nanos()
 }
 
 /// A mount point at or above `path` that fstab lists, and that has nothing mounted on it. If either table can't be read,

@@ -358,3 +358,25 @@ fn inspecting_a_disk_names_the_replicas_whose_frames_an_erased_log_may_hide() {
         .await;
     });
 }
+
+#[test]
+fn a_log_moves_though_an_index_cannot_be_read() {
+    with_a_machine(async |machine| {
+        machine.mount(SSD);
+        on(&machine, async |_| {
+            let store = open_with(with_log_in(None)).await;
+            chunk(0).append_each(&store).await;
+            let_upkeep_finish().await;
+        })
+        .await;
+        machine.crash();
+        on(&machine, async |disk| {
+            let is_index =
+                |(path, _): &(std::path::PathBuf, _)| path.extension().is_some_and(|it| it == "index");
+            let (index, _) = disk.files().into_iter().find(is_index).unwrap();
+            assert!(disk.make_bad_sector(index, 0));
+            expect_whole(&open_separate().await, chunk(0)).await;
+        })
+        .await;
+    });
+}
