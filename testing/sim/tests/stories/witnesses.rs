@@ -221,15 +221,17 @@ fn the_check_waits_for_the_last_server_since_that_may_be_the_only_witness() {
 
 #[test]
 fn blank_servers_do_not_vouch_for_an_old_history() {
-    usual().tell(async |cluster, client| {
-        roll_back_unseen(cluster, async { client.make_directory("/kept").await.unwrap() }).await;
-        for server in &cluster.servers[1..] {
-            server.disks[0].1.wipe();
-            server.restart();
-        }
-        sleep(60 * SECOND).await;
-        expect_it_waited(client.stat("/kept").await);
-    });
+    for first_blank in [1, 0] {
+        usual().tell(async move |cluster, client| {
+            roll_back_unseen(cluster, async { client.make_directory("/kept").await.unwrap() }).await;
+            for server in &cluster.servers[first_blank..] {
+                server.disks[0].1.wipe();
+                server.restart();
+            }
+            sleep(60 * SECOND).await;
+            expect_it_waited(client.stat("/kept").await);
+        });
+    }
 }
 
 async fn is_change_confirmed(client: &Client) -> bool {
