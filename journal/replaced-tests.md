@@ -2247,3 +2247,7 @@ These have had no independent check.
 
 `test_short_replies_hold_no_more_of_a_chunkserver_than_its_budget[unread]` appends 600 MiB while one connection reads nothing. A server closes such a connection after 30 s, by design, so the test failed whenever the appends took longer.
 It now opens another unread connection and goes on, but still fails if the server closes one sooner. The workload and the limit are the same, and the limit now holds for the peak and not only for the end.
+
+## Reads from an offset beyond a cut (W545)
+
+The simulator's `scan_from` accepts `MayRepeat` if a layout has shown a cut below its start. It then reads the same range by a seek, which is checked as before.

@@ -143,10 +143,10 @@ impl Catalog {
         let trimmed_gap =
             file.trimmed_gaps.iter().map(|gap| &gap.offsets).find(|gap| asked_from < gap.end).cloned();
         let amended = file.amended().into();
-        let is_asked = |cut: &&std::ops::Range<_>| {
-            asked_from < cut.end && self.chunk_size().index_of(cut.start) <= locate.from
-        };
-        let cuts = Vec::from_iter(file.cuts.iter().filter(is_asked).cloned()).into();
+        let begun = file.cuts.iter().filter(|cut| self.chunk_size().index_of(cut.start) <= locate.from);
+        let (mut cuts, below): (Vec<_>, Vec<_>) = begun.cloned().partition(|cut| asked_from < cut.end);
+        cuts.extend(below.into_iter().max_by_key(|cut| cut.end));
+        let cuts = cuts.into();
         Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent, amended, cuts }
     }
 

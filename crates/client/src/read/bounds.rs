@@ -15,7 +15,7 @@ use crate::{Client, Error};
 impl SourceFile {
     /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start (W7).
     ///
-    /// If a second seal took back the offset before it, which may be the last that the caller read, this gives that offset.
+    /// This gives the highest offset before it that a second seal took back, since the caller may have read up to there.
     pub async fn check_offset(&self, offset: Offset) -> Result<Option<Offset>, Error> {
         let index = self.chunk_size.index_of(offset);
         let layout = self.locate(index, 1).await?;
@@ -24,11 +24,8 @@ impl SourceFile {
             runtime::cover("a bare offset is refused");
             return Err(Error::AmbiguousOffset { offset });
         }
-        Ok(offset
-            .0
-            .checked_sub(1)
-            .map(Offset)
-            .filter(|last| layout.cuts.iter().any(|cut| cut.contains(last))))
+        let passed = layout.cuts.iter().filter(|cut| cut.start < offset);
+        Ok(passed.map(|cut| Offset(cut.end.min(offset).0 - 1)).max())
     }
 
     pub fn check_cursor(&self, cursor: &Cursor, path: &str) -> Result<(), Error> {

@@ -62,9 +62,9 @@ impl Client {
             Start::Offset(offset) => {
                 let cut = source.check_offset(offset).await?;
                 let place = source.place_at(offset);
-                let origin =
-                    Origin { scanned_from: source.boundary_at_or_after(place), delivered_from: Offset(0) };
-                let origin = (options.resumes || cut.is_some()).then_some(origin);
+                let scanned_from = source.boundary_at_or_after(place);
+                let delivered_from = if options.resumes { Some(Offset(0)) } else { cut };
+                let origin = delivered_from.map(|delivered_from| Origin { scanned_from, delivered_from });
                 let mut cursor = Cursor { origin, ..cursor_at(Position::new(place)) };
                 cut.inspect(|last| cursor.provisional_deliveries.handle_committed(*last, *last));
                 cursor

@@ -102,10 +102,15 @@ impl<'a> FileReader<'a> {
     pub async fn scan_from(&self, from: Offset, to: Option<Offset>) -> Result<(), Error> {
         let outcome = self.scan(Start::Offset(from), to.map(Stop::Offset)).await;
         let offsets = Vec::from_iter(to.into_iter().chain([from]));
+        let first_cut = self.cluster.wire_state.borrow_mut().file(self.file.id).first_cut;
         match outcome {
             Ok(()) => read_once::on_bare_offsets(self.cluster, self.file.id, &offsets, None),
             Err(Error::AmbiguousOffset { offset }) => {
                 read_once::on_bare_offsets(self.cluster, self.file.id, &offsets, Some(offset));
+                self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
+            }
+            // A read that ended just before may have given a first copy that was cut. A seek follows no other read.
+            Err(Error::MayRepeat { .. }) if first_cut.is_some_and(|cut| cut < from) => {
                 self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
             }
             Err(error) => return Err(error),

@@ -287,6 +287,8 @@ fn a_reader_that_resumes_after_a_record_which_a_second_seal_cut_is_told_of_the_r
         let from = |offset| ReadOptions { from: Start::Offset(offset), ..ReadOptions::default() };
         let told = (String::new(), Some(Error::MayRepeat { offset: resent }));
         assert_eq!(story::read_with(&client, from(last + 1)).await, told);
+        // The read before may also have ended past the cut, at another writer's record.
+        assert_eq!(story::read_with(&client, from(protocol::Offset(resent.0 - 1))).await, told);
         assert_eq!(story::read_with(&client, from(last)).await, ("c".to_owned(), None));
     });
 }
