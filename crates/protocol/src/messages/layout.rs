@@ -95,7 +95,7 @@ pub struct Layout {
     pub concurrent: Vec<ConcurrentLease>,
     /// The version of the file's last [amendment](super::amendments::Amendment), or 0 if it has none.
     pub amended: Since<1, Version>,
-    /// The offsets that a second seal took back, if any reach into chunk `from`.
+    /// The offsets that second seals took back: those that reach into chunk `from`, and the nearest below it.
     pub cuts: crate::level::Hint<2, Vec<Range<Offset>>>,
 }
 
