@@ -12,12 +12,23 @@ use crate::{Cluster, Node};
 /// How often the operator reads the alarms.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The `server forget` commands that the alarms print, for waiting seals and for the check of the history.
+const WAITING_SEALS: &str = "seals that wait for";
+const WAITING_CHECK: &str = "have been heard from since";
+
+/// The `server forget` commands that the alarms of waiting seals print.
 pub async fn printed_forgets(client: &Client) -> Vec<Forget> {
+    forgets_of(client, &[WAITING_SEALS]).await
+}
+
+/// Those, and the ones that the alarm of the check of the history prints.
+pub async fn all_printed_forgets(client: &Client) -> Vec<Forget> {
+    forgets_of(client, &[WAITING_SEALS, WAITING_CHECK]).await
+}
+
+async fn forgets_of(client: &Client, kinds: &[&str]) -> Vec<Forget> {
     let alarms = client.call(&Status).await.map(|status| status.alarms).unwrap_or_default();
-    let is_wait =
-        |it: &&String| it.starts_with("seals that wait for") || it.contains("have been heard from since");
-    alarms.iter().filter(is_wait).flat_map(|alarm| forgets_in(alarm)).collect()
+    let is_wanted = |alarm: &&String| kinds.iter().any(|kind| alarm.contains(kind));
+    alarms.iter().filter(is_wanted).flat_map(|alarm| forgets_in(alarm)).collect()
 }
 
 fn forgets_in(alarm: &str) -> impl Iterator<Item = Forget> {
@@ -57,7 +68,7 @@ impl Cluster {
         let client = self.operator_client();
         loop {
             runtime::sleep(LOOK_INTERVAL).await;
-            for forget in printed_forgets(&client).await {
+            for forget in all_printed_forgets(&client).await {
                 if self.is_gone(&forget) && client.change(&forget).await.is_ok() {
                     runtime::cover("an operator forgets what a seal waits for");
                 }

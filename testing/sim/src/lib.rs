@@ -35,7 +35,7 @@ use protocol::level::{Feature, Level};
 
 pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::damage::{Place, StoredPiece, StoredReplica};
-pub use crate::forgetting::printed_forgets;
+pub use crate::forgetting::{all_printed_forgets, printed_forgets};
 pub use crate::hostile::Attack;
 pub use crate::kafka_client::{KafkaClaim, KafkaConnection, Produced};
 pub use crate::nemesis::{FIRST_CODED_SEED, Fault, Victim};

@@ -350,7 +350,7 @@ fn any_one_disk_of_a_witness_shows_lost_history() {
 fn a_disk_that_opens_after_the_log_has_passed_its_position_still_shows_lost_history() {
     with_two_disks_a_server().tell(async |cluster, client| {
         lose_a_change_beside_late_disks(cluster, &client, false).await;
-        for forget in tallyfs_sim::printed_forgets(&client).await {
+        for forget in tallyfs_sim::all_printed_forgets(&client).await {
             let _ = client.change(&forget).await;
         }
         for nth in 0..50 {
