@@ -106,11 +106,12 @@ fn a_slow_leader_stamps_no_record_early_after_an_outage() {
 fn a_step_forward_of_every_clock_can_be_undone_though_it_has_lasted_longer_than_its_size() {
     usual().tell(async |cluster, client| {
         let [began, _] = append_alone(cluster, &client, "a").await;
-        step_every_clock(cluster, 100);
+        step_every_clock(cluster, 160);
+        sleep(60 * SECOND).await;
         append_alone(cluster, &client, "bcdef").await;
         // The idle lease ends meanwhile, so its last row is ahead too.
         sleep(110 * SECOND).await;
-        step_every_clock(cluster, -100);
+        step_every_clock(cluster, -160);
         sleep(12 * SECOND).await;
         let [since, until] = append_alone(cluster, &client, "g").await;
         assert_eq!(read_window(&client, began, since).await, "abcdef");
