@@ -57,7 +57,13 @@ async fn delete_from(
     if below > end {
         return Err(ResponseError::OffsetOutOfRange);
     }
-    let start = trim(client, &partition, below).await;
+    let mut start = trim(client, &partition, below).await;
+    if matches!(start, Err(Error::IsADirectory(_) | Error::Replaced(_))) {
+        let grown = topics.fresh(name).await?;
+        if let Some(moved) = grown.partitions.iter().find(|it| it.opened.file == partition.opened.file) {
+            start = trim(client, moved, below).await;
+        }
+    }
     start.map(|start| partition.offsets.offset_of(start)).map_err(|error| match error {
         Error::AmbiguousOffset { .. } => ResponseError::PolicyViolation,
         other => errors::for_topic(&other),

@@ -384,6 +384,22 @@ fn records_can_be_deleted_just_after_another_gateway_has_grown_their_topic() {
 }
 
 #[test]
+fn records_can_be_deleted_while_their_topic_grows() {
+    for delay_ms in (0..1000).step_by(100) {
+        tell(async move |cluster, _, [mut gateway, mut other]| {
+            gateway.produce_each("abcdef").await;
+            sleep(2 * SECOND).await;
+            cluster.world.network().set_delay(&cluster.clients[0].machine, SECOND / 20);
+            let growing = async {
+                sleep(delay_ms * SECOND / 1000).await;
+                other.grow("0", 2).await
+            };
+            assert_eq!(futures::join!(gateway.delete_below(4), growing), (Ok(4), Ok(())), "{delay_ms} ms");
+        });
+    }
+}
+
+#[test]
 fn a_gateway_that_reaches_no_chunkserver_stops_giving_its_old_end() {
     tell(async |cluster, client, [mut gateway, _]| {
         gateway.produce_each("a").await;
