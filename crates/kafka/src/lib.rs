@@ -66,6 +66,8 @@ pub struct Config {
     pub transfer_timeout: Duration,
     /// The settings of each token's client of the cluster.
     pub client: client::Config,
+    /// How that client shows its token.
+    pub credentials_for: fn(&protocol::Token) -> rpc::Credentials,
 }
 
 impl Default for Config {
@@ -78,6 +80,7 @@ impl Default for Config {
             idle_timeout: Duration::from_secs(600),
             transfer_timeout: Duration::from_secs(60),
             client: client::Config { reads_ahead: 4, ..client::Config::default() },
+            credentials_for: tls::for_token,
         }
     }
 }

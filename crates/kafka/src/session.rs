@@ -133,7 +133,7 @@ fn client_for(token: Option<&Token>, options: &StartOptions) -> Client {
     Client::with_credentials(
         options.coordinators.clone(),
         options.config.client.clone(),
-        token.map(tls::for_token),
+        token.map(options.config.credentials_for),
     )
 }
 

@@ -17,15 +17,22 @@ impl Node {
         is_wanted: impl Fn(Handle) -> bool,
         mut reader: impl FnMut(Handle, Version, &[u8]),
     ) {
-        for mounted @ (dir, volume) in &self.disks {
-            let names = volume.durable_names(dir.join(store::CHUNKS), ReplicaName::parse);
-            let log = DurableLog::read(self, mounted, &is_wanted);
-            for name in names.into_iter().filter(|name| is_wanted(name.handle)) {
-                let pieces = log.pieces(name);
-                volume.with_durable(name.path(dir), |file| {
-                    reader(name.handle, name.version, &overlay(name, file, pieces));
-                });
-            }
+        self.disks.iter().for_each(|disk| self.durable_replicas_on(disk, &is_wanted, &mut reader));
+    }
+
+    pub(crate) fn durable_replicas_on(
+        &self,
+        mounted @ (dir, volume): &(PathBuf, Volume),
+        is_wanted: impl Fn(Handle) -> bool,
+        mut reader: impl FnMut(Handle, Version, &[u8]),
+    ) {
+        let names = volume.durable_names(dir.join(store::CHUNKS), ReplicaName::parse);
+        let log = DurableLog::read(self, mounted, &is_wanted);
+        for name in names.into_iter().filter(|name| is_wanted(name.handle)) {
+            let pieces = log.pieces(name);
+            volume.with_durable(name.path(dir), |file| {
+                reader(name.handle, name.version, &overlay(name, file, pieces));
+            });
         }
     }
 

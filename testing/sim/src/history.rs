@@ -26,6 +26,9 @@ pub(crate) struct History {
     pub buckets: BTreeMap<WriterId, Bucket>,
     pub consumers: BTreeMap<ConsumerKey, ConsumerHistory>,
     pub kafka: BTreeMap<FileId, crate::promises::kafka_once::KafkaHistory>,
+    pub partitions: BTreeMap<FileId, crate::promises::kafka_topics::PartitionHistory>,
+    /// By group and partition, in the order of their sending.
+    pub kafka_commits: BTreeMap<(String, FileId), Vec<crate::promises::kafka_commits::Commit>>,
     /// The clients' tasks that have yet to finish, by name.
     pub busy: Vec<&'static str>,
 }

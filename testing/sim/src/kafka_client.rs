@@ -5,19 +5,27 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{FetchRequest, ProduceRequest, RequestHeader, ResponseHeader, TopicName};
+use kafka_protocol::messages::{
+    FetchRequest, ListOffsetsRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
+    SaslHandshakeRequest, TopicName,
+};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use kafka_protocol::records::{Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType};
 use protocol::frame::{Codec, Pack};
-use protocol::{RecordNumber, pack};
+use protocol::{Fingerprint, RecordNumber, Role, Token, pack};
 use runtime::net::Stream;
 use sim_runtime::Machine;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Cluster, QueueFile};
+use crate::cluster::LEAVE_TIMEOUT;
+use crate::{Cluster, QueueFile, Stop, security};
 
 const PORT: u16 = 9092;
+/// The times by which ListOffsets asks for a partition's start and its end.
+pub(crate) const EARLIEST: i64 = -2;
+pub(crate) const LATEST: i64 = -1;
 
 /// This client speaks version 4 of each call that has one.
 fn version<R: Request>() -> i16 {
@@ -29,7 +37,16 @@ impl Cluster {
     pub fn serve_kafka(self: &std::rc::Rc<Self>, machine: &Machine) {
         let (cluster, host) = (self.clone(), machine.clone());
         machine.spawn(async move {
-            let _port = cluster.start_kafka_port(&host).await;
+            let port = cluster.start_kafka_port(&host).await;
+            if let Some(node) = cluster.node(host.name()).filter(|_| cluster.settings.has_kafka_groups) {
+                node.terminate.notified().await;
+                _ = runtime::timeout(LEAVE_TIMEOUT, port.leave()).await;
+                let node = node.clone();
+                cluster.world.spawn(async move {
+                    node.stop(Stop::Crash);
+                    node.restart();
+                });
+            }
             std::future::pending::<()>().await;
         });
     }
@@ -40,11 +57,52 @@ impl Cluster {
             listen: format!("{}:{PORT}", machine.name()).into(),
             advertise: None,
             coordinators: self.coordinator_addrs(),
-            certificate: None,
-            config: kafka::Config { client: self.settings.client.clone(), ..kafka::Config::default() },
+            certificate: self.credentials(Role::Gateway).map(|credentials| tls::Certificate {
+                role: Role::Gateway,
+                authority: authority(),
+                credentials,
+            }),
+            config: kafka::Config {
+                client: self.settings.client.clone(),
+                credentials_for: |token| security::credentials(None, Some(token.key)),
+                ..kafka::Config::default()
+            },
         };
         kafka::Port::start(options).await.expect("the port is free")
     }
+
+    pub(crate) async fn connect_to_any_gateway(&self, file: &QueueFile) -> io::Result<KafkaConnection> {
+        self.connect_to_gateway(&self.random().pick(&self.clients).machine, file).await
+    }
+
+    /// In a secured cluster, this logs in with the workload's token.
+    pub(crate) async fn connect_to_gateway(
+        &self,
+        gateway: &Machine,
+        file: &QueueFile,
+    ) -> io::Result<KafkaConnection> {
+        let mut connection = KafkaConnection::open(gateway, file).await?;
+        let Some(key) = self.token.get() else { return Ok(connection) };
+        let transport = security::credentials(None, None).transport;
+        connection.stream = transport.connect(connection.stream, Role::Gateway).await?;
+        connection.call(&SaslHandshakeRequest::default().with_mechanism("PLAIN".into())).await?;
+        let message = format!("\0token\0{}", Token { key, authority: authority() }.reveal());
+        let answer =
+            connection.call(&SaslAuthenticateRequest::default().with_auth_bytes(message.into())).await?;
+        assert_eq!(answer.error_code, 0, "a good token is refused: {:?}", answer.error_message);
+        Ok(connection)
+    }
+}
+
+fn authority() -> Fingerprint {
+    Fingerprint::of(b"the simulator")
+}
+
+/// The topic and the partition that a file is.
+pub(crate) fn partition_of(file: &QueueFile) -> (TopicName, i32) {
+    let name = file.path.trim_start_matches("/queues/");
+    let (topic, index) = name.split_once('/').unwrap_or((name, "0"));
+    (TopicName(topic.to_owned().into()), index.parse().expect("a partition is named by its number"))
 }
 
 /// What a batch says of its producer. The id is -1 unless that is idempotent.
@@ -84,16 +142,18 @@ impl KafkaClaim {
 /// The number of a batch's first record, if the gateway knows it.
 pub type Produced = Result<Option<RecordNumber>, ResponseError>;
 
-/// A connection for one topic.
+/// A connection for one partition.
 pub struct KafkaConnection {
     stream: Stream,
-    topic: TopicName,
+    pub(crate) topic: TopicName,
+    pub(crate) partition: i32,
 }
 
 impl KafkaConnection {
     pub async fn open(gateway: &Machine, file: &QueueFile) -> io::Result<Self> {
         let stream = runtime::net::connect(&format!("{}:{PORT}", gateway.name())).await?;
-        Ok(Self { stream, topic: TopicName(file.path.trim_start_matches("/queues/").to_owned().into()) })
+        let (topic, partition) = partition_of(file);
+        Ok(Self { stream, topic, partition })
     }
 
     pub async fn send<R: Request>(&mut self, request: &R) -> io::Result<()> {
@@ -122,7 +182,7 @@ impl KafkaConnection {
     }
 
     pub fn produce_request(&self, batch: Bytes) -> ProduceRequest {
-        let partition = PartitionProduceData::default().with_records(Some(batch));
+        let partition = PartitionProduceData::default().with_index(self.partition).with_records(Some(batch));
         let topic =
             TopicProduceData::default().with_name(self.topic.clone()).with_partition_data(vec![partition]);
         ProduceRequest::default().with_acks(-1).with_timeout_ms(30_000).with_topic_data(vec![topic])
@@ -156,26 +216,47 @@ impl KafkaConnection {
         to: RecordNumber,
     ) -> io::Result<Option<ResponseError>> {
         while *from < to {
-            let partition = FetchPartition::default()
-                .with_fetch_offset(from.0.cast_signed())
-                .with_partition_max_bytes(1 << 20);
-            let topic = FetchTopic::default().with_topic(self.topic.clone()).with_partitions(vec![partition]);
-            self.send(
-                &FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1).with_topics(vec![topic]),
-            )
-            .await?;
-            let partition = self.receive::<FetchRequest>().await?.responses.remove(0).partitions.remove(0);
-            if let Some(error) = ResponseError::try_from_code(partition.error_code) {
+            if let Some(error) = self.fetch_once(records, from).await? {
                 return Ok(Some(error));
-            }
-            let mut batches = partition.records.unwrap_or_default();
-            while !batches.is_empty() {
-                let (end, batch) = take_batch(&mut batches);
-                records.extend(batch.into_iter().filter(|(number, _)| *from <= *number));
-                *from = end.max(*from);
             }
         }
         Ok(None)
+    }
+
+    pub(crate) async fn fetch_once(
+        &mut self,
+        records: &mut Vec<(RecordNumber, Bytes)>,
+        from: &mut RecordNumber,
+    ) -> io::Result<Option<ResponseError>> {
+        let partition = FetchPartition::default()
+            .with_partition(self.partition)
+            .with_fetch_offset(from.0.cast_signed())
+            .with_partition_max_bytes(1 << 20);
+        let topic = FetchTopic::default().with_topic(self.topic.clone()).with_partitions(vec![partition]);
+        self.send(&FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1).with_topics(vec![topic]))
+            .await?;
+        let partition = self.receive::<FetchRequest>().await?.responses.remove(0).partitions.remove(0);
+        if let Some(error) = ResponseError::try_from_code(partition.error_code) {
+            return Ok(Some(error));
+        }
+        let mut batches = partition.records.unwrap_or_default();
+        while !batches.is_empty() {
+            let (end, batch) = take_batch(&mut batches);
+            records.extend(batch.into_iter().filter(|(number, _)| *from <= *number));
+            *from = end.max(*from);
+        }
+        Ok(None)
+    }
+
+    pub(crate) async fn list_offset(&mut self, time: i64) -> io::Result<Result<RecordNumber, ResponseError>> {
+        let partition =
+            ListOffsetsPartition::default().with_partition_index(self.partition).with_timestamp(time);
+        let topic =
+            ListOffsetsTopic::default().with_name(self.topic.clone()).with_partitions(vec![partition]);
+        let response = self.call(&ListOffsetsRequest::default().with_topics(vec![topic])).await?;
+        let answer = &response.topics[0].partitions[0];
+        Ok(ResponseError::try_from_code(answer.error_code)
+            .map_or(Ok(RecordNumber(answer.offset.cast_unsigned())), Err))
     }
 }
 

@@ -20,6 +20,7 @@ pub mod marks;
 mod nemesis;
 mod node;
 mod promises;
+mod restore;
 mod security;
 mod settings;
 mod story;
@@ -29,6 +30,7 @@ mod wiretap;
 mod workload;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use protocol::level::{Feature, Level};
@@ -44,6 +46,13 @@ pub use crate::security::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
 pub use crate::story::Story;
 pub use crate::workload::ScriptedReader;
+
+/// The billion seeds from this one on have Kafka's groups and administrators, and some of them are secured.
+pub const FIRST_KAFKA_SEED: u64 = 3_000_000_000;
+/// The billion seeds from this one on have disks that are swapped, or open late.
+pub const FIRST_MOVED_DISK_SEED: u64 = 4_000_000_000;
+/// The seeds from this one on restore a backup beside trims, snapshots and coding.
+pub const FIRST_RESTORE_SEED: u64 = 5_000_000_000;
 
 /// What a run that kept every promise did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,7 +73,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             world.show_logs(&filter);
         }
         let mut settings = Settings::draw(world.random());
-        if seed >= FIRST_CODED_SEED {
+        if (FIRST_CODED_SEED..FIRST_KAFKA_SEED).contains(&seed) {
             settings.add_servers_for_coding(world.random());
         }
         if (FIRST_SECURED_SEED..FIRST_CODED_SEED).contains(&seed) || seed % 16 == 15 {
@@ -77,34 +86,23 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             settings.cluster.level = Level(1).into();
         }
         settings.has_log_devices = seed % 6 == 1;
-        // A gateway shows its clients' tokens over real TLS, which the simulator doesn't run.
         settings.has_kafka = seed % 5 == 3 && !settings.secured;
-        let cluster = Cluster::start(&world, settings).await;
-        cluster.keep_checking_levels();
-        cluster.keep_checking_numbers();
-        workload::start(&cluster);
-        nemesis::run_safety_phase(&cluster).await;
-        cluster.run_liveness_phase().await;
-        let random = world.random();
-        let has_witnesses = cluster.level().has(Feature::Witnesses);
-        if random.one_in(if cluster.settings.secured { 2 } else { 8 }) {
-            let mut attacks = Attack::ALL.to_vec();
-            random.shuffle(&mut attacks);
-            attacks.truncate(random.spread(1..=4));
-            cluster.run_under_attack(attacks).await;
-        } else if random.one_in(4) {
-            cluster.run_with_permanent_faults(nemesis::permanent::draw(&cluster)).await;
-        } else if has_witnesses && random.one_in(5) {
-            cluster.run_without_some_coordinators().await;
-        } else if random.one_in(4) {
-            cluster.run_through_a_site_power_cut().await;
+        if (FIRST_KAFKA_SEED..FIRST_MOVED_DISK_SEED).contains(&seed) {
+            settings.add_kafka_groups();
+            if seed % 4 == 1 {
+                settings.secure(world.random());
+            }
         }
-        cluster.expect_no_alarm();
-        let may_lose_history = has_witnesses && cluster.permanent_faults.borrow().is_empty();
-        if may_lose_history && random.one_in(3) {
-            cluster.run_on_old_images().await;
-        } else if may_lose_history && cluster.settings.codes_chunks && random.one_in(2) {
-            cluster.run_from_a_backup_of_other_forms().await;
+        settings.moves_disks = (FIRST_MOVED_DISK_SEED..FIRST_RESTORE_SEED).contains(&seed);
+        settings.restores_backup = seed >= FIRST_RESTORE_SEED;
+        if settings.restores_backup && seed % 5 < 2 {
+            settings.add_servers_for_coding(world.random());
+        }
+        let cluster = Cluster::start(&world, settings).await;
+        if cluster.settings.restores_backup {
+            cluster.run_through_a_restore().await;
+        } else {
+            run_through_faults(&cluster).await;
         }
         let acknowledged = cluster.history.borrow().acknowledged_count;
         Report {
@@ -115,4 +113,33 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             coverage: world.coverage(),
         }
     })
+}
+
+async fn run_through_faults(cluster: &Rc<Cluster>) {
+    cluster.keep_checking_levels();
+    cluster.keep_checking_numbers();
+    workload::start(&cluster);
+    nemesis::run_safety_phase(&cluster).await;
+    cluster.run_liveness_phase().await;
+    let random = cluster.random();
+    let has_witnesses = cluster.level().has(Feature::Witnesses);
+    if random.one_in(if cluster.settings.secured { 2 } else { 8 }) {
+        let mut attacks = Attack::ALL.to_vec();
+        random.shuffle(&mut attacks);
+        attacks.truncate(random.spread(1..=4));
+        cluster.run_under_attack(attacks).await;
+    } else if random.one_in(4) {
+        cluster.run_with_permanent_faults(nemesis::permanent::draw(&cluster)).await;
+    } else if has_witnesses && random.one_in(5) {
+        cluster.run_without_some_coordinators().await;
+    } else if random.one_in(4) {
+        cluster.run_through_a_site_power_cut().await;
+    }
+    cluster.expect_no_alarm();
+    let may_lose_history = has_witnesses && cluster.permanent_faults.borrow().is_empty();
+    if may_lose_history && random.one_in(3) {
+        cluster.run_on_old_images().await;
+    } else if may_lose_history && cluster.settings.codes_chunks && random.one_in(2) {
+        cluster.run_from_a_backup_of_other_forms().await;
+    }
 }

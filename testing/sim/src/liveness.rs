@@ -65,6 +65,12 @@ impl Cluster {
             })
             .await;
     }
+
+    /// Waits until the status is healthy, and the disks hold the files' chunks and no others.
+    pub(crate) async fn until_repaired(&self) {
+        let phase = LivenessPhase { cluster: self, client: self.operator_client() };
+        phase.until_repaired(&self.files()).await;
+    }
 }
 
 struct LivenessPhase<'a> {
@@ -92,15 +98,19 @@ impl LivenessPhase<'_> {
             eventually("one more append", async || self.append(file, true).await).await;
         }
         eventually("the end of every client's work", async || self.are_done(|_| true)).await;
-        if self.cluster.settings.codes_chunks {
-            eventually("the coding that the rules ask for", async || self.is_coding_done().await).await;
-        }
-        let contents = eventually("three good copies of each chunk, and no more", async || {
-            self.read_disks(&files).await
-        })
-        .await;
-        eventually("a healthy status", async || self.is_healthy().await).await;
+        let partitions = self.cluster.added_partitions.borrow().clone();
+        let contents = self.until_repaired(&[&files[..], &partitions].concat()).await;
 
+        for (file, contents) in partitions.iter().zip(&contents[files.len()..]) {
+            saved_on_three::at_the_end(self.cluster, file.id, contents);
+            eventually("a number for each record", async || self.cluster.check_numbers(file.id)).await;
+            crate::promises::kafka_once::at_the_end(self.cluster, file, contents).await;
+            // That check's port is closed only once its task has been dropped.
+            runtime::sleep(Duration::from_millis(1)).await;
+        }
+        for file in self.cluster.partitions().iter().filter(|_| self.cluster.settings.has_kafka_groups) {
+            crate::promises::kafka_topics::at_the_end(self.cluster, file.id);
+        }
         for (file, contents) in files.iter().zip(&contents) {
             saved_on_three::at_the_end(self.cluster, file.id, contents);
             eventually("a number for each record", async || self.cluster.check_numbers(file.id)).await;
@@ -124,6 +134,17 @@ impl LivenessPhase<'_> {
         for (file, contents) in files.iter().zip(&contents) {
             self.read_after_each_void(file, contents).await;
         }
+    }
+
+    async fn until_repaired(&self, files: &[QueueFile]) -> Vec<Contents> {
+        if self.cluster.settings.codes_chunks {
+            eventually("the coding that the rules ask for", async || self.is_coding_done().await).await;
+        }
+        let contents =
+            eventually("three good copies of each chunk, and no more", async || self.read_disks(files).await)
+                .await;
+        eventually("a healthy status", async || self.is_healthy().await).await;
+        contents
     }
 
     /// Does as the alarm says for each frame that a seal waits for (S10). Read errors that pass have passed by now, so

@@ -16,6 +16,8 @@ const REPLICA_LOSSES_MAX: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct LossBudget {
+    /// Losses are counted by server, so none is allowed where disks move between servers.
+    spares_servers: bool,
     /// The servers that were wiped, put back to an old image, or destroyed. Any replica on them may have been lost.
     servers: BTreeSet<Addr>,
     /// The first server that the safety phase put back to an old image.
@@ -31,6 +33,10 @@ pub(crate) struct LossBudget {
 }
 
 impl LossBudget {
+    pub fn new(settings: &Settings) -> Self {
+        Self { spares_servers: settings.moves_disks, ..Self::default() }
+    }
+
     /// The most servers that can have lost their replica of `handle`.
     pub fn of(&self, handle: Handle) -> usize {
         self.rotten.get(&handle).map_or(self.servers.len(), |rotten| rotten.union(&self.servers).count())
@@ -73,7 +79,8 @@ impl LossBudget {
     pub fn try_lose_server(&mut self, addr: &Addr) -> bool {
         let mut servers = self.servers.clone();
         servers.insert(addr.clone());
-        let tolerated = servers.len() <= REPLICA_LOSSES_MAX
+        let tolerated = !self.spares_servers
+            && servers.len() <= REPLICA_LOSSES_MAX
             && self.rotten.values().all(|rotten| rotten.union(&servers).count() <= REPLICA_LOSSES_MAX)
             && self.rotten_pieces.values().all(|rotten| rotten.union(&servers).count() <= PARITY_PIECES);
         if tolerated {
@@ -96,8 +103,10 @@ impl LossBudget {
             self.has_damaged_log |= tolerated;
             return tolerated;
         };
-        let tolerated =
-            handles.iter().all(|&handle| self.has_lost(addr, handle) || self.of(handle) < REPLICA_LOSSES_MAX);
+        let tolerated = !self.spares_servers
+            && handles
+                .iter()
+                .all(|&handle| self.has_lost(addr, handle) || self.of(handle) < REPLICA_LOSSES_MAX);
         for handle in handles.into_iter().filter(|_| tolerated) {
             self.rotten.entry(handle).or_default().insert(addr.clone());
         }

@@ -9,7 +9,7 @@ use rpc::{Credentials, TransportSecurity};
 use runtime::net::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-/// Every seed from here on runs a secured cluster, as one in 16 of the others does.
+/// The billion seeds from this one on run secured clusters, as one in 16 of the others does.
 pub const FIRST_SECURED_SEED: u64 = 1_000_000_000;
 
 pub(crate) const PREAMBLE_BYTES: usize = 4;

@@ -37,6 +37,8 @@ pub struct Settings {
     pub consumers_per_client: usize,
     /// Each client's machine also runs a gateway's Kafka port, and as many Kafka producers as writers.
     pub has_kafka: bool,
+    /// Kafka's groups consume, an administrator adds partitions and deletes records, and more faults hit the gateways.
+    pub has_kafka_groups: bool,
     /// The most bytes in a record, and the most records in a burst.
     pub record_bytes: usize,
     pub burst_records: usize,
@@ -52,6 +54,10 @@ pub struct Settings {
     pub secured: bool,
     /// In the safety phase an operator turns erasure coding on, and then keeps changing the rules.
     pub codes_chunks: bool,
+    /// Disks are swapped and open late, and no server loses data.
+    pub moves_disks: bool,
+    /// The run is about a restore. It has its own workload and checks, since the others assume one history.
+    pub restores_backup: bool,
 }
 
 impl Settings {
@@ -77,6 +83,7 @@ impl Settings {
             readers_per_client: 0,
             consumers_per_client: 0,
             has_kafka: false,
+            has_kafka_groups: false,
             record_bytes: 1,
             burst_records: 1,
             burst_interval: Duration::ZERO,
@@ -85,6 +92,8 @@ impl Settings {
             width_limits: None,
             secured: false,
             codes_chunks: false,
+            moves_disks: false,
+            restores_backup: false,
         }
     }
 
@@ -146,6 +155,14 @@ impl Settings {
         self.disks_by_server.resize(14, 1);
         self.racks = random.between(4..=7);
         self.safety_phase_duration += Duration::from_secs(8);
+    }
+
+    /// Leaves a group another gateway to move to, and time for sessions to expire.
+    pub fn add_kafka_groups(&mut self) {
+        self.has_kafka = true;
+        self.has_kafka_groups = true;
+        self.clients = self.clients.max(2);
+        self.safety_phase_duration += Duration::from_secs(16);
     }
 
     pub fn secure(&mut self, random: &Random) {

@@ -69,6 +69,8 @@ pub(crate) struct FileWireState {
     pub first_cut: Option<Offset>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
+    /// Some of that was asked for at a level whose trims don't wait for Kafka's producers to be noted (K4).
+    pub has_unguarded_trim: bool,
     /// The offsets of the frames that an operator has given up on.
     pub given_up: BTreeSet<Offset>,
     /// Those that were given up on before the cluster had amendments, so that no reader can be told of them.

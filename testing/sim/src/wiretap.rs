@@ -86,10 +86,13 @@ struct Stream {
 }
 
 impl Stream {
+    fn preamble_bytes(&self) -> usize {
+        if self.buffer.first() == Some(&PREAMBLE_FIRST_BYTE) { PREAMBLE_BYTES } else { 0 }
+    }
+
     fn next(&mut self) -> Option<(Envelope, Message)> {
         if !self.greeted {
-            let preamble_bytes =
-                if *self.buffer.first()? == PREAMBLE_FIRST_BYTE { PREAMBLE_BYTES } else { 0 };
+            let preamble_bytes = self.preamble_bytes();
             let hello = self.buffer.get(preamble_bytes..)?.first_chunk()?;
             Hello::decode(hello).expect("a connection starts with a hello");
             self.buffer.advance(preamble_bytes + Hello::BYTES);
@@ -124,7 +127,7 @@ impl Wiretap {
     }
 
     /// Meanwhile `on_append` is shown the frames of each append as it is sent.
-    pub async fn next(&mut self, on_append: impl Fn(FileId, &Bytes)) -> Exchange {
+    pub async fn next(&mut self, on_append: impl Fn(FileId, Option<TokenId>, &Bytes)) -> Exchange {
         loop {
             if let Some(exchange) = self.answered.pop_front() {
                 return exchange;
@@ -137,21 +140,21 @@ impl Wiretap {
     fn handle_bytes(
         &mut self,
         TappedBytes { connection, caller, callee, from_caller, bytes }: TappedBytes,
-        on_append: impl Fn(FileId, &Bytes),
+        on_append: impl Fn(FileId, Option<TokenId>, &Bytes),
     ) {
         let stream = self.streams.entry((connection, from_caller)).or_default();
         stream.buffer.extend_from_slice(&bytes);
         // Kafka's messages begin with a length, whose first byte is zero.
-        if !stream.greeted && stream.buffer.first() == Some(&0) {
-            return stream.buffer.truncate(1);
+        if !stream.greeted && stream.buffer.get(stream.preamble_bytes()) == Some(&0) {
+            return stream.buffer.truncate(stream.preamble_bytes() + 1);
         }
         while let Some((Envelope { call, method, .. }, message)) = stream.next() {
             if from_caller {
                 if method == Append::METHOD
-                    && let Ok((append, _)) =
+                    && let Ok((append, authorization)) =
                         level::at(message.level, || decode_request::<Append>(&message.body))
                 {
-                    on_append(append.lease.file, &message.payload);
+                    on_append(append.lease.file, authorization.map(|it| it.token()), &message.payload);
                 }
                 self.unanswered.insert((connection, call), (self.world.now(), message));
             } else if call != Envelope::NO_CALL {

@@ -290,6 +290,18 @@ impl Volume {
         Image(directories.durable.into_iter().map(|(path, node)| (path, bytes(node))).collect())
     }
 
+    /// Puts each of two disks where the other is mounted. What wasn't synced is lost.
+    pub fn swap_with(&self, other: &Self) {
+        let moved = |from: &Self, to: &Self| {
+            let old = from.0.lock().mount_point.clone();
+            let new = to.0.lock().mount_point.clone();
+            Image(from.image().0.into_iter().map(|(path, it)| (path.replacen(&old, &new, 1), it)).collect())
+        };
+        let ours = moved(self, other);
+        self.restore(&moved(other, self));
+        other.restore(&ours);
+    }
+
     pub fn restore(&self, image: &Image) {
         let node = |bytes: Option<Vec<u8>>| {
             bytes.map_or(Node::Directory, |bytes| Node::File(Contents::holding(bytes)))

@@ -15,7 +15,7 @@ use crate::Cluster;
 use crate::damage::Damage;
 use crate::liveness::eventually;
 
-/// The seeds from this one on have enough servers for coding, and turn it on.
+/// The billion seeds from this one on have enough servers for coding, and turn it on.
 pub const FIRST_CODED_SEED: u64 = 2_000_000_000;
 
 const TRIGGERS: [u16; 4] = [MakePiece::METHOD, VerifyPieces::METHOD, FetchPiece::METHOD, FetchFooter::METHOD];
@@ -105,10 +105,14 @@ impl Cluster {
     /// The liveness phase has shown that no acknowledged record is only in these files. After a loss of history the cluster
     /// can't know that, and asks an operator to look at them.
     async fn take_late_replicas_away(&self) {
+        self.empty_quarantines_of("late_").await;
+    }
+
+    pub(crate) async fn empty_quarantines_of(&self, prefix: &str) {
         for server in &self.servers {
             for (dir, disk) in &server.disks {
                 let dir = dir.join("quarantine");
-                for path in disk.names_from(&dir, "late_", |name| Some(dir.join(name))) {
+                for path in disk.names_from(&dir, prefix, |name| Some(dir.join(name))) {
                     let _ = server.machine.spawn(async move { runtime::disk::remove(&path).await }).await;
                 }
             }
@@ -116,7 +120,7 @@ impl Cluster {
     }
 }
 
-async fn set_rule(client: &Client, path: &str, rule: Option<CodingRule>) -> Result<(), Error> {
+pub(crate) async fn set_rule(client: &Client, path: &str, rule: Option<CodingRule>) -> Result<(), Error> {
     tracing::info!("setting the coding rule of {path} to {rule:?}");
     client.change(&SetCoding { added: Added, path: path.parse()?, rule }).await
 }

@@ -4,13 +4,15 @@
 //! Nothing bounds them but [`LossBudget`](crate::loss_budget::LossBudget): every node may be down or cut off together.
 
 mod clones;
-mod coding;
+pub(crate) mod coding;
 mod faults;
+mod gateways;
 mod late_copies;
 mod late_disks;
 mod late_first_copies;
 mod lost_coordinators;
 mod lost_frames;
+mod moved_disks;
 pub(crate) mod operator;
 pub(crate) mod permanent;
 mod read_errors;
@@ -62,11 +64,31 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
         nemesis.finalize_upgrade(),
         nemesis.change_widths(),
         nemesis.code_chunks(),
+        nemesis.fail_gateways(),
+        nemesis.move_disks(),
         nemesis.clone_a_server(),
         nemesis.deliver_late_copies(),
         nemesis.save_images_and_check_replicas()
     );
     nemesis.end_read_errors(&unreadable).await;
+}
+
+/// Like the safety phase, but no fault destroys any data, and nothing is trimmed or removed.
+pub(crate) async fn run_harmless_faults(cluster: &Rc<Cluster>) {
+    use Fault::*;
+    let nemesis =
+        Nemesis::new(cluster, vec![Crash, PowerCut, Terminate, Pause, Isolate, PartialPartition, SlowDisk]);
+    let failing = async {
+        while !nemesis.is_over() {
+            cluster.sleep_between_ms(300, 5000).await;
+            match cluster.random().below(4) {
+                0 => nemesis.fail_many_nodes().await,
+                1 => nemesis.fail_node_at_reply().await,
+                _ => nemesis.fail_any_node().await,
+            }
+        }
+    };
+    futures::join!(failing, nemesis.finalize_upgrade());
 }
 
 impl Nemesis {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
+use protocol::level::Feature;
 use protocol::messages::housekeeping::{
     DrainDisk, Keep, ListServers, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
 };
@@ -19,6 +20,7 @@ impl Cluster {
         let mut wire_state = self.wire_state.borrow_mut();
         let released_below = &mut wire_state.file(file.id).released_below;
         *released_below = below.max(*released_below);
+        wire_state.file(file.id).has_unguarded_trim |= !self.level().has(Feature::KeptKafkaWriters);
     }
 }
 
@@ -56,7 +58,7 @@ async fn routine_operation(cluster: Rc<Cluster>, time: Duration) {
 
 async fn remove(cluster: &Cluster, client: &Client, file: &QueueFile, time: Duration) {
     tracing::info!("removing file {}", file.id);
-    cluster.wire_state.borrow_mut().file(file.id).released_below = FileWireState::ALL;
+    cluster.release(file, FileWireState::ALL);
     wind_down(cluster, client, file, time).await;
     let undeletes_done = cluster.wire_state.borrow_mut().file(file.id).undeletes_done;
     if client.remove(&file.path, false).await.is_ok() {

@@ -11,14 +11,14 @@ use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError;
 use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::numbers::{Leap, LeapCause};
-use protocol::{FileId, Offset, RecordNumber};
+use protocol::{FileId, Offset, RecordNumber, TokenId};
 
 use super::one_number::runs_from;
 use super::{Contents, frames};
 use crate::history::RecordId;
 use crate::kafka_client::values_in;
 use crate::liveness::eventually;
-use crate::{Cluster, KafkaConnection, QueueFile};
+use crate::{Cluster, QueueFile};
 
 const VALUE_PREFIX: &[u8] = b"kafka";
 
@@ -41,7 +41,7 @@ impl Name {
         value.into()
     }
 
-    fn of(value: &[u8]) -> Option<Self> {
+    pub fn of(value: &[u8]) -> Option<Self> {
         let mut rest = value.strip_prefix(VALUE_PREFIX)?;
         Some(Self { producer: rest.get_u64(), is_idempotent: rest.get_u8() == 1, index: rest.get_u32() })
     }
@@ -55,9 +55,12 @@ pub(crate) struct KafkaHistory {
 }
 
 /// Takes the frames of an append as it is sent.
-pub(crate) fn on_append(cluster: &Cluster, file: FileId, payload: &Bytes) {
-    for (header, bytes) in frames(payload).take_while(|_| cluster.settings.has_kafka) {
+pub(crate) fn on_append(cluster: &Cluster, file: FileId, token: Option<TokenId>, payload: &Bytes) {
+    for (mut header, bytes) in frames(payload).take_while(|_| cluster.settings.has_kafka) {
         let Some(pack) = header.pack.filter(|pack| pack.is_kafka) else { return };
+        if let Some((key, token)) = cluster.wire_state.borrow().writer_key.zip(token) {
+            header.writer = header.writer.bind(&key, token, file);
+        }
         for ((_, id), value) in
             RecordId::all_in(&header, Offset(0)).zip(values_in(pack, payload.slice_ref(bytes)))
         {
@@ -83,6 +86,7 @@ pub(crate) fn on_append(cluster: &Cluster, file: FileId, payload: &Bytes) {
 
 pub(crate) fn on_acknowledgement(cluster: &Cluster, file: FileId, name: Name, number: Option<RecordNumber>) {
     runtime::cover("a Kafka producer is acknowledged");
+    number.inspect(|number| super::kafka_topics::on_acknowledgement(cluster, file, name, *number));
     cluster.history.borrow_mut().kafka.entry(file).or_default().acknowledged.push((name, number));
 }
 
@@ -99,7 +103,7 @@ fn may_have_forgotten(cluster: &Cluster, file: FileId) -> bool {
         cluster.catalogs.all().into_iter().any(|(_, catalog)| catalog.has_forgotten_kafka_writers(file));
     let mut wire_state = cluster.wire_state.borrow_mut();
     let file = wire_state.file(file);
-    (is_admitted && file.released_below > Offset(0))
+    (is_admitted && file.has_unguarded_trim)
         || !file.given_up.is_empty()
         || cluster.may_have_lost_history.get()
 }
@@ -158,7 +162,7 @@ async fn consume(
     mut from: RecordNumber,
     to: RecordNumber,
 ) -> io::Result<Vec<(RecordNumber, Bytes)>> {
-    let mut connection = KafkaConnection::open(&cluster.operator, file).await?;
+    let mut connection = cluster.connect_to_gateway(&cluster.operator, file).await?;
     let mut records = Vec::new();
     while from < to {
         let began = from;

@@ -13,7 +13,7 @@
 //!
 //! [`old_formats`] checks that the previous release could read all that is sent or stored until an upgrade is finalized.
 //!
-//! [`commit_once`] checks consumers and pools, and [`kafka_once`] Kafka's producers.
+//! [`commit_once`] checks consumers and pools. [`kafka_once`], [`kafka_topics`] and [`kafka_commits`] check Kafka's clients.
 //!
 //! [`saved_as_pieces`] takes the place of [`saved_on_three`] for a chunk that has been erasure coded.
 //!
@@ -28,7 +28,9 @@ macro_rules! require {
 }
 
 pub(crate) mod commit_once;
+pub(crate) mod kafka_commits;
 pub(crate) mod kafka_once;
+pub(crate) mod kafka_topics;
 pub(crate) mod never_false;
 pub(crate) mod no_denial;
 pub(crate) mod old_formats;
@@ -64,6 +66,12 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
 /// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
+    if cluster.settings.restores_backup {
+        if let Some((_, reply)) = exchange.granted::<Heartbeat>() {
+            one_history::on_heartbeat_reply(cluster, exchange, &reply);
+        }
+        return;
+    }
     old_formats::on_exchange(cluster, exchange);
     if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
         one_primary::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);

@@ -34,13 +34,15 @@ pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = H
         return;
     }
     let mut holders: BTreeMap<_, _> = owed.iter().map(|&handle| (handle, BTreeSet::new())).collect();
-    for server in &cluster.servers {
+    for (server, disk) in cluster.servers.iter().flat_map(|it| it.disks.iter().map(move |disk| (it, disk))) {
+        // Only a swap of disks may leave two of the three on one server.
+        let holder = (server.name(), cluster.settings.moves_disks.then_some(&disk.0));
         let count_if_good = |handle, _, bytes: &[u8]| {
             if bytes.starts_with(wire_state.chunks[&handle].acknowledged()) {
-                holders.entry(handle).or_default().insert(server.name());
+                holders.entry(handle).or_default().insert(holder);
             }
         };
-        server.durable_replicas(|handle| owed.contains(&handle), count_if_good);
+        server.durable_replicas_on(disk, |handle| owed.contains(&handle), count_if_good);
     }
     for (handle, holders) in holders {
         let lost = cluster.loss_budget.borrow().of(handle);

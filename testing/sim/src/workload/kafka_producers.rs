@@ -31,14 +31,18 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
     while !cluster.is_liveness_phase.get() {
         if cluster.level().has(Feature::Numbers) {
             let next = Name { producer: random.number() >> 1, is_idempotent: !random.one_in(4), index: 0 };
+            let added = cluster.added_partitions.borrow().clone();
+            let files = if added.is_empty() || random.one_in(4) { cluster.files() } else { added };
             let producer = Producer {
                 cluster: &cluster,
-                file: cluster.any_file(),
+                file: random.pick(&files).clone(),
                 next,
                 unacknowledged: VecDeque::new(),
                 connection: None,
             };
-            producer.write_bursts(random.spread(1..=100)).await;
+            producer
+                .write_bursts(random.spread(1..=if cluster.settings.has_kafka_groups { 20 } else { 100 }))
+                .await;
         }
         cluster.sleep_between_ms(50, 500).await;
     }
@@ -106,7 +110,7 @@ impl Producer<'_> {
         let (cluster, random) = (self.cluster, self.cluster.random());
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => KafkaConnection::open(&random.pick(&cluster.clients).machine, &self.file).await?,
+            None => cluster.connect_to_any_gateway(&self.file).await?,
         };
         for (_, batch) in &self.unacknowledged {
             let request =

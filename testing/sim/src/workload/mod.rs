@@ -2,6 +2,8 @@
 
 mod consumers;
 mod cursors;
+mod kafka_admin;
+mod kafka_consumers;
 mod kafka_producers;
 mod namespace;
 mod numbered_readers;
@@ -38,6 +40,14 @@ pub(crate) fn start(cluster: &Rc<Cluster>) {
     if cluster.random().one_in(3) {
         act(cluster, &cluster.operator, "taker of snapshots", snapshots::run(cluster.clone()));
     }
+    if cluster.settings.has_kafka_groups {
+        act(cluster, &cluster.operator, "writer", kafka_admin::grow_topic(cluster.clone()));
+        act(cluster, &cluster.operator, "writer", kafka_admin::delete_records(cluster.clone()));
+        // These outlive every gateway.
+        for _ in 0..2 {
+            act(cluster, &cluster.operator, "Kafka consumer", kafka_consumers::run(cluster.clone()));
+        }
+    }
 }
 
 /// Starts the workload again after a liveness phase, on fresh client processes, or else for the first time.
@@ -53,6 +63,9 @@ fn start_actors(cluster: &Rc<Cluster>, node: &Node) {
     let client = || if cluster.random().one_in(4) { cluster.client() } else { shared.clone() };
     for _ in 0..cluster.settings.writers_per_client {
         act(cluster, &node.machine, "writer", writers::run(cluster.clone(), client()));
+    }
+    if cluster.settings.has_kafka_groups {
+        act(cluster, &node.machine, "Kafka consumer", kafka_consumers::run(cluster.clone()));
     }
     if cluster.settings.has_kafka {
         cluster.serve_kafka(&node.machine);
