@@ -118,8 +118,8 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
 async fn run_through_faults(cluster: &Rc<Cluster>) {
     cluster.keep_checking_levels();
     cluster.keep_checking_numbers();
-    workload::start(&cluster);
-    nemesis::run_safety_phase(&cluster).await;
+    workload::start(cluster);
+    nemesis::run_safety_phase(cluster).await;
     cluster.run_liveness_phase().await;
     let random = cluster.random();
     let has_witnesses = cluster.level().has(Feature::Witnesses);
@@ -129,7 +129,7 @@ async fn run_through_faults(cluster: &Rc<Cluster>) {
         attacks.truncate(random.spread(1..=4));
         cluster.run_under_attack(attacks).await;
     } else if random.one_in(4) {
-        cluster.run_with_permanent_faults(nemesis::permanent::draw(&cluster)).await;
+        cluster.run_with_permanent_faults(nemesis::permanent::draw(cluster)).await;
     } else if has_witnesses && random.one_in(5) {
         cluster.run_without_some_coordinators().await;
     } else if random.one_in(4) {

@@ -3,7 +3,9 @@
 use std::num::NonZero;
 
 use tallyfs_sim::sweep::{Totals, sweep};
-use tallyfs_sim::{FIRST_CODED_SEED, FIRST_SECURED_SEED};
+use tallyfs_sim::{
+    FIRST_CODED_SEED, FIRST_KAFKA_SEED, FIRST_MOVED_DISK_SEED, FIRST_RESTORE_SEED, FIRST_SECURED_SEED,
+};
 
 /// The system's allocator takes a tenth of a simulated run's time.
 #[global_allocator]
@@ -124,4 +126,23 @@ fn every_promise_is_kept_while_chunks_are_coded() {
     for mark in ["a coded chunk is judged from its disks", "a piece is decoded", "a piece has rotted"] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }
+}
+
+fn a_few_pass(first_seed: u64) -> Totals {
+    all_pass((first_seed..).take(8))
+}
+
+#[test]
+fn every_promise_is_kept_to_kafkas_groups_and_administrators() {
+    assert!(a_few_pass(FIRST_KAFKA_SEED).coverage.contains_key("a Kafka group commits among faults"));
+}
+
+#[test]
+fn every_promise_is_kept_while_disks_are_swapped_or_open_late() {
+    assert!(a_few_pass(FIRST_MOVED_DISK_SEED).coverage.contains_key("a server starts before a disk opens"));
+}
+
+#[test]
+fn a_restore_keeps_what_its_backup_had() {
+    assert!(a_few_pass(FIRST_RESTORE_SEED).acknowledged > 0);
 }
