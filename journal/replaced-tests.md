@@ -2251,3 +2251,8 @@ It now opens another unread connection and goes on, but still fails if the serve
 ## Reads from an offset beyond a cut (W545)
 
 The simulator's `scan_from` accepts `MayRepeat` if a layout has shown a cut below its start. It then reads the same range by a seek, which is checked as before.
+
+## A give-up that the checkers weren't told of
+
+`a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening` gave up on a frame without telling the checkers. Readers by number now stop at a give-up even if no number precedes it, and the checker called that true error wrong.
+The story now gives up through `Cluster::give_up`, as the seeds do. Its own demands are the same. This has had no independent check.

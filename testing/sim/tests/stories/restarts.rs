@@ -462,7 +462,9 @@ fn a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening() {
             append(cluster, &client, "f").await;
             assert!(restarted.elapsed() <= 15 * SECOND);
             assert!(!is_sealed_within(&client, 19 * SECOND - restarted.elapsed()).await);
-            give_up(&client).await;
+            let [unreadable] =
+                client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
+            cluster.give_up(&client, &unreadable).await.unwrap();
             assert!(is_sealed_within(&client, 25 * SECOND - restarted.elapsed()).await);
             assert_eq!(read(&client).await, "abcdef");
             cluster.run_liveness_phase().await;
