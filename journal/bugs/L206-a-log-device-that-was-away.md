@@ -20,7 +20,11 @@
 - **How it showed.** Another device that was mounted just as the old one had been counted as its replacement, so the log was taken for lost.
 - **Fix.** `log-mount` also identifies the file system. Another one replaces it only if it has no files. The first disk to find it so leaves a note, `replaces-ID`, for the server's other disks. Demanding `log-is-lost` for every missing log would be simpler, but would break the documented way to replace an SSD, and keep a server closed whose SSD is wiped at each boot.
 - **Cost.** A replacement that has other files needs `log-is-lost`.
-- **Limit.** A wrong device that is empty can't be told from a replacement. Nothing is recorded before level 2.
+- **Limit.** A wrong device that is empty can't be told from a replacement. Nothing was recorded before level 2, until [L407](L407-a-log-device-away-before-finalizing.md).
 - **Test.** The cases `a_data_disk` and `another_servers` of `test_log_mounts.py`.
 
 A bad sector in an index also kept a log from moving, though a start makes the index again. A move now copies such a file only as far as it reads, and so does it with the shelf's files. The test is `a_log_moves_though_an_index_cannot_be_read`.
+
+## The first script
+
+Both finders' scripts needed a server to start without its log's device, which it now refuses to do. A later independent test corrected them. The corrected form passes with the fix, and fails on 0.2.0.

@@ -19,3 +19,7 @@ The seal waits for that disk, and so has its frame from the start. Reopening rem
 ## The cost
 
 As for L208.
+
+## The first script
+
+The finder's script needed a seal without the third disk, and such a seal now waits with an alarm. A later independent test corrected it. The corrected form passes with the fix, and fails on 0.2.0.

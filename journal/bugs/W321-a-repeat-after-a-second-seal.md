@@ -21,3 +21,7 @@ The find suggested that bounded reads wait for the seal to be final. Then a clus
 ## Cost
 
 A range in the file's entry for each such seal, and a field in layouts.
+
+## The first script
+
+The finder's script took the new error, that a record may be a repeat, for a failed set-up. A later independent test corrected it. The corrected form passes with the fix, and fails on 0.2.0.

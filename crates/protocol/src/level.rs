@@ -267,10 +267,6 @@ pub enum Feature {
     #[error("trimming part of a restored lease")]
     TrimsOfAbandonedLeases,
 
-    /// A disk records where its separate log's device is mounted.
-    #[error("telling an unmounted log device from an empty one")]
-    LogMounts,
-
     /// A restored catalog can list the pieces that it finds of a chunk, though there are fewer than nine (S19).
     #[error("taking back fewer than nine pieces")]
     TakenBackPieces,
@@ -337,7 +333,6 @@ impl Feature {
             | Self::GiveUpDryRuns
             | Self::PurgesInsideTheTrash
             | Self::TrimsOfAbandonedLeases
-            | Self::LogMounts
             | Self::TakenBackPieces
             | Self::GuardedTrims
             | Self::RecordedAlarm

@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use protocol::DiskId;
-use protocol::level::{Feature, Level};
 use runtime::disk::{self, BLOCK_BYTES, Mode, Mount};
 
 use crate::layout::{FREE, LIST, LOG, QUARANTINE, RESERVE, SUMS, SegmentId, TENANTS};
@@ -138,7 +137,9 @@ async fn has_files(top: &Path) -> io::Result<bool> {
 }
 
 /// Notes where a separate log's device is mounted. A full disk must still open, and tries again at its next start.
-pub async fn record_mount(dir: &Path, home: &Path, level: Level) {
+///
+/// It waits for no level, since earlier releases ignore the file. A stale one can only keep a disk closed whose log is missing.
+pub async fn record_mount(dir: &Path, home: &Path) {
     let recording = async {
         let (path, Some(mount)) = (dir.join(LOG_MOUNT), disk::mount_of(home).await?) else { return Ok(()) };
         let encoded = encode_mount(&mount);
@@ -148,7 +149,6 @@ pub async fn record_mount(dir: &Path, home: &Path, level: Level) {
         io::Result::Ok(())
     };
     if home != dir
-        && level.has(Feature::LogMounts)
         && let Err(error) = recording.await
     {
         tracing::warn!(dir = %dir.display(), %error, "can't record where the log's device is mounted");

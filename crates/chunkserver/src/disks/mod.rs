@@ -3,6 +3,7 @@
 
 pub mod supervisor;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use runtime::Task;
 use store::{OpenError, Store};
 
 use crate::driver::Driver;
+use crate::heartbeat::task::await_cluster_id;
 use crate::{Config, StartError, StartOptions};
 
 /// Once a disk has opened, the server waits for the next as long again as it has waited so far, and at least this.
@@ -97,6 +99,7 @@ impl Disks {
         let began = runtime::now();
         let mut deadline = began + Duration::MAX;
         let mut broken = None;
+        let mut opened = Vec::new();
         let mut outcomes: FuturesUnordered<_> = (openings.iter_mut().enumerate())
             .map(async |(nth, opening)| {
                 let outcome = opening.as_mut().expect("each has begun").await;
@@ -107,7 +110,7 @@ impl Disks {
         while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
             match outcome {
                 Ok(store) => {
-                    disks.admit(nth, store, incarnation, identity, &options.config)?;
+                    opened.push((nth, store));
                     deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
                 }
                 // These say that the wrong process has been started, and not that one disk is in trouble.
@@ -126,6 +129,17 @@ impl Disks {
             }
         }
         drop(outcomes);
+        let clusters = BTreeSet::from_iter(opened.iter().filter_map(|(_, store)| store.cluster()));
+        if clusters.len() > 1 {
+            let ours = await_cluster_id(&options.coordinators, identity).await;
+            if clusters.contains(&ours) {
+                // The supervisor opens the others again, and reports why they are left out.
+                opened.retain(|(_, store)| store.cluster().is_none_or(|cluster| cluster == ours));
+            }
+        }
+        for (nth, store) in opened {
+            disks.admit(nth, store, incarnation, identity, &options.config)?;
+        }
         match broken {
             Some(error) if disks.iter().next().is_none() => Err(error.into()),
             _ => Ok((disks, openings)),

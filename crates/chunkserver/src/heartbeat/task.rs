@@ -8,7 +8,7 @@ use protocol::level::Level;
 use protocol::messages::chunkserver_control::{NotifyLease, NotifyLeases, Witness};
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
-use protocol::{ChunkSize, LeaseId, LogPosition, Refusal};
+use protocol::{Addr, ChunkSize, ClusterId, LeaseId, LogPosition, Refusal};
 use replication::Renewal;
 use replication::lease_reports::Reported;
 use rpc::{CallError, Connection, Identity};
@@ -61,14 +61,32 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
 
 /// Finds out whether the coordinators turn us away because the disks are from another cluster.
 async fn check_cluster(server: &Server) -> Result<(), StartError> {
-    let unjoined = Identity::client().with(server.identity.credentials()).to_coordinators();
-    // Whatever the answer is, the handshake before it names their cluster.
-    let _ = Connection::open(server.coordinators.likely_leader(), unjoined.clone())
-        .call(&Ping, RETRY_DELAY)
-        .await;
-    match (server.identity.cluster(), unjoined.cluster()) {
+    let theirs = cluster_id_at(server.coordinators.likely_leader(), &server.identity).await;
+    match (server.identity.cluster(), theirs) {
         (Some(ours), Some(theirs)) if ours != theirs => Err(StartError::OtherCluster { ours, theirs }),
         _ => Ok(()),
+    }
+}
+
+async fn cluster_id_at(coordinator: Addr, identity: &Identity) -> Option<ClusterId> {
+    let unjoined = Identity::client().with(identity.credentials()).to_coordinators();
+    // Whatever the answer is, the handshake before it names their cluster.
+    let _ = Connection::open(coordinator, unjoined.clone()).call(&Ping, RETRY_DELAY).await;
+    unjoined.cluster()
+}
+
+/// Asks the coordinators which cluster is theirs, for a server that has disks of several.
+pub(crate) async fn await_cluster_id(coordinators: &[Addr], identity: &Identity) -> ClusterId {
+    tracing::warn!(
+        "the disks are from more than one cluster, so the server waits for a coordinator to say which is its own"
+    );
+    loop {
+        for coordinator in coordinators {
+            if let Some(cluster) = cluster_id_at(coordinator.clone(), identity).await {
+                return cluster;
+            }
+        }
+        runtime::sleep(runtime::jitter(RETRY_DELAY)).await;
     }
 }
 

@@ -98,7 +98,7 @@ pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError
         config = config.with_log_on(disk::space(&home).await.map_err(failed)?);
     }
     let has_lost_log = log_home::settle(dir, identity.disk, &home).await?;
-    log_home::record_mount(dir, &home, identity.level).await;
+    log_home::record_mount(dir, &home).await;
 
     sync_partial_files(dir).await.map_err(failed)?;
 

@@ -309,6 +309,22 @@ fn a_log_whose_device_missed_one_start_is_whole() {
 }
 
 #[test]
+fn a_disk_waits_for_its_logs_device_before_the_upgrade_is_finalized() {
+    with_a_machine(async |machine| {
+        machine.mount(SSD);
+        on(&machine, async |_| open_separate().await.raise_level(protocol::level::Level(1)).await.unwrap())
+            .await;
+        machine.cut_power();
+        machine.unmount(Path::new(SSD));
+        on(&machine, async |_| {
+            let refused = TestStore::open(Path::new(DIR), with_log_in(Some(SSD))).await;
+            assert!(matches!(refused, Err(OpenError::MissingLog { .. })));
+        })
+        .await;
+    });
+}
+
+#[test]
 fn a_log_whose_device_is_away_is_given_up_only_on_the_operators_word() {
     with_a_machine(async |machine| {
         machine.mount(SSD);

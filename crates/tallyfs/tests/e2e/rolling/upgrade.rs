@@ -338,3 +338,24 @@ fn assert_old_nodes_refuse_their_directories(site: &mut Site, old: &Path) {
         eventually("the node is healthy", || is_healthy(&node.addr).then_some(()));
     }
 }
+
+#[test]
+fn fsck_fails_for_chunks_of_the_trash_that_are_out_of_reach_before_finalizing() {
+    let Some(old) = &released_binary("0.2.0") else { return };
+    let mut cluster = Cluster::unstarted();
+    let shape = Shape { servers: 3, coordinators: 1, chunk_bytes: 1 << 20, ..Shape::default() };
+    cluster.start_binary(old, shape);
+    cluster.stop();
+    cluster.start(shape);
+    cluster.tallyfs("append /old").feed("one\n").ok();
+    cluster.tallyfs("rm /old").run().ok();
+    eventually("the lease is sealed", || {
+        (cluster.tallyfs("status --json").run().json()["chunks"] == 1).then_some(())
+    });
+    eventually("the trash is whole", || (cluster.tallyfs("fsck").run().code == Some(0)).then_some(()));
+    cluster.kill_together(&[1, 2, 3]);
+    let names_the_trash = |stdout: &[u8]| String::from_utf8_lossy(stdout).contains("files in the trash");
+    eventually("fsck fails", || {
+        Some(cluster.tallyfs("fsck").run()).filter(|it| it.code == Some(3) && names_the_trash(&it.stdout))
+    });
+}
