@@ -5,7 +5,7 @@ import json
 import sys
 from pathlib import Path
 
-from judge import by_type, judge
+from judge import FRAME_HEADER, by_type, judge, least_stored
 
 
 def swap_neighbours(records):
@@ -23,10 +23,19 @@ def stale_read(e):
     next(r for r in e["read"] if r["complete"] and len(r["records"]) > 200)["records"].clear()
 
 
+def pack_across_chunks(e):
+    """Two records in one pack, which ends beyond its chunk, though either would fit alone."""
+    final = e["final"][0]
+    _, name, length, _ = max((frame for frame in final["frames"] if frame[1]), key=lambda frame: frame[2])
+    offset = final["chunk_size"] * 2**30 - FRAME_HEADER - least_stored(name, length) - 1
+    final["frames"] += [[offset + nth, name, length, "duplicate"] for nth in range(2)]
+
+
 DOCTORS = [
     ("durable", lambda e: e["final"][0]["records"].pop(0)),
     ("at-offset", lambda e: e["ack"][0].update(offset=1)),
     ("whole", lambda e: e["tail"][0]["records"].append([1, None, 5, "record"])),
+    ("whole", pack_across_chunks),
     ("once", lambda e: e["final"][0]["records"].append(e["final"][0]["records"][0])),
     ("order", lambda e: swap_neighbours(e["final"][0]["records"])),
     ("same-bytes", lambda e: e["tail"][0]["records"][5].__setitem__(0, 0)),

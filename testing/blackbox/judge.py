@@ -1,5 +1,6 @@
 """Checks a history against the promises. Each violation is (rule, details)."""
 
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
@@ -15,6 +16,14 @@ def least_stored(name, length):
     """The least that a record can take in a frame. Its head, which gives its name and size, may be compressed away."""
     random_bytes = length - len(f"{name} {length} ")
     return random_bytes // 2 if is_compressible(name) else random_bytes
+
+
+def least_ends(frames):
+    """By offset, the least that each frame can reach. Records at consecutive offsets share a pack, so their sizes add up."""
+    ends = {}
+    for offset, name, length, _ in sorted(frames, key=lambda frame: frame[0]):
+        ends[offset] = ends.get(offset - 1, offset + FRAME_HEADER) + (least_stored(name, length) if name else 0)
+    return ends
 
 
 def by_type(history):
@@ -47,6 +56,7 @@ class File:
     def __init__(self, final, sends, acks):
         self.final, self.path, self.sends, self.acks = final, final["path"], sends, acks
         self.frames = {offset: name for offset, name, _, kind in final["frames"] if kind != "pad"}
+        self.least_ends = least_ends(final["frames"])
         self.records = [(offset, name) for offset, name, *_ in final["records"]]
         self.first_copy = {name: offset for offset, name in reversed(self.records)}
 
@@ -63,10 +73,10 @@ class File:
             elif self.frames.get(ack["offset"]) != name:
                 yield "at-offset", f"{self.path}: {name} isn't at {ack['offset']}"
         seen = set()
-        for offset, name, length, kind in final["frames"]:
+        for offset, name, _, kind in final["frames"]:
             if kind == "pad":
                 continue
-            if name not in self.sends or offset % size + FRAME_HEADER + least_stored(name, length) > size:
+            if name not in self.sends or self.least_ends[offset] > (offset // size + 1) * size:
                 yield "whole", f"{self.path}: the frame at {offset} is torn, foreign or across chunks"
             if (kind == "duplicate") != (name in seen):
                 yield "once", f"{self.path}: {name} at {offset} is wrongly marked {kind}"
@@ -113,8 +123,10 @@ class File:
     def stopped_after_a_cut(self, read):
         """A read that starts in what a second seal cut from a chunk's end stops at a resend, which it may have given."""
         last, size = read["start"] - 1, self.final["chunk_size"]
-        is_past_its_chunks_frames = not any(last <= offset < (last // size + 1) * size for offset in self.frames)
-        return read["code"] == 1 and "is a repeat: it was resent" in read["error"] and is_past_its_chunks_frames
+        named = re.search(r"offset (\d+) is a repeat: it was resent", read["error"])
+        if read["code"] != 1 or not named or int(named[1]) <= last:
+            return False
+        return all(end <= last for offset, end in self.least_ends.items() if offset // size == last // size)
 
     def check_read(self, read):
         """A read has all that was acknowledged before it began, as far as it got; to the end, if it succeeded."""

@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use protocol::Offset;
+use protocol::frame::HEADER_BYTES;
 use protocol::messages::width::Bucket;
 use rustc_hash::FxHashMap;
 
 use crate::segments::{self, Segment};
-use crate::{Anomaly, AppendId, Delivery, History, RecordsByOffset, Report, Time};
+use crate::{Anomaly, AppendId, Delivery, Framing, History, RecordsByOffset, Report, Time};
 
 /// An acknowledgement: this append is at this offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,10 +116,17 @@ impl Checker {
     /// moves forwards, and a lease that it precedes starts beyond it.
     pub fn check_appends(&self, report: &mut impl Report) {
         let file = self.history.file;
+        // How much further the pack of this record reaches, for the records that come before it there.
+        let mut earlier_bytes = 0u64;
         for (index, &ack) in self.acks.iter().enumerate() {
             self.history.check_not_refused(ack.id, ack.offset, report);
             let Some(&next) = self.acks.get(index + 1) else { break };
-            if self.end_of(ack) > next.offset && !self.history.may_share_a_pack(ack, next) {
+            let end = self.end_of(ack) + std::mem::take(&mut earlier_bytes);
+            let is_in_pack = end > next.offset && self.history.may_share_a_pack(ack, next);
+            if is_in_pack && self.history.framing != Framing::Plain {
+                earlier_bytes = (end.0 - next.offset.0).saturating_sub(HEADER_BYTES as u64);
+            }
+            if end > next.offset && !is_in_pack {
                 let (ack, next) = (self.describe(ack), self.describe(next));
                 report(Anomaly::Overlap, format_args!("in file {file}, {ack}, runs into {next}"));
             }

@@ -355,6 +355,15 @@ fn only_consecutive_records_of_one_writer_may_lie_within_one_frame() {
 }
 
 #[test]
+fn a_pack_is_as_long_as_all_its_records() {
+    let end = HEADER_BYTES as u64 + 3 * u64::from(BYTES);
+    let check =
+        |next| anomalies(|report| packed(0, &[(0, 0), (1, 1), (2, 2), (3, next)]).check_appends(report));
+    assert_eq!(check(end), []);
+    assert_eq!(check(end - 1), [Overlap]);
+}
+
+#[test]
 fn a_read_of_packs_is_judged_record_by_record() {
     let checker = packed(0, &PACKED);
     assert_eq!(read(&checker, Read::FINAL, &PACKED), []);
