@@ -197,15 +197,21 @@ def is_numbered(cluster, path):
     return stored - (info["width"] > 1) <= info["next_number"] - info["first_number"] <= stored
 
 
-@pytest.mark.parametrize(("source", "is_finalized"), [("backup", False), ("backup", True), ("directory", False)])
-def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source, is_finalized):
-    if is_finalized:
-        formats = disk_formats(released)
+@pytest.mark.parametrize(
+    ("source", "upgrade"),
+    [("backup", "unfinalized"), ("backup", "finalized"), ("backup", "killed at once"), ("directory", "unfinalized")],
+)
+def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source, upgrade):
+    formats = disk_formats(released)
+    if upgrade != "unfinalized":
         released.start(*released.nodes)
         released.await_health()
         finalize(released)
-        eventually("every disk's format has risen", lambda: disk_formats(released).isdisjoint(formats))
+        if upgrade == "finalized":
+            eventually("every disk's format has risen", lambda: disk_formats(released).isdisjoint(formats))
         released.kill(*released.nodes)
+    # If no disk has saved the new level, it is lost with the coordinators, like any other change since the backup.
+    is_finalized = disk_formats(released) != formats
     assert has_fields(released.json("restore", released.dir / "backup"), expected["backup"])
     first, *others = [released.dirs_of(addr)[0] for addr in COORDINATORS]
     first.rename(released.dir / "directory")

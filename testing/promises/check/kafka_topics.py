@@ -183,7 +183,7 @@ def stop_at_a_loss(p, is_reported):
     for offset in re.findall(r"resume_at=(\d+)", "".join(log.read_text() for log in p.out.glob(f"{c.net}-k*.log")))[:1]:
         consumer.assign([TopicPartition("hot", 0, int(offset))])
         until(lambda: poll(consumer, got, errors) or 19 in got, 30)
-    p.expect(114, set(got) == set(range(20)) - {3}, f"record 3 was given up on. A consumer that is moved past it has {got}")
+    p.expect(114, got == [0, 1, 2, *range(4, 20)], f"record 3 was given up on. A consumer that is moved past it has {got}")
     consumer.close()
     c.discard()
 

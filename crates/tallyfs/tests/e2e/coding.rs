@@ -1,7 +1,7 @@
 //! Erasure coding as an operator sees it, and what `fsck` reads besides the replicas of files.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use local::Shape;
 use protocol::frame::{Codec, Header, Pack};
@@ -54,6 +54,22 @@ fn files_of(cluster: &Cluster, directory: &str, handle: &str) -> Vec<(usize, Pat
     files
 }
 
+fn fsck_says(cluster: &Cluster, path: &str, words: &str) {
+    let report = cluster.tallyfs(&format!("fsck {path}")).run().fails(3, "repair status").stdout;
+    assert!(String::from_utf8_lossy(&report).contains(words), "{}", String::from_utf8_lossy(&report));
+}
+
+/// `piece` is piece 7 of a chunk of `/q/good`.
+fn damage_a_piece_and_await_its_repair(cluster: &Cluster, piece: &Path) {
+    let sound = fs::read(piece).unwrap();
+    cluster.tallyfs("repair limit 0").run().ok();
+    flip_in(piece, 5000);
+    tallyfs(&format!("inspect {}", piece.display())).run().fails(1, "1 of 1 pieces are damaged");
+    fsck_says(cluster, "/q/good", "piece 7");
+    cluster.tallyfs("repair limit --reset").run().ok();
+    eventually("the piece is rebuilt", || (fs::read(piece).ok()? == sound).then_some(()));
+}
+
 #[test]
 fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     let mut cluster = Cluster::new(Shape {
@@ -64,10 +80,6 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
         ..Shape::default()
     });
     let json = |cluster: &Cluster, command: &str| cluster.tallyfs(&format!("{command} --json")).run().json();
-    let fsck_says = |cluster: &Cluster, path: &str, words: &str| {
-        let report = cluster.tallyfs(&format!("fsck {path}")).run().fails(3, "repair status").stdout;
-        assert!(String::from_utf8_lossy(&report).contains(words), "{}", String::from_utf8_lossy(&report));
-    };
     let assert_readable =
         |cluster: &Cluster| assert!(cluster.tallyfs("cat /q/good").run().ok().lines().eq(lines()));
     fill(&cluster);
@@ -104,13 +116,7 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     cluster.tallyfs("rm /q/bad").run().ok();
     fsck_says(&cluster, "/", "/q/bad (snapshot kept)");
 
-    let sound = fs::read(&pieces[7].1).unwrap();
-    cluster.tallyfs("repair limit 0").run().ok();
-    flip_in(&pieces[7].1, 5000);
-    tallyfs(&format!("inspect {}", pieces[7].1.display())).run().fails(1, "1 of 1 pieces are damaged");
-    fsck_says(&cluster, "/q/good", "piece 7");
-    cluster.tallyfs("repair limit --reset").run().ok();
-    eventually("the piece is rebuilt", || (fs::read(&pieces[7].1).ok()? == sound).then_some(()));
+    damage_a_piece_and_await_its_repair(&cluster, &pieces[7].1);
 
     cluster.kill_together(&[pieces[0].0, pieces[1].0, pieces[2].0]);
     assert_readable(&cluster);
@@ -133,10 +139,27 @@ fn a_backup_finds_its_chunks_though_they_have_been_coded_since() {
     });
 
     lose_coordinators_and_restore(&mut cluster, &backup);
-    for command in ["accept-loss --yes", "fsck /q/good"] {
-        eventually(&format!("`{command}` succeeds"), || {
-            (cluster.tallyfs(command).run().code == Some(0)).then_some(())
-        });
-    }
-    assert!(cluster.tallyfs("cat /q/good").run().ok().lines().eq(lines()));
+    eventually("the loss is accepted", || {
+        (cluster.tallyfs("accept-loss --yes").run().code == Some(0)).then_some(())
+    });
+    let assert_readable = || assert!(cluster.tallyfs("cat /q/good").run().ok().lines().eq(lines()));
+    assert_readable();
+    // `fsck` rightly reports a seal that isn't final.
+    let await_chunks = |what: &str, holds: fn(usize, &str) -> bool| {
+        eventually(what, || {
+            let chunks = cluster.tallyfs("locate /q/good --json").run().json()["chunks"].take();
+            let mut states = chunks.as_array()?.iter().map(|it| it["state"].as_str().unwrap()).enumerate();
+            states.all(|(nth, state)| holds(nth, state)).then(|| chunks.clone())
+        })
+    };
+    await_chunks("every seal is final", |_, state| !["unsealed", "provisional"].contains(&state));
+    cluster.tallyfs("fsck /q/good").run().ok();
+
+    cluster.tallyfs("coding /q --after 1s").run().ok();
+    let chunks = await_chunks("the full chunks are coded again", |nth, state| nth >= 2 || state == "coded");
+    let handle = chunks[0]["handle"].as_str().unwrap();
+    let pieces =
+        eventually("nine pieces", || Some(files_of(&cluster, "pieces", handle)).filter(|it| it.len() == 9));
+    damage_a_piece_and_await_its_repair(&cluster, &pieces[7].1);
+    assert_readable();
 }

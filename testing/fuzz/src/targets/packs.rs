@@ -119,9 +119,10 @@ fn read(claim: Pack, payload: Bytes) -> Option<Vec<Record>> {
     };
     assert_eq!(records.len(), claim.records as usize);
     // A name that isn't UTF-8 is given with another length than it is stored with.
-    let given: usize = records.iter().flat_map(|it| &it.headers).map(|(name, _)| name.len()).sum();
-    let stored: usize =
-        unpacked.records().flat_map(|it| it.headers.iter_bytes()).map(|(name, _)| name.len()).sum();
+    let names = unpacked.records().flat_map(|it| it.headers.iter_bytes()).map(|(name, _)| name);
+    let replaced = Vec::from_iter(names.filter(|name| str::from_utf8(name).is_err()));
+    let given = replaced.len() * char::REPLACEMENT_CHARACTER.len_utf8();
+    let stored: usize = replaced.iter().map(|name| name.len()).sum();
     assert_eq!(records.iter().map(size).sum::<usize>() - given + stored, claim.appended_bytes as usize);
     Some(records)
 }

@@ -156,7 +156,7 @@ impl FaultScheduler<'_> {
         let mut picked = [Vec::new(), Vec::new()];
         for (side, choices) in sides.into_iter().enumerate() {
             for Candidates { mut candidates, count, stand_ins } in choices {
-                if candidates.iter().all(|node| picked[side].contains(node)) {
+                if !stand_ins.is_empty() && candidates.iter().all(|node| picked[side].contains(node)) {
                     candidates = stand_ins;
                 }
                 let offered = candidates.len();

@@ -134,11 +134,21 @@ fn a_coded_file_is_read_in_every_way_without_three_servers_and_refused_without_f
 fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
-        // The lease lapses, so that the reader doesn't wait for a primary that happens to be one of these.
-        sleep(90 * SECOND).await;
         holders[0].machine.pause();
         holders[1].disks[0].1.evict();
         holders[1].disks[0].1.hang(sim_runtime::Hang::AllCalls);
+        let began = runtime::now();
+        assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
+        assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment() {
+    Story::on(twelve_servers()).tell(async |cluster, client| {
+        append_and_code(cluster, &client, "abcde").await;
+        let (_, [primary, ..]) = append(cluster, &client, "f").await;
+        primary.machine.pause();
         let began = runtime::now();
         assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
         assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());

@@ -358,6 +358,15 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
                 read_with(&client, ReadOptions { allow_repeats: true, ..Default::default() }).await,
                 "abc"
             );
+            let mut plain = client.reader(PATH, ReadOptions::default()).await.unwrap();
+            for letter in *b"ab" {
+                assert_eq!(plain.next().await.unwrap().unwrap().data[0], letter);
+            }
+            // Only a live primary knows that the frame was never committed, and so leaves no void.
+            match (first_down, plain.next().await.map(|it| it.map(|record| record.data[0]))) {
+                (0, Err(client::Error::Lost { .. })) | (1, Ok(Some(b'c'))) => {}
+                other => panic!("{other:?}"),
+            }
         });
     }
 }

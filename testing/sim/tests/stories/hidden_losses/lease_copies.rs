@@ -98,6 +98,7 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_bad_sector() {
             letters.starts_with("abcdefghi") && letters.ends_with(&ALPHABET[11..]),
             "{letters}, {error:?}"
         );
+        expect_reads_of_what_is_left(&client, &letters).await;
     });
 }
 
@@ -160,6 +161,7 @@ fn a_copy_keeps_a_short_frame_between_two_bad_sectors() {
             }
         }
         expect_a_healthy_file_past_losses(&client, &format!("{ALPHABET}135678")).await;
+        assert_eq!(read_between_losses(&client).await.join("-"), format!("{ALPHABET}1-3-5678"));
     });
 }
 

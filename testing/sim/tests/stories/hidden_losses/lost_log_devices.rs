@@ -75,6 +75,7 @@ fn the_alarm_names_an_only_holder_that_had_recorded_the_frame_which_it_lost() {
         lose_the_log_of_the_only_holder(cluster, &client).await;
         give_up_as_the_alarm_says(&client).await;
         expect_a_healthy_file_past_losses(&client, "abc").await;
+        assert!(read_between_losses(&client).await.len() > 1, "a reader passed the void in silence");
     });
 }
 

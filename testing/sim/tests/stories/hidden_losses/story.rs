@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Client, ReadOptions};
+use client::{Client, ReadOptions, Start};
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo};
@@ -122,11 +122,12 @@ pub async fn expect_a_healthy_file(client: &Client, letters: &str) {
     assert_eq!((read(client).await, alarms), ((letters.to_owned(), None), Vec::new()));
 }
 
-/// Likewise, for a reader that allows repeats.
+/// Likewise, for a reader that allows repeats, and for plain ones that begin after each loss.
 pub async fn expect_a_healthy_file_past_losses(client: &Client, letters: &str) {
     sleep(60 * SECOND).await;
     let alarms = client.call(&Status).await.unwrap().alarms;
     assert_eq!((read_past_losses(client).await, alarms), ((letters.to_owned(), None), Vec::new()));
+    assert_eq!(read_between_losses(client).await.concat(), letters);
 }
 
 /// Expects a healthy cluster whose file has only these letters, since the others were given up on.
@@ -148,6 +149,24 @@ pub async fn expect_reads_of_what_is_left(client: &Client, left: &str) {
     };
     assert!(letters == left[..count] && is_told, "{left} is left, and a reader gets {letters} and {error:?}");
     assert_eq!(read_past_losses(client).await, (left.to_owned(), None));
+    let stretches = read_between_losses(client).await;
+    assert_eq!(stretches.concat(), left);
+    let is_unbroken = |it: &String| ALPHABET.contains(&it.replace(|letter| !ALPHABET.contains(letter), ""));
+    assert!(stretches.iter().all(is_unbroken), "a reader passed a gap in silence: {stretches:?}");
+}
+
+/// What plain readers get, each of which begins where the last was told that a loss ends. No other error may stop them.
+pub async fn read_between_losses(client: &Client) -> Vec<String> {
+    let (mut stretches, mut from) = (Vec::new(), Start::Beginning);
+    loop {
+        let (letters, error) = read_with(client, ReadOptions { from, ..ReadOptions::default() }).await;
+        stretches.push(letters);
+        match error {
+            None => return stretches,
+            Some(client::Error::Lost { from: lost, to }) if lost < to => from = Start::Offset(to),
+            Some(error) => panic!("after {stretches:?}, a reader gets {error:?}"),
+        }
+    }
 }
 
 pub async fn read_past_losses(client: &Client) -> (String, Option<client::Error>) {
