@@ -2175,42 +2175,63 @@ Since [H312](bugs/H312-one-disk-stopped-its-server.md) the server runs on withou
 The simulator now restarts a server that starts with an I/O error in a log's move, and for no other closed disk. No check has changed.
 The move still refuses, because zeros in place of a segment's bad sector could pass for a torn write. It also refuses for a bad sector in an index, as in seed 259, though it might leave that file behind.
 
-## Two faults of the lab
-
-Neither change has had an independent check, and neither touches a scenario or its demands.
-
-- The lab's fake chunkservers didn't answer as witnesses, which the leader used to put up with. `ballast` failed once a panel had to answer. They now do. And while the fake chunks are loaded, before the run begins, the real servers are now in maintenance instead of being killed, since they are the panel.
-- `coding` wipes the server that rotted and a file's primary. It failed once with "it found no target". By reading, that happens whenever those are one server, since the lab then waited for another primary. It now wipes one of that lease's secondaries as the second server.
-
-## A file that was made with two servers up
-
-`too_few_servers_is_given_as_the_reason_and_a_full_queue_pushes_back` made its file while four of six servers were down. Since L210's fix such a change isn't confirmed, so the test now makes the file first.
-Its demands on the appender are the same. This has had no independent check.
 **An independent check of e27b62bd, by reading, found it as strict.** It changes no assertion, deadline, fault or loss budget, and its test of a start neither waits nor draws.
 The restart is the one that followed the server's exit before H312, and only `LogMove` with EIO leads to it. A lack of room or any other closed disk gets no help, and a server that restarts forever still fails the liveness phase.
 It costs some coverage. It also matches an EIO that would pass, or that comes from the new device, and it restarts at once. So no seed shows that a server serves its other disks, or retries the move by itself, after an EIO at its start.
 
+## Two faults of the lab
+
+Neither change touches a scenario or its demands.
+
+- The lab's fake chunkservers didn't answer as witnesses, which the leader used to put up with. `ballast` failed once a panel had to answer. They now do. And while the fake chunks are loaded, before the run begins, the real servers are now in maintenance instead of being killed, since they are the panel.
+- `coding` wipes the server that rotted and a file's primary. It failed once with "it found no target". By reading, that happens whenever those are one server, since the lab then waited for another primary. It now wipes one of that lease's secondaries as the second server.
+
+**An independent check** read both. The old set-ups were wrong, and both scenarios are **as strict**. `ballast` no longer restarts its real servers before the run, which no demand relied on. `coding` still wipes two servers, one of which is the primary.
+The stand-ins also replaced the candidates of other kinds of target with an empty list. That did no harm, and now happens only where there are stand-ins.
+
+## A file that was made with two servers up
+
+`too_few_servers_is_given_as_the_reason_and_a_full_queue_pushes_back` made its file while four of six servers were down. Since L210's fix such a change isn't confirmed, so the test now makes the file first.
+Its demands on the appender are the same.
+
+**An independent check** read it. The old test needed a change that two of six servers had witnessed, so it was wrong. It is **as strict**, and `a_change_is_confirmed_only_by_three_witnesses…` covers the refusal.
+
 ## The fuzzer of packs
 
-Since H305's fix a header's name may be any bytes, and is given as U+FFFD if it isn't UTF-8. The fuzzer's check of a pack's size now counts each name as it is stored. This has had no independent check.
+Since H305's fix a header's name may be any bytes, and is given as U+FFFD if it isn't UTF-8. The fuzzer's check of a pack's size now counts each name as it is stored.
+
+**An independent check** read it. The old sum was wrong only for names that aren't UTF-8. The new one was **looser**, since no name that a reader is given counted any more. **Mended:** only those names are corrected for.
 
 ## A read from inside a cut, in the black box
 
 One run failed because `cat --from` exited 1, just after the fault `lose_witness`. Its random start lay beyond the last frame of a chunk, and it stopped in the next one. That fits W321's fix, after which such a read stops with `MayRepeat`, but the history didn't keep the message.
-It now does. The judge allows exit 1 only with that message, and only if the read started beyond its chunk's last frame. Its other demands on the read are the same. This is **looser** in that case, and has had no independent check.
+It now does. The judge allows exit 1 only with that message, and only if the read started beyond its chunk's last frame. Its other demands on the read are the same. This is **looser** in that case.
+
+**An independent check** read it. The old rule was wrong to forbid W321's stop, though nothing proves that this was the failed run's error. The excuse was **looser** than it need be: it also covered a start inside any chunk's last record.
+**Mended:** the start must lie beyond the least end of that chunk's last frame, and the message must name an offset that isn't before the start. A start in padding or in an unused gap is still excused, since the black box can't see what was cut.
 
 ## Witnesses that are known by their disks
 
 - `a_disk_that_opens_after_the_log_has_passed_its_position…` made changes on a lost history while every witness's disk was hung, which was [the bug](bugs/L210-too-few-witnesses.md#members-are-disks). Its operator now first forgets those disks, as the alarm allows. Its demands are the same.
 - The simulated operator also obeys the alarm of the check of history, and still forgets only what is really gone. A known old image beside a dead server can now need that.
 - `run_on_old_images` may start one more server before its change in a cluster of over nine, which can need a fourth witness.
+
+**An independent check** read the three changes. The story relied on the bug, and is **as strict**. A new story demands the refusal that it now gets past. `run_on_old_images` is **as strict** about safety, since it starts the further server only if the change isn't confirmed without it.
+The operator is **looser** about liveness: it forgets a dead server as soon as the alarm names it, so no seed can show that the check waited for one needlessly. The stories of `witness_panel.rs` and `a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator` still can.
+
 ## A failover during the lab's final check
 
 The lab [took a seal in progress for missing replicas](the-labs-reports-of-losses.md). It now judges a lease whose seal isn't final by the lease's own three replicas, if it was open a moment before. No scenario or limit has changed.
+
+**An independent check** read it. The old check was wrong, since a frozen cluster can't finish a seal. It is **as strict** about loss: three of the lease's own replicas must still count, and a lease that had ended earlier gets no excuse.
+It is **looser** only in not demanding the end of a seal that began during the check.
+
 ## A trim of an unsealed lease with Kafka producers
 
 Since W271's fix such a trim waits. `a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_unsealed_lease` now forgets the three servers first, and asserts the same.
-`a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` expects the refusal, restarts the servers, trims, and also demands that the retry is acknowledged. This has had no independent check.
+`a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` expects the refusal, restarts the servers, trims, and also demands that the retry is acknowledged.
+
+**An independent check** read both. The old trim was the bug. The first is **as strict**, since the lease is still trimmed with its batches unknown. The second is **stricter**.
 
 ## Three excuses that have since been narrowed
 
@@ -2219,7 +2240,8 @@ Since W271's fix such a trim waits. `a_request_that_its_client_abandoned_is_not_
   The scan by windows now judges every window of a trimmed file but the last, which has no stop. Such a window may fail with `WindowTrimmed`, or with any other error that the checker finds true.
 - `test_a_cursor_moves_on_while_its_output_is_read` demands progress behind a socket and a pipe, and that nothing is skipped.
 
-These have had no independent check.
+**An independent check** read them, and finds all three **stricter**, with one exception. In a trimmed file at rest, a window's error is now judged by the rule for reads under faults, which accepts any `OutOfOrder`. The other scans of that file still need a cause.
+
 ## Tests that were made strict again
 
 | Test | Change |
@@ -2233,6 +2255,8 @@ These have had no independent check.
 | `three_of_five_elect_a_leader…`, which was marked for H373 | Its cluster has witnesses, as a real one does from level 1. The demand is the same |
 | `an_open_lease_that_took_no_record…`, which was marked for H380, and its neighbour | They restore the backup itself, and not images of the coordinators. The demands are the same |
 
+**An independent check** read all but the last row, and ran no mutant. They are **stricter**, except `three_of_five…`, which no longer shows a cluster without witnesses. That leaves level 0 untested.
+
 ## Tests that took a lone leader's clock to be believed (W380)
 
 | Test | Change |
@@ -2240,6 +2264,9 @@ These have had no independent check.
 | `a_window_misses_nothing_of_a_primary_that_has_yet_to_hear_of_a_step_forward` | It steps every machine's clock, since the chunkservers would outvote the leader, and waits 1.5 s for their votes. The demands are the same |
 | `after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet` | It steps every machine's clock, for the same reason. The demands are the same |
 | `a_window_keeps_its_records_when_every_machines_clock_steps_back`, which was marked | It also checks the two later windows, a new leader, and the refusal in between |
+
+**An independent check** read them. A step of the coordinators alone no longer moves the time, so the old faults would test nothing. The first two are **as strict**, and the third is **stricter**.
+
 ## A group's first offset in an empty partition
 
 `a_groups_place_in_an_empty_partition_outlives_its_gateway` expected "no offset" as its first answer, which was the bug W422. It now expects 0. This has had no independent check.
@@ -2256,3 +2283,31 @@ The simulator's `scan_from` accepts `MayRepeat` if a layout has shown a cut belo
 
 `a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening` gave up on a frame without telling the checkers. Readers by number now stop at a give-up even if no number precedes it, and the checker called that true error wrong.
 The story now gives up through `Cluster::give_up`, as the seeds do. Its own demands are the same. This has had no independent check.
+`a_groups_place_in_an_empty_partition_outlives_its_gateway` expected "no offset" as its first answer, which was the bug W422. It now expects 0.
+
+**An independent check** read it, and finds it **as strict**. It demands one exact answer as before, and its last demand is the same.
+
+## Older tests that had become looser
+
+Somebody who wrote none of these changes read each again. The mends in the last column have had no check of their own.
+
+| Test | Was the old test wrong? | What it demands now |
+|---|---|---|
+| `test_lost_coordinators_are_restored…` (22c330f5) | In one demand: if no disk has saved the new level, an older backup can't know of it | A further case kills at once again. The restored cluster must be finalized exactly if some disk's format rose, and every other demand holds |
+| Coding's restore (c6a40d34) | Yes: `fsck` rightly reports a seal that isn't final | It reads at once, waits for final seals, and runs `fsck` once. It then has the chunks coded again, damages a piece, and demands its repair |
+| `packed-lines` (8d16a4cd) | Not shown | Unchanged. It judges only speed, and still ignores its first second |
+| Stories that read past a void (19f53c85) | Yes: they demanded a silent pass | Plain readers that begin after each `Lost` must get every letter, with no other error. Where the gaps are known, none may be passed in silence. The test of `repair give-up` demands the error of a plain `cat` |
+| The seeds' last reads (19f53c85) | Likewise | Plain scans, splits and cursors may not end cleanly beyond a void that the disks hold, unless it was given up on at level 0. A plain reader also begins after each void, and is judged like any other |
+| `kafka_accepted_loss` (069dfc8a) | Yes, by T5: records that had no number are numbered after the leap. Its old demand was run again, and the consumer got an error before any record. The guide didn't say so, and now does | After its seek the consumer must have each sound record once and in order, where a set was compared |
+| `kafka_late_retry` (e4f6caaf) | Yes: K3 answers −1 for a trimmed batch | Unchanged. Only the trimmed case may get that, and the batch may still not be stored again |
+| `grace_period` (e0f8df4c) | Yes: a search can miss a record that is being drained | Unchanged. Both searches come before any fault, and together must find exactly three copies, so they can hide no new one |
+| The lab's checker (c3b06cd7, 620a4070) | Yes: it named the wrong breach | Unchanged. It now skips only a chunk with acknowledged records. Such a skip fails the run, and so does a missing leader, so neither can make a run pass |
+| Packs in `testing/checker` and the black box (a96e8aa0) | Yes: records now share frames | A pack is as long as all its records together, and each judge has a test of that. In the lab, a record of text still counts as one byte |
+| Scripts with `pack_bytes: 0` (a96e8aa0) | No | Unchanged. `retry_storms` and the lab's `overload` use default clients. `slow_high_load`, which judges only speed, and the client's scripts of backpressure still don't |
+| `a_paused_holder_or_a_hung_disk…` (7fd0e954) | No | Its sleep is gone. A new story pauses the primary itself, with the same limit |
+| `commit_once` (93e40c33, 6b7d8cf8) | Yes, as its entries say | Neither excuse holds if a claim on the first copy was granted while no worker allowed gaps, and was committed. Only one of them had that condition |
+| The readers' excuses for reopened seals and trimmed resends | Yes, as their entries say | Unchanged. `OutOfOrder` at rest needs the first copy and the start in one reopened range, and a later record delivered. The only other answers are a silent miss or a wrong order |
+| The seeds' check of drains (af1cee9a) | Yes, for long extents on flash | A segment may stay only if it has a long extent. A replica may stay undrained only at a level with the shelf, and on a disk that has its own log. One disk that is found to be flash still speaks for the rest |
+| `coding-and-back` (bb9d3d29, 5b5a872b) | Yes: only the scrubber finds that rot, and it gives way to other work | Unchanged. The wait concerns only speed |
+| `operators` (c518460b) | Yes: a copy that is under way may end | After a limit of 0, the bytes copied may rise by at most one chunk for each copy that was under way |
+| `stale_replica` (5a0f4360) | Yes: its set-up could fail | Unchanged. It tries again only before it has judged anything |
