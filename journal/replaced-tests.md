@@ -2296,7 +2296,7 @@ Somebody who wrote none of these changes read each again. The mends in the last 
 | `test_lost_coordinators_are_restored…` (22c330f5) | In one demand: if no disk has saved the new level, an older backup can't know of it | A further case kills at once again. The restored cluster must be finalized exactly if some disk's format rose, and every other demand holds |
 | Coding's restore (c6a40d34) | Yes: `fsck` rightly reports a seal that isn't final | It reads at once, waits for final seals, and runs `fsck` once. It then has the chunks coded again, damages a piece, and demands its repair |
 | `packed-lines` (8d16a4cd) | Not shown | Unchanged. It judges only speed, and still ignores its first second |
-| Stories that read past a void (19f53c85) | Yes: they demanded a silent pass | Plain readers that begin after each `Lost` must get every letter, with no other error. Where the gaps are known, none may be passed in silence. The test of `repair give-up` demands the error of a plain `cat` |
+| Stories that read past a void (19f53c85) | Yes: they demanded a silent pass | Plain readers that begin after each `Lost` must get every letter, with no other error. Where the gaps are known, none may be passed in silence. The test of `repair give-up` demands the error of a plain `cat`. `a_sector_that_stays_bad_in_a_frame…` failed with such a demand, which found [W580](bugs/W580-a-give-up-that-leaves-no-void.md). A marked story now makes that demand |
 | The seeds' last reads (19f53c85) | Likewise | Plain scans, splits and cursors may not end cleanly beyond a void that the disks hold, unless it was given up on at level 0. A plain reader also begins after each void, and is judged like any other |
 | `kafka_accepted_loss` (069dfc8a) | Yes, by T5: records that had no number are numbered after the leap. Its old demand was run again, and the consumer got an error before any record. The guide didn't say so, and now does | After its seek the consumer must have each sound record once and in order, where a set was compared |
 | `kafka_late_retry` (e4f6caaf) | Yes: K3 answers −1 for a trimmed batch | Unchanged. Only the trimmed case may get that, and the batch may still not be stored again |
