@@ -44,7 +44,7 @@ def test_a_new_log_begins_only_on_a_device_in_the_old_ones_place(tmp_path, first
             return running(["unshare", "--mount", "sh", "-c", f'{mounts} && exec "$0" "$@"', *argv], cwd=tmp_path, **options)
 
         def have_new_logs():
-            return [os.listdir(disk / "log") != pointer for disk, pointer in zip(disks, pointers)]
+            return [os.listdir(disk / "log") != pointer for disk, pointer in zip(disks, pointers, strict=True)]
 
         with started(first):
             eventually("the mount is recorded", lambda: all((disk / "log-mount").exists() for disk in disks))
