@@ -23,4 +23,4 @@ Both of two runs gave back all 32,923 acknowledged records, each on three disks.
 
 Only six of [those reports](fifty-thousand-clients.md#the-ten-minute-run) were explained, and the run that checked clean had a twentieth as many moves of leases.
 `large/many-moves` has 3,000 secured writers on one machine, with the same three faults, and no retention, so that every record is judged. One run had 2,146 moves in 105 s. All 327,377 acknowledged records were read back, and no chunk had two primaries.
-Its moves are mostly rotations of leases with two writers each, whereas the large run moved busy leases.
+The machine was overloaded, and the longest append took 8.3 s, against a limit of 2 s. Its moves are mostly rotations of leases with two writers each, whereas the large run moved busy leases.
