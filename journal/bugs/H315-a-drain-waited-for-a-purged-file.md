@@ -10,6 +10,6 @@
 
 **Cost.** Those chunks take twice the space that they did.
 
-**What is left.** Seed 2031001053 of 1542b66d, in which decoding never ends, hasn't been traced.
+Seed 2031001053 of 1542b66d, in which decoding never ends, had [another cause](H480-a-copy-waited-for-missing-pieces.md).
 
 **Test.** `a_drain_to_eight_servers_turns_the_pieces_of_a_removed_file_into_replicas`.

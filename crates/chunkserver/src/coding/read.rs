@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use protocol::coding::{PieceName, Slice};
+use protocol::coding::{DATA_PIECES, PieceName, Slice};
 use protocol::level::Added;
 use protocol::messages::coding::{LocatePieces, LocatedPieces, Purpose};
 use protocol::messages::data::{MAX_READ_BYTES, Read};
@@ -93,7 +93,7 @@ async fn read_from_holders(
         if latest.holders.iter().all(|holder| located.holders.contains(holder)) {
             runtime::cover("a read is refused for want of six pieces");
             server.coding.stats.lock().refused_reads_total += 1;
-            return Err(too_few(&shortfall));
+            return Err(too_few(&shortfall, purpose));
         }
         located = latest;
     }
@@ -124,6 +124,14 @@ pub async fn locate(
     Ok(located)
 }
 
-fn too_few(Shortfall { readable, .. }: &Shortfall) -> Refusal {
-    Refusal::Unavailable(format!("only {readable} of its 9 pieces can be read, and it takes 6"))
+/// A copy takes `Unavailable` for a busy disk, and keeps its place in repair while it waits. That is worth it only if the
+/// late holders could make up the six.
+fn too_few(Shortfall { readable, faults }: &Shortfall, purpose: Purpose) -> Refusal {
+    let reason = format!("only {readable} of its 9 pieces can be read, and it takes 6");
+    let may_suffice = readable + faults.iter().filter(|fault| fault.is_late).count() >= DATA_PIECES;
+    if may_suffice || purpose == Purpose::Client {
+        Refusal::Unavailable(reason)
+    } else {
+        Refusal::DiskFailed(reason)
+    }
 }

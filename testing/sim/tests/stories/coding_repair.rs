@@ -306,3 +306,20 @@ fn a_removed_file_that_loses_a_piece_with_no_server_to_spare_goes_back_to_replic
         await_repair(client, |info| is_settled(info) && piece_counts(cluster)[4..] == [0; 8]).await;
     });
 }
+
+/// A restore leaves such chunks, if they had gone back to replicas since the backup.
+#[test]
+fn a_chunk_that_has_too_few_pieces_does_not_hold_up_the_others_on_their_way_back_to_replicas() {
+    let mut settings = settings(12, 4096);
+    settings.coordinator.repair.concurrent_copies_max = 1;
+    tell(settings, async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        code(cluster, client).await;
+        let pieces = cluster.servers.iter().flat_map(|server| server.stored_pieces());
+        for piece in pieces.filter(|it| it.name.handle.index.0 == 0).take(4) {
+            piece.disk.remove_tree(&piece.path);
+        }
+        set_rule(client, CodingRule::Off).await;
+        await_repair(client, |_| stored_counts(cluster).0 == 3 * (CHUNKS - 1)).await;
+    });
+}
