@@ -129,6 +129,8 @@ pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
     state.wants_scrub = has_rot;
+    // The last process may have stopped while it compacted the log.
+    state.has_segment_in_reserve = has(RESERVE);
     let disk = Arc::new(Disk::new(dir, home, config, state, lengths, claims));
     for path in leftovers {
         remove_leftover(&path).await;

@@ -140,6 +140,12 @@ impl Replicas {
         }
     }
 
+    pub fn drop_runs(&mut self) {
+        for handle in self.cache.runs.clone() {
+            self.drop_run_before(handle, u32::MAX);
+        }
+    }
+
     /// Drops the oldest recent frames, and returns them so that they can be freed at leisure.
     pub fn trim_cache(&mut self, bytes_max: usize, now: Instant) -> Vec<Bytes> {
         let Cache { recent, recent_bytes, run_bytes, .. } = &mut self.cache;

@@ -101,7 +101,10 @@ impl<W> State<W> {
                 digest = Some(append.digest);
             }
             // There is none if the replica was aborted while the write was in flight.
-            let Some(digest) = digest else { continue };
+            let Some(digest) = digest else {
+                self.log.get_mut(extent.segment).note_unlisted_bytes(now);
+                continue;
+            };
             assert_eq!(digest.length, extent.end(), "a commit group holds whole appends");
             let is_damaged = self.replicas.is_damaged(handle);
             let replica = self.replicas.get_mut(handle).expect("an open replica is listed");

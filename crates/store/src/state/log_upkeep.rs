@@ -30,6 +30,10 @@ impl<W> State<W> {
         self.has_few_extents =
             self.log.all().map(|it| it.live_extents).sum::<usize>() < config.log_extents / 2;
         self.log.find_removed_bytes(now);
+        if self.has_failed() {
+            // No drain will free them, and the disk that replaces this one needs the memory.
+            self.replicas.drop_runs();
+        }
         self.log.close_old_segments(config, self.is_full(), now);
         if self.log.has_incomplete_segment() && !self.replicas.all().any(|replica| replica.may_be_short()) {
             self.log.close_incomplete_segments();

@@ -128,7 +128,7 @@ pub struct State<W> {
     /// Something was written or removed since the last health check.
     pub is_active: bool,
     pub quarantine_grew: bool,
-    /// The reserve is a former segment's file, which has yet to be overwritten.
+    /// The reserve may be a former segment's file or a copy of one, which has yet to be erased.
     pub has_segment_in_reserve: bool,
     /// As of the last sweep of the quarantine.
     pub late_replicas: Vec<protocol::messages::heartbeat::LateReplica>,

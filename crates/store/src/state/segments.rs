@@ -97,6 +97,11 @@ impl Segment {
         self.has_removed_since = self.has_removed_since.or(self.old_bytes_due.map(|_| now));
     }
 
+    /// It may have frames that were never confirmed. No removal would find those, so they are erased unasked.
+    pub fn note_unlisted_bytes(&mut self, now: Instant) {
+        self.has_removed_since.get_or_insert(now);
+    }
+
     pub fn is_being_written(&self) -> bool {
         self.stage == Stage::Open
     }
@@ -332,7 +337,7 @@ impl Log {
         segment.groups_in_flight -= 1;
         if has_failed {
             segment.writer = None;
-            segment.keep_old_bytes(now);
+            segment.note_unlisted_bytes(now);
         }
         self.head.take_if(|head| has_failed && head.number() == number);
         self.close_if_finished(number, now);

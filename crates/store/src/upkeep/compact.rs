@@ -13,7 +13,7 @@ use protocol::Handle;
 use protocol::level::Level;
 use runtime::disk::{self, Mode};
 
-use super::drain;
+use super::{drain, health};
 use crate::disk::{Disk, remove_leftover};
 use crate::layout::{LOG, RESERVE, SegmentId};
 use crate::log::{Extent, LEAD_BYTES, Table};
@@ -27,10 +27,7 @@ pub async fn compact_log(disk: &Arc<Disk>) -> bool {
     while began.elapsed() < disk.config.check_interval {
         match compact_next(disk).await {
             Ok(None) => {
-                let has_segment = mem::take(&mut disk.state().has_segment_in_reserve);
-                if has_segment && let Err(error) = overwrite_reserve(disk).await {
-                    tracing::warn!(dir = %disk.dir.display(), %error, "can't erase the old records in the reserve file");
-                }
+                erase_reserve(disk).await;
                 return has_freed;
             }
             Ok(Some(is_done)) => has_freed |= is_done,
@@ -66,6 +63,7 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     let new = old.successor(runtime::random());
     let (extents, copy) = lay_out(new, disk.state().identity.level, shares);
     let length = copy.len() as u64;
+    disk.state().has_segment_in_reserve = true;
     write_over(disk, &reserve, copy).await?;
     reserve.set_length(length).await?;
     disk.watch(Access::Write, reserve.sync()).await?;
@@ -100,10 +98,30 @@ async fn write_over(disk: &Arc<Disk>, reserve: &Arc<dyn disk::File>, mut unwritt
 }
 
 /// The last segment to be compacted became the reserve, with the bytes of its removed replicas.
-async fn overwrite_reserve(disk: &Arc<Disk>) -> io::Result<()> {
+pub async fn erase_reserve(disk: &Arc<Disk>) {
+    if !mem::take(&mut disk.state().has_segment_in_reserve) {
+        return;
+    }
     let _saving = disk.saving_identity.lock().await;
-    let reserve = disk::open(&disk.log_home.join(RESERVE), Mode::Create).await?;
-    write_over(disk, &reserve, vec![0; reserve.length().await? as usize].into()).await
+    if disk.has_separate_log() {
+        remove_leftover(&disk.log_home.join(RESERVE)).await;
+    }
+    let erasing = async {
+        let reserve = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
+        let length = reserve.length().await?;
+        let free_bytes = disk.state().space.free_bytes;
+        if disk.state().is_full() || free_bytes < 2 * length {
+            return write_over(disk, &reserve, vec![0; length as usize].into()).await;
+        }
+        // With room to spare, new blocks cost less than overwriting.
+        reserve.set_length(0).await?;
+        health::fill_reserve(disk).await
+    };
+    if let Err(error) = erasing.await {
+        tracing::warn!(dir = %disk.dir.display(), %error, "can't erase the old records in the reserve file");
+        // The probe that ends this state makes a new reserve.
+        disk.write_failed(&error);
+    }
 }
 
 /// A segment's live frames, unless some can't be read, or quarantine has a link to its file, which must never be overwritten.

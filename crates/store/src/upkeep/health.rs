@@ -129,6 +129,7 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
         if disk.state().log.lacks_room_to_drain(&disk.config, space.free_bytes, runtime::now()) {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        compact::erase_reserve(disk).await;
         return resize_reserve(disk).await;
     }
     let resume_bytes = disk.config.resume_free_bytes.min(space.total_bytes / 50);

@@ -10,7 +10,7 @@ use tallyfs_store::Config;
 use crate::sample::{LEASED, SEALED, Sample, TestStore};
 use crate::simulated::*;
 
-const SECRET: &[u8] = b"a purged record. ";
+pub const SECRET: &[u8] = b"a purged record. ";
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Nothing else drains this log, as on a disk whose appends are always queueing.
@@ -18,7 +18,7 @@ fn busy() -> Config {
     Config { erase_delay: 20 * SECOND, segment_bytes: 30_000, cache_bytes: 0, ..never_draining() }
 }
 
-fn files_with_the_secret(disk: &Volume) -> Vec<String> {
+pub fn files_with_the_secret(disk: &Volume) -> Vec<String> {
     let mut paths = Vec::new();
     disk.any_durable(|path, bytes| {
         paths.extend(bytes.windows(SECRET.len()).any(|it| it == SECRET).then(|| path.to_owned()));
@@ -157,7 +157,6 @@ fn a_full_disk_erases_a_removed_replica_from_a_separate_log() {
 
 /// A process that stops while it compacts the log leaves an old segment as the reserve.
 #[test]
-#[should_panic(expected = "/disk/reserve")] // Known bug X33
 fn a_restart_erases_the_records_that_are_left_in_the_reserve() {
     across_a_power_cut(
         async |_| {

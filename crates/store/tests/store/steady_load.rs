@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::level::Level;
 use protocol::{LeaderEpoch, LogIndex, LogPosition};
-use sim_runtime::{DiskLatency, Volume};
+use sim_runtime::{DiskLatency, Hang, Volume};
 use tallyfs_store::Config;
 
+use crate::erasing::{SECRET, files_with_the_secret};
 use crate::sample::{LEASED, Sample, TestStore};
 use crate::simulated::*;
 
@@ -258,4 +259,26 @@ fn log_positions_that_wait_together_share_their_syncs() {
         assert_eq!(store.log_position(), Some(position(50)));
         assert!(disk.syncs() - before <= 4, "it took {} syncs", disk.syncs() - before);
     });
+}
+
+#[test]
+fn flash_erases_an_append_that_was_cancelled_while_it_was_being_written() {
+    let append = async |disk: &Volume, store: TestStore| {
+        let secret = Sample::of(chunk(99, 0).handle, [vec![1; 10], SECRET.to_vec()]);
+        secret.append(&store, 0).await.unwrap();
+        append_unevenly(&store, 24, async |_, _| ()).await;
+        chunk(98, 0).append_each(&store).await;
+        disk.hang(Hang::Syncs);
+        let stalled = secret.append(&store, 1);
+        let_upkeep_finish().await;
+        store.cancel_waiting(secret.handle.lease);
+        stalled.await.unwrap_err();
+        disk.end_hang();
+        chunk(97, 0).append_each(&store).await;
+        assert!(!files_with_the_secret(disk).is_empty());
+        store.delete(secret.handle).await.unwrap();
+        runtime::sleep(15 * SECOND).await;
+        assert_eq!(files_with_the_secret(disk), [""; 0]);
+    };
+    two_lives(config, append, async |_, _, _| ());
 }
