@@ -2269,7 +2269,10 @@ Since W271's fix such a trim waits. `a_request_that_its_client_abandoned_is_not_
 
 ## A group's first offset in an empty partition
 
-`a_groups_place_in_an_empty_partition_outlives_its_gateway` expected "no offset" as its first answer, which was the bug W422. It now expects 0. This has had no independent check.
+`a_groups_place_in_an_empty_partition_outlives_its_gateway` expected "no offset" as its first answer, which was the bug W422. It now expects 0.
+
+**An independent check** read it, and finds it **as strict**. It demands one exact answer as before, and its last demand is the same.
+
 ## Unread replies on a slow machine
 
 `test_short_replies_hold_no_more_of_a_chunkserver_than_its_budget[unread]` appends 600 MiB while one connection reads nothing. A server closes such a connection after 30 s, by design, so the test failed whenever the appends took longer.
@@ -2282,14 +2285,11 @@ The simulator's `scan_from` accepts `MayRepeat` if a layout has shown a cut belo
 ## A give-up that the checkers weren't told of
 
 `a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening` gave up on a frame without telling the checkers. Readers by number now stop at a give-up even if no number precedes it, and the checker called that true error wrong.
-The story now gives up through `Cluster::give_up`, as the seeds do. Its own demands are the same. This has had no independent check.
-`a_groups_place_in_an_empty_partition_outlives_its_gateway` expected "no offset" as its first answer, which was the bug W422. It now expects 0.
-
-**An independent check** read it, and finds it **as strict**. It demands one exact answer as before, and its last demand is the same.
+The story now gives up through `Cluster::give_up`, as the seeds do. Its own demands are the same.
 
 ## Older tests that had become looser
 
-Somebody who wrote none of these changes read each again. The mends in the last column have had no check of their own.
+Somebody who wrote none of these changes read each again. The mends in the last column are checked in the next section.
 
 | Test | Was the old test wrong? | What it demands now |
 |---|---|---|
@@ -2311,3 +2311,51 @@ Somebody who wrote none of these changes read each again. The mends in the last 
 | `coding-and-back` (bb9d3d29, 5b5a872b) | Yes: only the scrubber finds that rot, and it gives way to other work | Unchanged. The wait concerns only speed |
 | `operators` (c518460b) | Yes: a copy that is under way may end | After a limit of 0, the bytes copied may rise by at most one chunk for each copy that was under way |
 | `stale_replica` (5a0f4360) | Yes: its set-up could fail | Unchanged. It tries again only before it has judged anything |
+
+## An independent check of the changes from 4b338c46 to 0d19da97
+
+Somebody who wrote none of them read the changes to existing tests, checkers, probes and scenarios. Nothing was built or run, and level 2's regenerated golden file wasn't read. The mends below have not been made.
+
+### Looser
+
+| Test | Was the old one wrong? | What the new one lets through | Mend |
+|---|---|---|---|
+| `every_promise_is_kept_to_kafkas_groups_and_administrators`, removed by b0c17c37 | Not shown. Seed 3000000004 failed with an untraced `MayRepeat` | Everything: the suite runs no seed of that kind, and the failure has no marked test. The stop fits W272's fix, for which the checker has no rule, but that is a guess | Run the other seven seeds, and mark that one as expected to fail until it is traced |
+| `scan_from`, b5e902e9 | Yes: it forbade the stop that W545's fix needs | Any `MayRepeat` after any cut below the start, even in a file at rest, and even at a record that is no resend. The seek still finds a loss or a repeat, so this hides only needless stops | Keep each cut's range. Demand that the named record is a resend whose bound is below the end of such a cut, or a Kafka batch |
+| The errors of the scan by windows, b943bccf | Yes: `WindowTrimmed` is needed. Its check of records is stricter, since it used to skip every trimmed file | Once a trim has merely been asked for, any `WindowTrimmed` or `OutOfOrder`, even at rest. No seed would notice if every window of such a file failed, though two stories of `times.rs` would | At rest, pass every other error to `cause_of`. Accept `WindowTrimmed` only between two times and after a layout has shown a trim, and then read the later windows |
+| `test_a_removed_coordinator_that_knows_no_running_member…`, ab96bd80 | Partly. The first address is asked first, so the second order added little. But a stale list is the product's answer: `find_members` gives it with exit 0 if the leader takes over 1 s | Any number of stale lists before one right one. It still fails without W392's fix | Have `member list` search for its whole timeout, and say when no leader confirmed its list. Then assert on the first answer |
+| `test_short_replies_hold_no_more…[unread]`, 16da14d5 | Yes: the server closes that connection after 30 s | A close frees what the connection held. So where 30 s fit fewer than about 256 appends, the leak passes. Elsewhere it is stricter, since it judges the peak | Limit the growth for each unread reply of a connection too |
+| `run_without_some_coordinators` | No, but it spared some minorities | It kills more, but heals rot first. So a group of five no longer meets one death and one member's rot in that power cut | Heal only if the dead and the rotten together would be a majority |
+| `three_of_five_elect_a_leader…` and `a_retry_is_not_stored_again_after_a_trim…` | No: they showed H373 and W271 | Each is as strict at the newest level. But H373 remains at level 0 and W271 at level 1, and neither is now marked or in the known issues | Keep each old form as a marked test at its level, and list both |
+
+`run_on_old_images` may start one more server, and the simulated operator obeys one more alarm. Both are looser only about availability, which is the cost of L210's fix.
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| The two Kafka stories of a trimmed unsealed lease, and that of an empty partition | The old ones relied on W271's trim or expected W422's answer. The retry's story is stricter, and the others are as strict |
+| The two stories that now step every clock | The coordinators' step alone no longer moves the time. They are as strict. The first still proves its premise, since its window would be refused before the leader's step, and would lack "b" after the primary's |
+| `a_step_forward_of_every_clock_can_be_undone…`, 5d3501c2 and 769b2d1b | The step still outlasts its size (179 s against 160), the stamps are ahead of the corrected time, and the demands are the same. It is another case, though: the lease has now ended. Nothing records that the first form, with an open lease, was wrong, so both should run |
+| `blank_servers_do_not_vouch_for_an_old_history`, dff07198 | Stricter: it keeps the old case and adds one |
+| `a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening`, fe3660d3 | The old one hid a real give-up from the checkers. Its own demands are the same. Its clean read past the give-up may have to change with W580's fix |
+| The young groups' stories (W312), `a_window_is_told_of_its_trimmed_records`, and the tests that were marked for W272 and X33 | Stricter. What is left of W312 has its own marked story |
+| `retire_half_of` | It moved, and waits for the drain's own word instead of 10 s. That is stricter about the word, and no longer limits the drain to 10 s |
+| `restore_an_empty_lease` | It uses a real backup, and is as strict for that. It no longer shows that fault under images |
+| The two mutants' stories, `a_leader_that_is_checking_its_history…`, `a_drain_a_warning_and_an_alarm…`, `appends_go_on_past_a_lease…`, the second trim's story, the trimmed restored lease's story and `test_log_mounts.py` | Each keeps its demands, and most gain a case or an assertion |
+| `commit_once`, `kafka_once`, the excuses for `Missed` and `MayRepeat` after a trim, and the seeds' checks of voids and drains | Stricter |
+| `copies_are_kept` and `judge_exchange` | They count by disk, or skip checks, only in the new kinds of seed. Seeds below 3,000,000,000 get neither |
+| The lab's final check of replicas | The old one was wrong, and the new one is as strict about loss |
+| The mends of 553cdb81 and 79b874e7, and the limits of ac125cf5 | Stricter. The one recorded run of `many-moves` missed its new limit |
+| `known_bugs.py` | It drops W271 and W272 along with their known issues. So nothing counts against promise 101 at level 1 |
+
+### The script that found X31's reads of large records
+
+It demanded 200 for each of 90 slow reads of 15 MiB records. That is **wrong for the fix**: the guide at 1542b66d already said that a read beyond `--memory` gets 503.
+But it now stops before it measures, so it hasn't passed. A corrected form must accept 503 only with the message about memory, demand some 200s, and keep the bound on memory.
+`test_readers_of_a_record_that_is_large_unpacked_are_charged_for_it` doesn't replace it, since that measures no memory and reads no JSON.
+
+By reading, the fix has two faults of its own, in `crates/client/src/read/unpack.rs`:
+
+- `skip_front` keeps the last pack's charge, and the unpacker is replaced only when the next batch arrives. So an idle tail holds 22 MiB of `--memory` after such a record, and about a dozen use up a token's share.
+- A pack is decompressed before it is charged for. `Reader::next` tries three times, so a refused read decompresses it three times, on the runtime's threads.
