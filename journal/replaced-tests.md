@@ -2359,3 +2359,12 @@ By reading, the fix has two faults of its own, in `crates/client/src/read/unpack
 
 - `skip_front` keeps the last pack's charge, and the unpacker is replaced only when the next batch arrives. So an idle tail holds 22 MiB of `--memory` after such a record, and about a dozen use up a token's share.
 - A pack is decompressed before it is charged for. `Reader::next` tries three times, so a refused read decompresses it three times, on the runtime's threads.
+
+## Two mutants that their stories had stopped catching
+
+No case or assertion was removed.
+
+- `code-without-reading-back`: the scrubber happened to find the rot half a second after the commit, before the replicas were discarded.
+  `replicas_are_kept_while_their_new_pieces_do_not_read_back` now also runs on three seeds with the scrubber slowed to a byte a second.
+- `expire-on-an-unchecked-history`: since 11159992 retention also waits for a chunk's servers (W8), and the story had them all down.
+  The mutant now names a new story, in which the holders are up but missed the rule's change, and the witnesses are down. The old story stays.

@@ -286,23 +286,29 @@ fn five_pieces_with_rot_in_different_blocks_are_read_around_named_and_rebuilt() 
 }
 
 /// The page cache still has the good bytes, and the loss budget isn't told of the damage.
+async fn rot_three_new_pieces(cluster: &Rc<Cluster>, client: Client) {
+    let (lease, _) = append(cluster, &client, "abcde").await;
+    set_rule(&client, ON).await;
+    let mut unharmed = Vec::from_iter(PieceNumber::all().skip(6));
+    until(|| {
+        for (_, piece) in pieces_of(cluster, lease.id.handle(lease.first)) {
+            unharmed.retain(|number| *number != piece.name.number || !piece.disk.rot(&piece.path, 9));
+        }
+        unharmed.is_empty()
+    })
+    .await;
+    sleep(30 * SECOND).await;
+    until_converted(cluster, &client).await;
+    cluster.run_liveness_phase().await;
+}
+
 #[test]
 fn replicas_are_kept_while_their_new_pieces_do_not_read_back() {
-    Story::on(twelve_servers()).tell(async |cluster, client| {
-        let (lease, _) = append(cluster, &client, "abcde").await;
-        set_rule(&client, ON).await;
-        let mut unharmed = Vec::from_iter(PieceNumber::all().skip(6));
-        until(|| {
-            for (_, piece) in pieces_of(cluster, lease.id.handle(lease.first)) {
-                unharmed.retain(|number| *number != piece.name.number || !piece.disk.rot(&piece.path, 9));
-            }
-            unharmed.is_empty()
-        })
-        .await;
-        sleep(30 * SECOND).await;
-        until_converted(cluster, &client).await;
-        cluster.run_liveness_phase().await;
-    });
+    // At its usual pace the scrubber may find the rot before the replicas go, whether or not the pieces were read back.
+    let mut seldom_scrubbed = twelve_servers();
+    seldom_scrubbed.coordinator.repair.scrub_bytes_per_second = 1;
+    Story::on(seldom_scrubbed).tell_each(0..3, rot_three_new_pieces);
+    Story::on(twelve_servers()).tell(rot_three_new_pieces);
 }
 
 #[test]

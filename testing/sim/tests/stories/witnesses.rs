@@ -67,6 +67,38 @@ fn an_old_rule_drops_nothing_while_the_history_is_unchecked() {
     undo_a_rule_to_keep_forever(900);
 }
 
+/// Retention also waits for a chunk's servers (W8). Here they are up, so only the check of the history holds it back.
+#[test]
+fn an_old_rule_drops_nothing_from_servers_that_missed_its_change_while_the_witnesses_are_down() {
+    usual().tell(async |cluster, client| {
+        let images = || Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        append_one(&client).await;
+        set_retention(&client, PATH, Some(600)).await;
+        sleep(300 * SECOND).await;
+        let chunk = client.locate(PATH).await.unwrap().remove(0);
+        let is_holder = |server: &Rc<Node>| chunk.holders.iter().any(|holder| holder.addr == server.addr);
+        let (holders, witnesses): (Vec<_>, Vec<_>) = cluster.servers.iter().cloned().partition(is_holder);
+        cut_power(&holders);
+        sleep(5 * SECOND).await;
+        let old = images();
+        set_retention(&client, PATH, None).await;
+        let newest = images();
+        cut_power(&witnesses);
+        cluster.restore_coordinators(&old);
+        restart(&holders);
+        sleep(900 * SECOND).await;
+        assert!(!has_lost_history(&client).await, "a holder has seen the change");
+        assert_eq!(client.call(&Status).await.unwrap().chunks, 1, "the old rule has dropped the record");
+
+        restart(&witnesses);
+        sleep(20 * SECOND).await;
+        assert!(has_lost_history(&client).await);
+        cluster.restore_coordinators(&newest);
+        sleep(20 * SECOND).await;
+        assert_eq!(count_records(&client).await, Ok(1));
+    });
+}
+
 /// Every chunkserver stays up, but no lease is granted after the change.
 #[test]
 fn a_revocation_that_no_grant_follows_is_not_lost_in_silence() {
