@@ -2368,3 +2368,8 @@ No case or assertion was removed.
   `replicas_are_kept_while_their_new_pieces_do_not_read_back` now also runs on three seeds with the scrubber slowed to a byte a second.
 - `expire-on-an-unchecked-history`: since 11159992 retention also waits for a chunk's servers (W8), and the story had them all down.
   The mutant now names a new story, in which the holders are up but missed the rule's change, and the witnesses are down. The old story stays.
+## A read from beyond a cut, in the black box
+
+Since [W545](bugs/W545-a-repeat-past-the-cut.md)'s fix, a read also stops with `MayRepeat` if it starts between a cut and the resend. Three runs of three failed on that.
+The judge now allows that stop only at a record's first surviving copy, and only if an unpadded chunk ends between the read's start and the highest offset that was acknowledged before the record was sent.
+A range of the last reading that stops is judged in the same way, and is read again with `--seek`. The ranges must still add up to the whole. This is **looser** for a start beyond the cut's chunk, and stricter within it. It has had no independent check.

@@ -250,8 +250,17 @@ class Load:
         """The whole file again, in ranges that begin at duplicates, so that each reader has to look back."""
         duplicates = [offset for offset, _, _, kind in frames if kind == "duplicate"]
         cuts = [0] + duplicates[::len(duplicates) // 40 + 1] + [2**62]
-        return [record for start, stop in zip(cuts, cuts[1:]) for record in
-                parse_all(self.cluster.run("cat", path, "--format", "json", "--from", start, "--to", stop).stdout)]
+        return [record for start, stop in zip(cuts, cuts[1:]) for record in self.read_split(path, start, stop)]
+
+    def read_split(self, path, start, stop):
+        """A range that stops is judged like any read, and is then read again as one that resumes nothing."""
+        began, cat = now(), ["cat", path, "--format", "json", "--from", start, "--to", stop]
+        done = self.cluster.run(*cat)
+        if done.returncode == 1:
+            self.note("read", path=path, began=began, start=start, stop=stop, complete=False, code=1,
+                      error=done.stderr.decode(), records=parse_all(done.stdout))
+            done = self.cluster.run(*cat, "--seek")
+        return parse_all(done.stdout)
 
     def digests(self, chunk):
         """Digests of a chunk's current files, on whichever disks have one: repair may be moving it."""

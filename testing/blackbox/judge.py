@@ -121,12 +121,19 @@ class File:
             latest[writer] = int(number)
 
     def stopped_after_a_cut(self, read):
-        """A read that starts in what a second seal cut from a chunk's end stops at a resend, which it may have given."""
+        """A read that starts past a second seal's cut stops at a resend whose first copy the cut may have taken."""
         last, size = read["start"] - 1, self.final["chunk_size"]
         named = re.search(r"offset (\d+) is a repeat: it was resent", read["error"])
         if read["code"] != 1 or not named or int(named[1]) <= last:
             return False
-        return all(end <= last for offset, end in self.least_ends.items() if offset // size == last // size)
+        name = self.frames.get(int(named[1]))
+        if self.first_copy.get(name) != int(named[1]):
+            return False
+        sent = self.sends[name]["time"]
+        floor = max((ack["offset"] for ack in self.acks.values() if ack["time"] < sent), default=0)
+        padded = {offset // size for offset, _, _, kind in self.final["frames"] if kind == "pad"}
+        unpassed = {offset // size for offset, end in self.least_ends.items() if end > last}
+        return bool(set(range(floor // size, last // size + 1)) - padded - unpassed)
 
     def check_read(self, read):
         """A read has all that was acknowledged before it began, as far as it got; to the end, if it succeeded."""
