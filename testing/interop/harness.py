@@ -21,8 +21,8 @@ BINARY = os.environ.get("TALLYFS_BINARY", str(ROOT / "target/debug/tallyfs"))
 TIMEOUT = 120  # Only a failing test waits this long.
 
 
-def eventually(what, attempt):
-    deadline = time.monotonic() + TIMEOUT
+def eventually(what, attempt, timeout=TIMEOUT):
+    deadline = time.monotonic() + timeout
     while not (found := attempt()):
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
         time.sleep(0.02)

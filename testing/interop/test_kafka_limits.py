@@ -28,6 +28,20 @@ def test_readers_of_a_record_that_is_large_unpacked_are_charged_for_it():
             assert all(it.value() == VALUE for it in take(member, 4))
 
 
+def test_idle_tails_are_no_longer_charged_for_their_last_record():
+    with Cluster.start() as cluster, cluster.another_gateway("--memory", "256MiB") as gateway, contextlib.ExitStack() as idle:
+        large = {"bootstrap.servers": cluster.kafka, "compression.type": "zstd", "message.max.bytes": 16 << 20}
+        assert not produce(large, "large", [{"value": VALUE}])[0].error()
+
+        def follow():
+            tail = idle.enter_context(gateway.get("/queues/large?format=raw&from=0&follow=true"))
+            return tail.status == 200 and tail.read(len(VALUE)) == VALUE
+
+        for _ in range(12):
+            # The lease lapses after a minute, which would free the charges anyway.
+            eventually("another tail gets the record", follow, 30)
+
+
 def test_a_batch_is_not_unpacked_for_a_token_that_may_only_read():
     with Cluster.start(flags=["--secure"]) as cluster:
         keys = Path(cluster.nodes[0]["dir"]).parent / "credentials"

@@ -198,6 +198,8 @@ impl Reader {
             self.last_committed.insert(self.ready_lease, last);
         }
         self.last_returned = None;
+        // A follower may wait here for ever, and mustn't stay charged for its last pack.
+        self.ready = Unpacker::default();
         self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
         self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
         let RecordBatch { deliveries, lease, start, end, finality, next_number, newest_lease } =
