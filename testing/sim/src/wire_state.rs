@@ -65,8 +65,8 @@ pub(crate) struct FileWireState {
     /// The runs of chunks, by first index and end, that readers were told are provisional or unsealed (S13), and when one
     /// last was.
     pub provisional: BTreeMap<(ChunkIndex, ChunkIndex), Duration>,
-    /// The lowest offset that readers were told a second seal had taken back.
-    pub first_cut: Option<Offset>,
+    /// The offsets, by start and end, that readers were told a second seal had taken back.
+    pub cuts: BTreeSet<(Offset, Offset)>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
     /// Some of that was asked for at a level whose trims don't wait for Kafka's producers to be noted (K4).

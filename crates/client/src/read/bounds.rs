@@ -16,7 +16,8 @@ impl SourceFile {
     /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start (W7).
     ///
     /// This gives the highest offset before it that a second seal took back, since the caller may have read up to there.
-    pub async fn check_offset(&self, offset: Offset) -> Result<Option<Offset>, Error> {
+    /// Once a trim has passed a cut, its records count as trimmed, and those stop only a read that `resumes`.
+    pub async fn check_offset(&self, offset: Offset, resumes: bool) -> Result<Option<Offset>, Error> {
         let index = self.chunk_size.index_of(offset);
         let layout = self.locate(index, 1).await?;
         let is_start = offset == layout.start || offset == Offset(0);
@@ -24,7 +25,8 @@ impl SourceFile {
             runtime::cover("a bare offset is refused");
             return Err(Error::AmbiguousOffset { offset });
         }
-        let passed = layout.cuts.iter().filter(|cut| cut.start < offset);
+        let counts = |end| resumes || offset <= end || layout.start < end;
+        let passed = layout.cuts.iter().filter(|cut| cut.start < offset && counts(cut.end));
         Ok(passed.map(|cut| Offset(cut.end.min(offset).0 - 1)).max())
     }
 
@@ -48,7 +50,9 @@ impl SourceFile {
 
     pub async fn resolve_stop(&self, stop: &Stop, path: &str) -> Result<Position, Error> {
         match stop {
-            Stop::Offset(offset) => self.check_offset(*offset).await.map(|_| Position::before(*offset)),
+            Stop::Offset(offset) => {
+                self.check_offset(*offset, false).await.map(|_| Position::before(*offset))
+            }
             Stop::Seek(offset) => Ok(Position::before(*offset)),
             Stop::Time(time) => self.position_at_time(*time, super::time::Bound::Stop).await,
             Stop::Number(_) | Stop::Cursor(Cursor { number: Some(_), .. }) => Err(Error::Invalid(

@@ -60,7 +60,7 @@ impl Client {
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
             Start::Offset(offset) => {
-                let cut = source.check_offset(offset).await?;
+                let cut = source.check_offset(offset, options.resumes).await?;
                 let place = source.place_at(offset);
                 let scanned_from = source.boundary_at_or_after(place);
                 let delivered_from = if options.resumes { Some(Offset(0)) } else { cut };

@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{AppendOptions, Error, ReadOptions, Start};
+use protocol::Offset;
 
-use crate::Cluster;
 use crate::workload::readers::FileReader;
+use crate::{Cluster, QueueFile};
 
 /// How long an honest append or a short read may take under attack.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,7 +29,7 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
         let index = cluster.chunk_size().index_of(offset);
         if !cluster.wire_state.borrow_mut().file(file.id).is_in_concurrent_range(index) {
             runtime::sleep(READ_DELAY).await;
-            promptly("read", cluster.scan(&file, Start::Offset(offset))).await;
+            promptly("read", read_from(&cluster, &file, offset)).await;
             continue;
         }
         // From that offset on is all that the higher leases have ever taken. A cursor gives only what is as recent, and
@@ -40,6 +41,18 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
         promptly("append", append()).await;
         runtime::sleep(READ_DELAY).await;
         promptly("read", reader.scan_on(read, &at_the_end)).await;
+    }
+}
+
+/// Beyond a cut, a read from a bare offset may stop with no attack at all (W545). A seek must then get through.
+async fn read_from(cluster: &Cluster, file: &QueueFile, offset: Offset) -> Result<(), Error> {
+    let client = cluster.operator_client();
+    let reader = FileReader::new(cluster, &client, file.clone());
+    match reader.scan(Start::Offset(offset), None).await {
+        Err(Error::MayRepeat { .. }) if reader.has_cut_below(offset) => {
+            reader.scan(Start::Seek(offset), None).await
+        }
+        outcome => outcome,
     }
 }
 

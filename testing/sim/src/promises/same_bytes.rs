@@ -135,7 +135,7 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             locate.file
         );
     }
-    file.first_cut = layout.cuts.iter().map(|cut| cut.start).chain(file.first_cut).min();
+    file.cuts.extend(layout.cuts.iter().map(|cut| (cut.start, cut.end)));
     if let LayoutTail::Unsealed { indices, .. } = &layout.tail {
         file.provisional.insert((indices.start, indices.end), now);
     }

@@ -1,6 +1,7 @@
 //! The workload's readers: scans, splits and reads at an offset, and those of [`cursors`](super::cursors).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -68,6 +69,8 @@ pub(crate) struct FileReader<'a> {
     give_up_after: Duration,
     /// Whether the reader that was opened last asked for offset order.
     is_in_offset_order: Cell<bool>,
+    /// The offsets of the records that its readers have given.
+    delivered: RefCell<BTreeSet<Offset>>,
 }
 
 impl<'a> FileReader<'a> {
@@ -78,6 +81,7 @@ impl<'a> FileReader<'a> {
             file,
             give_up_after: ReadOptions::default().give_up_after,
             is_in_offset_order: Cell::new(false),
+            delivered: RefCell::default(),
         }
     }
 
@@ -102,7 +106,6 @@ impl<'a> FileReader<'a> {
     pub async fn scan_from(&self, from: Offset, to: Option<Offset>) -> Result<(), Error> {
         let outcome = self.scan(Start::Offset(from), to.map(Stop::Offset)).await;
         let offsets = Vec::from_iter(to.into_iter().chain([from]));
-        let first_cut = self.cluster.wire_state.borrow_mut().file(self.file.id).first_cut;
         match outcome {
             Ok(()) => read_once::on_bare_offsets(self.cluster, self.file.id, &offsets, None),
             Err(Error::AmbiguousOffset { offset }) => {
@@ -110,12 +113,16 @@ impl<'a> FileReader<'a> {
                 self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
             }
             // A read that ended just before may have given a first copy that was cut. A seek follows no other read.
-            Err(Error::MayRepeat { .. }) if first_cut.is_some_and(|cut| cut < from) => {
+            Err(Error::MayRepeat { .. }) if self.has_cut_below(from) => {
                 self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
             }
             Err(error) => return Err(error),
         }
         Ok(())
+    }
+
+    pub fn has_cut_below(&self, offset: Offset) -> bool {
+        self.cluster.wire_state.borrow_mut().file(self.file.id).cuts.iter().any(|(start, _)| *start < offset)
     }
 
     /// Splits together make one read, as they do for a batch job.
@@ -151,7 +158,10 @@ impl<'a> FileReader<'a> {
             Error::MayRepeat { offset } => {
                 let mut wire_state = self.cluster.wire_state.borrow_mut();
                 let file = wire_state.file(self.file.id);
-                file.look_back_bound(*offset) < start || !file.given_up.is_empty()
+                let (bound, delivered) = (file.look_back_bound(*offset), self.delivered.borrow());
+                // A second seal may have cut a record that this very reader gave, from where the first copy can have been.
+                let mut cut = file.cuts.iter().flat_map(|(start, end)| delivered.range(start..end));
+                bound < start || !file.given_up.is_empty() || cut.any(|it| (bound..*offset).contains(it))
             }
             // A second seal can also cut a copy from before the start of a reader that had the next record.
             Error::OutOfOrder { .. } => {
@@ -233,6 +243,7 @@ impl<'a> FileReader<'a> {
             runtime::cover("a reader goes back to a lower lease");
         }
         recorded.deliveries.push(delivery);
+        self.delivered.borrow_mut().insert(record.offset);
         recorded.last_writer = Some(record.writer);
     }
 

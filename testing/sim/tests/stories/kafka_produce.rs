@@ -198,9 +198,11 @@ fn a_batch_that_only_the_primary_has_is_not_taken_for_stored() {
     });
 }
 
-#[test]
-fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
-    tell(async |cluster, client, [mut one, mut other]| {
+/// Has a second seal cut a batch, which is stored again and read once. The story goes on with that retry's offset.
+fn after_a_cut_batch(
+    story: impl AsyncFnOnce(&Rc<Cluster>, Client, Gateway, client::Offset) + Send + 'static,
+) {
+    tell(async move |cluster, client, [mut one, mut other]| {
         assert_eq!(one.produce(batch("a")).await, at(0));
         let [primary, near, far] = replicas(cluster);
         cluster.world.network().cut(&primary.machine, &far.machine);
@@ -244,7 +246,49 @@ fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
         let from = Start::Offset(last + 1);
         let mut blind = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
         let next = blind.next().await.map(|record| record.map(|it| char::from(it.data[0])));
-        assert!(matches!(next, Err(client::Error::MayRepeat { .. })), "it got {next:?}");
+        let Err(client::Error::MayRepeat { offset }) = next else { panic!("it got {next:?}") };
+        story(cluster, client, other, offset).await;
+    });
+}
+
+async fn first_letter(client: &Client, from: client::Offset, resumes: bool) -> Result<char, client::Error> {
+    let options = ReadOptions { from: Start::Offset(from), resumes, ..ReadOptions::default() };
+    Ok(client.reader(PATH, options).await?.next().await?.unwrap().data[0].into())
+}
+
+#[test]
+fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
+    after_a_cut_batch(async |_, client, _, offset| {
+        assert_eq!(first_letter(&client, offset, false).await, Err(client::Error::MayRepeat { offset }));
+    });
+}
+
+#[test]
+fn a_cut_that_a_trim_has_passed_stops_only_a_read_that_resumes() {
+    after_a_cut_batch(async |cluster, client, _, offset| {
+        cluster.release(&cluster.files()[0], offset);
+        let trim = client.prepare_trim(PATH, &client::Stop::Offset(offset)).await.unwrap();
+        client.change(&trim).await.unwrap();
+        assert_eq!(first_letter(&client, offset, false).await, Ok('b'));
+        assert_eq!(first_letter(&client, offset, true).await, Err(client::Error::MayRepeat { offset }));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a new batch is doubted")] // Known bug W545b
+fn a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after() {
+    after_a_cut_batch(async |_, client, mut gateway, _| {
+        for text in ["e", "f", "g", "h", "i", "j"] {
+            gateway.produce(batch(text)).await.unwrap();
+        }
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        let mut last = client::Offset(0);
+        while let Some(record) = reader.next().await.unwrap() {
+            last = record.offset;
+        }
+        let read = first_letter(&client, last, false).await;
+        assert_ne!(read, Err(client::Error::MayRepeat { offset: last }), "a new batch is doubted");
+        assert_eq!(read, Ok('j'));
     });
 }
 
