@@ -2383,3 +2383,7 @@ This is weaker than before. It excuses [a known bug](bugs/W545b-stops-long-after
 `check_error` took `MayRepeat` to be true only after a trim or an accepted loss. In seed 3000000004 at `19da7c3d`, a follower gave two uncommitted records that a reopened seal had put back, at offsets 79768 and 79864.
 Their one holder was wiped, and a second seal cut them. Its cursor had room for no writers, and kept only the last offset, so it had to stop (S16, K4).
 The checker now also accepts the error if that very reader gave a record from within a cut, between the doubted frame's bound and that frame.
+## The end of a replaced topic
+
+`a_consumer_that_resets_to_the_end_of_a_replaced_topic_skips_none_of_it` demanded a false end, which was the bug W640. It now accepts any way of skipping nothing, and is marked as the known bug W422. A new story demands the true end.
+`a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one` again asks for the end after its refused fetch, as it did before W422's fix. These have had no independent check.

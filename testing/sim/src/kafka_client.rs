@@ -8,8 +8,8 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    FetchRequest, ListOffsetsRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
-    SaslHandshakeRequest, TopicName,
+    DeleteGroupsRequest, FetchRequest, ListOffsetsRequest, ProduceRequest, RequestHeader, ResponseHeader,
+    SaslAuthenticateRequest, SaslHandshakeRequest, TopicName,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use kafka_protocol::records::{Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType};
@@ -27,9 +27,9 @@ const PORT: u16 = 9092;
 pub(crate) const EARLIEST: i64 = -2;
 pub(crate) const LATEST: i64 = -1;
 
-/// This client speaks version 4 of each call that has one.
+/// This client speaks version 4 of each call that has one. Gateways serve DeleteGroups only up to version 2.
 fn version<R: Request>() -> i16 {
-    R::VERSIONS.max.min(4)
+    R::VERSIONS.max.min(if R::KEY == DeleteGroupsRequest::KEY { 2 } else { 4 })
 }
 
 impl Cluster {

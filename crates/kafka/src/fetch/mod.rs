@@ -33,8 +33,6 @@ const UNUSED_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a fetch waits for records that may already be stored, however short a wait it asked for. Kafka would read them
 /// from its own disk before it answered.
 const READ_WAIT: Duration = Duration::from_secs(2);
-/// How long a consumer may take to reset an offset that is out of range.
-const RESET_TIMEOUT: Duration = Duration::from_secs(300);
 const RESPONSE_BYTES_MAX: usize = 16 << 20;
 
 /// One connection's feeds.
@@ -42,8 +40,6 @@ const RESPONSE_BYTES_MAX: usize = 16 << 20;
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
-    /// When its consumer was told that its offset was in a predecessor of each of these files.
-    resets: Mutex<BTreeMap<FileId, Instant>>,
 }
 
 struct Kept {
@@ -88,7 +84,6 @@ async fn fetch(context: Context, request: FetchRequest) -> Response {
     drop(context.broker.memory.reserve(context.account(), 1).await);
     let response = respond(&context, request, wanted);
     context.feeds.by_file.lock().retain(|_, kept| began - kept.used < UNUSED_TIMEOUT);
-    context.feeds.resets.lock().retain(|_, told| told.elapsed() < RESET_TIMEOUT);
     response
 }
 
@@ -119,12 +114,7 @@ async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Resul
         }
         // A consumer at 0 has read nothing of any file.
         None if offset == 0 => RecordNumber(0),
-        None => {
-            if offset > 0 {
-                context.feeds.resets.lock().insert(partition.opened.file, runtime::now());
-            }
-            return Err(ResponseError::OffsetOutOfRange);
-        }
+        None => return Err(ResponseError::OffsetOutOfRange),
     };
     Ok(Wanted { is_renumbered: offset < partition.offsets.offset_of(from), partition, from })
 }
@@ -171,18 +161,12 @@ fn size(given: i32) -> usize {
 }
 
 impl Feeds {
-    /// Whether the consumer is asking where to begin in a file that has replaced its own. This says so once.
-    fn take_reset(&self, file: FileId) -> bool {
-        self.resets.lock().remove(&file).is_some_and(|told| told.elapsed() < RESET_TIMEOUT)
-    }
-
     /// Opens the feed, unless it is open at that offset. `None` if too many are open.
     fn status(&self, context: &Context, Wanted { partition, from, .. }: &Wanted) -> Option<Status> {
         let mut by_file = self.by_file.lock();
         let file = partition.opened.file;
         let position = by_file.get(&file).map(|kept| kept.feed.position());
         if position != Some(Some(*from)) {
-            self.take_reset(file);
             let evicted = by_file.remove(&file).map(|kept| kept.feed).filter(|_| position == Some(None));
             let (client, place) = context.session.feed_places.take()?;
             let feed = Feed::open(context, client, partition.clone(), *from, evicted);

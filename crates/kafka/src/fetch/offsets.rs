@@ -75,10 +75,6 @@ async fn find(
     let partition = context.session.topics.partition(name, index).await?;
     let untimed = |number| Some((number, NO_TIME));
     let found = match time_ms {
-        // K5: it was following the name when this file was still empty, so for it that is the latest place that skips nothing.
-        LATEST if context.feeds.take_reset(partition.opened.file) => {
-            Ok(untimed(start_of(context, &partition).await?))
-        }
         LATEST => client.end_number_of(partition.opened).await.map(untimed),
         EARLIEST => Ok(untimed(start_of(context, &partition).await?)),
         ..0 => return Err(ResponseError::UnsupportedVersion),

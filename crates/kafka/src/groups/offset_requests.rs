@@ -27,6 +27,7 @@ use super::{GroupRef, check_connection, error_code};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::fetch::offsets::{EARLIEST, start_of};
+use crate::topics::Partition;
 
 /// How many partitions of one request are with the leader at once. Commits that wait together share a log entry.
 const PARTITIONS_AT_ONCE: usize = 32;
@@ -122,10 +123,22 @@ async fn commit(
         }
         outcome => outcome,
     };
-    if outcome.is_ok() && place.is_some() {
+    outcome?;
+    if place.is_some() {
         note_partition(group, topic, partition.partition_index, file);
+        note_topic(group, topic, &found);
+    } else {
+        group.forget_partition(topic, partition.partition_index);
     }
-    outcome
+    Ok(())
+}
+
+fn note_topic(group: &GroupRef, topic: &str, partition: &Partition) {
+    group.context.broker.groups.lock().known_offsets.insert_topic(
+        &group.key,
+        topic,
+        partition.newest_in_topic,
+    );
 }
 
 fn note_partition(group: &GroupRef, topic: &str, index: i32, file: FileId) {
@@ -140,10 +153,13 @@ async fn is_new(
     file: FileId,
     newest: &NewestFile,
 ) -> Result<bool, ResponseError> {
-    let is_replaced =
-        group.context.broker.groups.lock().known_offsets.had_another_file(&group.key, topic, index, file);
-    if is_replaced || index == 0 {
-        return Ok(is_replaced);
+    let is_known_as_new = {
+        let known = &group.context.broker.groups.lock().known_offsets;
+        known.had_another_file(&group.key, topic, index, file)
+            || known.had_topic_before(&group.key, topic, file)
+    };
+    if is_known_as_new || index == 0 {
+        return Ok(is_known_as_new);
     }
     let newest = newest.get_or_init(|| Box::pin(group.newest_file_at_start_in(topic))).await;
     newest.map(|newest| newest.is_some_and(|it| it < file))
@@ -213,10 +229,13 @@ async fn fetch(
                 Some(newest) => is_new(group, topic, partition, file, newest).await?,
                 None => false,
             };
-            state = group.begin(found.opened, followed.is_some(), is_new).await?;
+            state = group.begin(found.opened.clone(), followed.is_some(), is_new).await?;
         }
         if followed.is_some() {
             note_partition(group, topic, partition, file);
+            if state.is_some() {
+                note_topic(group, topic, &found);
+            }
         }
         // A trimmed wide file begins with scattered records below Kafka's log start, where a fetch would be out of range.
         Ok(state.map(|it| (found.offsets.offset_of(it.place.max(it.known_trim.below)), it.metadata)))
@@ -252,7 +271,7 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
         .collect();
     let topics = for_each_partition(topics, |topic, index| async move {
         let outcome = match file_of(group.context, &topic, index).await {
-            Ok(file) => group.delete_offset(&topic, file).await,
+            Ok(file) => group.delete_offset(&topic, index, file).await,
             Err(error) => Err(error),
         };
         OffsetDeleteResponsePartition::default()

@@ -169,13 +169,24 @@ impl GroupRef<'_> {
         self.context.session.client.call(&commit).await.map_err(failed)
     }
 
-    pub async fn delete_offset(&self, topic: &TopicName, file: FileId) -> Result<(), ResponseError> {
+    pub async fn delete_offset(
+        &self,
+        topic: &TopicName,
+        index: i32,
+        file: FileId,
+    ) -> Result<(), ResponseError> {
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let stored = self.read_unused(topic, file).await?;
         self.update_existing(|group| check_slot(group, file, &slot))?;
         *open = None;
-        self.remove(file, stored).await.map_err(|it| for_group(&it))
+        self.remove(file, stored).await.map_err(|it| for_group(&it))?;
+        self.forget_partition(topic, index);
+        Ok(())
+    }
+
+    pub fn forget_partition(&self, topic: &str, index: i32) {
+        self.context.broker.groups.lock().known_offsets.remove_partition(&self.key, topic, index);
     }
 
     /// The consumer, unless its topic is wanted by members of the caller's token, or of the token that owns it.

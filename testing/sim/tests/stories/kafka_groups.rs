@@ -11,8 +11,8 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::{
-    GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest, OffsetFetchRequest,
-    SyncGroupRequest, TopicName,
+    DeleteGroupsRequest, GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest,
+    OffsetFetchRequest, SyncGroupRequest, TopicName,
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use protocol::RecordNumber;
@@ -438,6 +438,70 @@ fn a_group_begins_at_the_start_of_a_topic_that_has_replaced_its_own() {
         write_each(&client, PATH, "x").await;
         sleep(5 * SECOND).await;
         assert_eq!(member.committed().await, Ok(STRIDE as i64));
+    });
+}
+
+#[test]
+fn a_group_begins_at_the_start_of_every_partition_of_a_wider_topic_that_has_replaced_its_own() {
+    tell_of_member(async |_, client, mut member| {
+        assert_eq!(member.commit(3).await, None);
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, "/queues/0/0", "x").await;
+        write_each(&client, "/queues/0/1", "y").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(member.committed().await, Ok(STRIDE as i64));
+        assert_eq!(member.committed_on("0", 1).await.map(|it| it % STRIDE as i64), Ok(0));
+    });
+}
+
+#[test]
+fn a_group_with_a_deleted_ones_name_is_new_to_a_replaced_topic() {
+    for topic_goes_first in [false, true] {
+        tell_of_member(async move |cluster, client, mut member| {
+            assert_eq!(member.commit(3).await, None);
+            member.leave().await;
+            if topic_goes_first {
+                client.remove(PATH, false).await.unwrap();
+            }
+            member.call(DeleteGroupsRequest::default().with_groups_names(vec![group()])).await;
+            if !topic_goes_first {
+                client.remove(PATH, false).await.unwrap();
+            }
+            write_each(&client, PATH, "x").await;
+            sleep(5 * SECOND).await;
+            assert_eq!(Member::join(cluster).await.committed().await, Ok(-1));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the member would skip to the end")] // Known bug W422
+fn a_group_begins_at_the_start_of_a_replaced_topic_at_another_gateway() {
+    tell_of_member(async |cluster, client, mut member| {
+        assert_eq!(member.commit(3).await, None);
+        member.change_gateway(cluster).await;
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, PATH, "x").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(member.committed().await.unwrap(), STRIDE as i64, "the member would skip to the end");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the member would skip to the end")] // Known bug W422
+fn a_group_that_last_ran_before_finalizing_begins_at_the_start_of_an_added_partition() {
+    tell_at(Level(1), async |cluster, client, [mut gateway, _]| {
+        write_each(&client, PATH, "a").await;
+        sleep(5 * SECOND).await;
+        let mut member = Member::join(cluster).await;
+        assert_eq!(member.commit(1).await, None);
+        member.leave().await;
+        cluster.finalize().await.unwrap();
+        assert_eq!(gateway.grow("0", 2).await, Ok(()));
+        write_each(&client, "/queues/0/1", "b").await;
+        member.change_gateway(cluster).await;
+        let first = Member::join(cluster).await.committed_on("0", 1).await.unwrap();
+        assert_eq!(first, 0, "the member would skip to the end");
     });
 }
 
