@@ -3,10 +3,10 @@
 use std::rc::Rc;
 
 use client::Client;
-use protocol::level::Level;
-use protocol::messages::housekeeping::{ListServers, Mode, SetMode};
+use protocol::level::{Added, Level};
+use protocol::messages::housekeeping::{DrainDisk, ListServers, Mode, SetMode};
 use runtime::sleep;
-use sim_runtime::Image;
+use sim_runtime::{Hang, Image};
 use tallyfs_sim::{Cluster, Node, Settings, Story};
 
 use crate::rolled_back_coordinators::{SECOND, expect_it_waited, has_lost_history, usual};
@@ -205,5 +205,38 @@ fn a_witness_without_the_only_disk_that_saved_a_change_does_not_count_as_heard()
         lose_a_change_beside_late_disks(cluster, &client, false).await;
         let error = client.stat("/confirmed").await.unwrap_err().to_string();
         assert!(error.contains(&format!("server forget {} --disk", cluster.servers[0].addr)), "{error}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "too few chunkservers have been heard from")] // Known bug H610
+fn drained_disks_are_not_waited_for_after_a_restart() {
+    with_two_disks_a_server().after(5 * SECOND).tell(async |cluster, client| {
+        for server in &cluster.servers[..2] {
+            let listed = client.call(&ListServers).await.unwrap();
+            let disk = listed.iter().find(|it| it.addr == server.addr).unwrap().disks[0].disk;
+            let drain = DrainDisk { added: Added, addr: server.addr.clone(), disk, is_draining: true };
+            client.change(&drain).await.unwrap();
+        }
+        sleep(30 * SECOND).await;
+        cut_power(&cluster.coordinators);
+        cut_power(&cluster.servers);
+        cluster.servers[..2].iter().for_each(|server| server.disks[0].1.hang(Hang::AllCalls));
+        restart(&cluster.coordinators);
+        restart(&cluster.servers);
+        sleep(30 * SECOND).await;
+        client.make_directory("/new").await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "too few chunkservers are up")] // Known bug H611
+fn changes_go_on_with_one_server_down_during_drains_before_the_upgrade_is_finalized() {
+    at_level(Level(1), 5).tell(async |cluster, client| {
+        drain(&client, &cluster.servers[..2]).await;
+        sleep(5 * SECOND).await;
+        cut_power(&cluster.servers[4..]);
+        sleep(10 * SECOND).await;
+        client.make_directory("/new").await.unwrap();
     });
 }
