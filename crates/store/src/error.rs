@@ -32,6 +32,10 @@ pub enum OpenError {
         crate::log_home::LOG_IS_LOST
     )]
     MissingLog { dir: PathBuf, home: PathBuf },
+    #[error(
+        "{dir} belongs to another cluster ({ours}, not {theirs}); name that cluster's coordinators, or use an empty directory"
+    )]
+    OtherCluster { dir: PathBuf, ours: ClusterId, theirs: ClusterId },
     #[error("can't keep a disk's log in {dir}: {error}")]
     LogDir { dir: PathBuf, error: io::Error },
     #[error(

@@ -28,6 +28,7 @@ mod lengths;
 mod log;
 mod log_home;
 mod lost_frames;
+mod owner;
 mod pieces;
 mod quarantine;
 mod read;
@@ -56,6 +57,7 @@ pub use layout::{
 };
 pub use log::{Extent, SectorSums, Table};
 pub use log_home::{find as log_home, is_pointer as is_log_pointer};
+pub use owner::{Owner, check_owner};
 pub use pieces::{IncomingPiece, Pieces, piece_path};
 pub use receive::Incoming;
 pub use recovery::{extents_in_index, extents_in_segment};

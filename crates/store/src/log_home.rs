@@ -9,12 +9,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use protocol::DiskId;
+use protocol::{ClusterId, DiskId};
 use runtime::disk::{self, BLOCK_BYTES, Mode, Mount};
 
+use crate::identity::Identity;
 use crate::layout::{FREE, LIST, LOG, QUARANTINE, RESERVE, SUMS, SegmentId, TENANTS};
 use crate::log::LEAD_BYTES;
-use crate::{OpenError, stamp};
+use crate::{OpenError, Owner, check_owner, stamp};
 
 /// A pointer is named like a segment of this number. The previous release refuses a disk that has one, and so can't take the
 /// disk for one whose log is empty.
@@ -68,9 +69,15 @@ pub async fn create(home: &Path) -> io::Result<()> {
 
 /// Refuses to begin a new log at `home` while the old one's device may only be away. Each would then have records that the other
 /// lacks. An empty device in the old one's place shows that the log is lost, and so does an operator's word.
-pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), OpenError> {
+pub async fn check_device_is_present(
+    owner: Option<&dyn Owner>,
+    dir: &Path,
+    cluster: Option<ClusterId>,
+    home: &Path,
+) -> Result<(), OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     let Some(pointer) = read_pointer(dir).await.map_err(failed)? else { return Ok(()) };
+    let mut is_new_device = false;
     let is_away = async {
         if find_session(&pointer, dir, home).await?.is_some()
             || disk::read(&dir.join(LOG_IS_LOST)).await?.is_some()
@@ -79,12 +86,14 @@ pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), Open
         }
         let old_home = if pointer.home.as_os_str().is_empty() { home } else { &pointer.home };
         let (old, new) = (disk::mount_of(old_home).await.ok().flatten(), disk::mount_of(home).await?);
-        let is_mounted_otherwise = match (disk::read(&dir.join(LOG_MOUNT)).await?, &old) {
+        let recorded = disk::read(&dir.join(LOG_MOUNT)).await?;
+        is_new_device = recorded.as_deref() != new.as_ref().map(encode_mount).as_deref();
+        let is_mounted_otherwise = match (recorded, &old) {
             (None, _) => false,
             (Some(_), None) => true,
             (Some(former), Some(old)) => {
                 let mount = new.as_ref().filter(|new| new.point == old.point).unwrap_or(old);
-                !is_same_or_replacement(mount, &former).await?
+                !is_same_or_replacement(owner, mount, &former).await?
             }
         };
         let is_same_device =
@@ -94,12 +103,13 @@ pub async fn check_device_is_present(dir: &Path, home: &Path) -> Result<(), Open
     };
     match is_away.await.map_err(failed)? {
         true => Err(OpenError::MissingLog { dir: dir.to_owned(), home: pointer.home }),
-        false => Ok(()),
+        // The log of another cluster's disk is in the server that it came from.
+        false => check_owner(owner, dir, cluster, is_new_device).await,
     }
 }
 
 /// Whether the mount that has a home is the one that was recorded as `former`, or was empty when it took that one's place.
-async fn is_same_or_replacement(mount: &Mount, former: &[u8]) -> io::Result<bool> {
+async fn is_same_or_replacement(owner: Option<&dyn Owner>, mount: &Mount, former: &[u8]) -> io::Result<bool> {
     let Some(file_system) = former.first_chunk().copied().map(u128::from_le_bytes) else { return Ok(false) };
     // A bare mount point is on a file system further up, so a bind mount of it has another root. A mount further down may
     // hide the log.
@@ -111,7 +121,7 @@ async fn is_same_or_replacement(mount: &Mount, former: &[u8]) -> io::Result<bool
     }
     // The device is no longer empty when the server's next disk comes to it, so the first leaves a note.
     let note = mount.path.with_file_name(format!("{REPLACES_PREFIX}{file_system:032x}"));
-    if !has_files(&mount.point).await? {
+    if !has_files(owner, &mount.point).await? {
         let log_dir = note.parent().expect("the note has a directory");
         disk::create_dir_all(log_dir).await?;
         disk::open(&note, Mode::Create).await?;
@@ -121,7 +131,12 @@ async fn is_same_or_replacement(mount: &Mount, former: &[u8]) -> io::Result<bool
 }
 
 /// Whether there is anything but directories beneath `top`. One that we may not read counts as having files.
-async fn has_files(top: &Path) -> io::Result<bool> {
+///
+/// The homes of `owner`'s new disks don't count, since those may have opened first.
+async fn has_files(owner: Option<&dyn Owner>, top: &Path) -> io::Result<bool> {
+    let is_new_home = |name: &str| {
+        owner.zip(u64::from_str_radix(name, 16).ok()).is_some_and(|(owner, id)| owner.is_new_disk(DiskId(id)))
+    };
     let mut unvisited = vec![top.to_owned()];
     while let Some(dir) = unvisited.pop() {
         let entries = match disk::list(&dir).await {
@@ -131,7 +146,8 @@ async fn has_files(top: &Path) -> io::Result<bool> {
         if entries.iter().any(|it| !it.is_dir) {
             return Ok(true);
         }
-        unvisited.extend(entries.iter().filter(|it| it.name != "lost+found").map(|it| dir.join(&it.name)));
+        let counted = entries.iter().filter(|it| it.name != "lost+found" && !is_new_home(&it.name));
+        unvisited.extend(counted.map(|it| dir.join(&it.name)));
     }
     Ok(false)
 }
@@ -180,7 +196,13 @@ pub async fn find(dir: &Path) -> Result<PathBuf, OpenError> {
 
 /// Makes `home` the home of a disk's log, and returns whether the log was missing or old. Such a log is given an erased end,
 /// so that no replica denies a frame which the lost part may have had (S10).
-pub async fn settle(dir: &Path, id: DiskId, home: &Path) -> Result<bool, OpenError> {
+pub async fn settle(
+    owner: Option<&dyn Owner>,
+    dir: &Path,
+    identity: Identity,
+    home: &Path,
+) -> Result<bool, OpenError> {
+    let id = identity.disk;
     let failed = |error| OpenError::LogDir { dir: home.to_owned(), error };
     let pointer = read_pointer(dir).await.map_err(|error| OpenError::Io { dir: dir.to_owned(), error })?;
     let (mut source, mut is_lost) = (dir, false);
@@ -194,6 +216,8 @@ pub async fn settle(dir: &Path, id: DiskId, home: &Path) -> Result<bool, OpenErr
         source = found.unwrap_or(home);
         is_lost = found.is_none() || has_older_stamp(source, dir, id).await.map_err(failed)?;
     }
+    // Another cluster's disk would go home without its log.
+    check_owner(owner, dir, identity.cluster, source == dir && home != dir).await?;
     if is_lost {
         runtime::cover("a separate log is missing or old");
         tracing::error!(dir = %dir.display(), log = %source.display(), "the disk's log is missing or old, so the replicas that had bytes there will be repaired");

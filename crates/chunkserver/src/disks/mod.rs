@@ -1,9 +1,9 @@
 //! A server's disks. The server runs as long as one of them works, and uses a failed or hung disk again if it recovers.
 //! An empty disk that is mounted in the place of a failed one is taken in.
 
+mod ownership;
 pub mod supervisor;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,8 +17,8 @@ use rpc::Identity;
 use runtime::Task;
 use store::{OpenError, Store};
 
+use self::ownership::Ownership;
 use crate::driver::Driver;
-use crate::heartbeat::task::await_cluster_id;
 use crate::{Config, StartError, StartOptions};
 
 /// Once a disk has opened, the server waits for the next as long again as it has waited so far, and at least this.
@@ -33,6 +33,7 @@ pub(crate) struct Disks(Vec<Disk>);
 
 struct Disk {
     dir: PathBuf,
+    ownership: Arc<Ownership>,
     driver: OnceLock<Arc<Driver>>,
     /// Why there is no driver yet.
     open_failure: Mutex<Option<String>>,
@@ -42,9 +43,10 @@ struct Disk {
 }
 
 impl Disk {
-    fn new(dir: PathBuf) -> Self {
+    fn new(dir: PathBuf, ownership: Arc<Ownership>) -> Self {
         Self {
             dir,
+            ownership,
             driver: OnceLock::new(),
             open_failure: Mutex::default(),
             began: runtime::now(),
@@ -78,8 +80,8 @@ impl Disk {
     }
 
     fn open(&self, config: store::Config) -> OpenAttempt {
-        let dir = self.dir.clone();
-        Task::spawn(async move { Store::open(&dir, config).await })
+        let (dir, ownership) = (self.dir.clone(), self.ownership.clone());
+        Task::spawn(async move { Store::open_for(Some(&*ownership), &dir, config).await })
     }
 }
 
@@ -90,15 +92,20 @@ impl Disks {
         incarnation: Incarnation,
         identity: &Identity,
     ) -> Result<(Self, Vec<Option<OpenAttempt>>), StartError> {
-        let disks = Self(options.disks.iter().cloned().map(Disk::new).collect());
+        let ownership = Arc::new(Ownership::new(options.coordinators.clone(), identity.clone()));
+        let disks = Self(options.disks.iter().map(|dir| Disk::new(dir.clone(), ownership.clone())).collect());
         let mut openings: Vec<_> = disks
             .0
             .iter()
             .map(|disk| Some(disk.open(options.config.store.clone().shared_by(disks.0.len()))))
             .collect();
         let began = runtime::now();
-        let mut deadline = began + Duration::MAX;
         let mut broken = None;
+        let mut leave_out = |nth: usize, error: OpenError| {
+            tracing::error!(%error, "carrying on without this disk");
+            *disks.0[nth].open_failure.lock() = Some(error.to_string());
+            broken = Some(error);
+        };
         let mut opened = Vec::new();
         let mut outcomes: FuturesUnordered<_> = (openings.iter_mut().enumerate())
             .map(async |(nth, opening)| {
@@ -107,36 +114,34 @@ impl Disks {
                 (nth, outcome)
             })
             .collect();
-        while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
-            match outcome {
-                Ok(store) => {
-                    opened.push((nth, store));
-                    deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
+        while opened.is_empty() && !outcomes.is_empty() {
+            let mut deadline = began + Duration::MAX;
+            while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
+                match outcome {
+                    Ok(store) => {
+                        opened.push((nth, store));
+                        deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
+                    }
+                    // These say that the wrong process has been started, and not that one disk is in trouble.
+                    Err(
+                        error @ (OpenError::Locked(_)
+                        | OpenError::OldFormat { .. }
+                        | OpenError::UnknownFormat { .. }),
+                    ) => {
+                        return Err(error.into());
+                    }
+                    Err(error) => leave_out(nth, error),
                 }
-                // These say that the wrong process has been started, and not that one disk is in trouble.
-                Err(
-                    error @ (OpenError::Locked(_)
-                    | OpenError::OldFormat { .. }
-                    | OpenError::UnknownFormat { .. }),
-                ) => {
-                    return Err(error.into());
-                }
-                Err(error) => {
-                    tracing::error!(%error, "carrying on without this disk");
-                    *disks.0[nth].open_failure.lock() = Some(error.to_string());
-                    broken = Some(error);
+            }
+            for (nth, store) in std::mem::take(&mut opened) {
+                // A slower disk may have named another cluster since this one was checked.
+                match store::check_owner(Some(&*ownership), store.dir(), store.cluster(), false).await {
+                    Ok(()) => opened.push((nth, store)),
+                    Err(error) => leave_out(nth, error),
                 }
             }
         }
         drop(outcomes);
-        let clusters = BTreeSet::from_iter(opened.iter().filter_map(|(_, store)| store.cluster()));
-        if clusters.len() > 1 {
-            let ours = await_cluster_id(&options.coordinators, identity).await;
-            if clusters.contains(&ours) {
-                // The supervisor opens the others again, and reports why they are left out.
-                opened.retain(|(_, store)| store.cluster().is_none_or(|cluster| cluster == ours));
-            }
-        }
         for (nth, store) in opened {
             disks.admit(nth, store, incarnation, identity, &options.config)?;
         }

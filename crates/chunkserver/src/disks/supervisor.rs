@@ -32,7 +32,9 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, mut opening: Opti
             dir = await_replacement(&driver.store) => dir,
         };
         tracing::info!(dir = %server.disks.0[nth].dir.display(), "an empty disk has taken the place of a failed one");
-        let replacement = server.disks.0[nth].current().replacement.get_or_init(|| Box::new(Disk::new(dir)));
+        let failed = server.disks.0[nth].current();
+        let replacement =
+            failed.replacement.get_or_init(|| Box::new(Disk::new(dir, failed.ownership.clone())));
         opening = Some(replacement.open(server.config.store.clone().shared_by(server.disks.0.len())));
     }
     futures::future::join_all(driving).await;

@@ -75,10 +75,10 @@ async fn cluster_id_at(coordinator: Addr, identity: &Identity) -> Option<Cluster
     unjoined.cluster()
 }
 
-/// Asks the coordinators which cluster is theirs, for a server that has disks of several.
+/// Asks the coordinators which cluster is theirs, for a server that can't take its disks' word for it.
 pub(crate) async fn await_cluster_id(coordinators: &[Addr], identity: &Identity) -> ClusterId {
     tracing::warn!(
-        "the disks are from more than one cluster, so the server waits for a coordinator to say which is its own"
+        "a log is to go to a new device, or the disks are from several clusters, so the server waits for a coordinator to name its cluster"
     );
     loop {
         for coordinator in coordinators {

@@ -25,7 +25,7 @@ use crate::lengths::{self, Lengths};
 use crate::log::Patch;
 use crate::state::{Damage, Listing, Log, Replicas, Segment, Stage};
 use crate::upkeep::{compact, health};
-use crate::{Config, OpenError, log_home, quarantine};
+use crate::{Config, OpenError, Owner, check_owner, log_home, quarantine};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a server may leave
 /// on a disk that was swapped beneath it.
@@ -63,7 +63,7 @@ pub struct Contents {
     superseded: Vec<ReplicaName>,
 }
 
-pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError> {
+pub async fn open(owner: Option<&dyn Owner>, dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     check_is_mounted(dir).await.map_err(failed)?;
     disk::create_dir_all(dir).await.map_err(failed)?;
@@ -75,7 +75,7 @@ pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError
     disk::sync_dir(dir).await.map_err(failed)?;
     let entries = disk::list(dir).await.map_err(failed)?;
     let has = |name| entries.iter().any(|entry| entry.name == name);
-    let identity = establish_identity(dir, has(CHUNKS) && has(LOG)).await?;
+    let identity = establish_identity(owner, dir, has(CHUNKS) && has(LOG)).await?;
     if has(LENGTHS) && !has(CHUNKS) {
         lengths::remove_all(dir).await.map_err(failed)?;
     }
@@ -92,12 +92,15 @@ pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError
     let home = config.log_dir.as_ref().map_or(dir.to_owned(), |it| log_home::under(it, identity.disk));
     if home != dir {
         let failed = |error| OpenError::LogDir { dir: home.clone(), error };
+        if let Some(owner) = owner.filter(|_| identity.cluster.is_none()) {
+            owner.note_new_disk(identity.disk);
+        }
         log_home::create(&home).await.map_err(failed)?;
-        log_home::check_device_is_present(dir, &home).await?;
+        log_home::check_device_is_present(owner, dir, identity.cluster, &home).await?;
         claims.push(claim(&home, disk::hold_dir(&home).await.map_err(failed)?, config.lock_timeout).await?);
         config = config.with_log_on(disk::space(&home).await.map_err(failed)?);
     }
-    let has_lost_log = log_home::settle(dir, identity.disk, &home).await?;
+    let has_lost_log = log_home::settle(owner, dir, identity, &home).await?;
     log_home::record_mount(dir, &home).await;
 
     sync_partial_files(dir).await.map_err(failed)?;
@@ -414,9 +417,15 @@ async fn lock(dir: &Path, timeout: Duration) -> io::Result<Arc<dyn File>> {
     }
 }
 
-async fn establish_identity(dir: &Path, has_replicas: bool) -> Result<Identity, OpenError> {
+async fn establish_identity(
+    owner: Option<&dyn Owner>,
+    dir: &Path,
+    has_replicas: bool,
+) -> Result<Identity, OpenError> {
     let new_disk = DiskId(runtime::random());
-    let identity = match Identity::load(dir).await? {
+    let found = Identity::load(dir).await?;
+    check_owner(owner, dir, found.and_then(|(it, _)| it.cluster), false).await?;
+    let identity = match found {
         // Without its replicas it is a new disk, or it would report that they were empty (S10).
         Some((old, _)) if !has_replicas => Identity { disk: new_disk, ..old },
         Some((identity, true)) => return Ok(identity),
