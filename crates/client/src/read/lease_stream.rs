@@ -111,6 +111,11 @@ impl LeaseStream {
         self.has_passed_void
     }
 
+    /// The void that the stream has ended in the middle of.
+    pub fn void_at_end(&self) -> Option<Range<Offset>> {
+        self.void_at_end.clone()
+    }
+
     /// Tells the stream the file's version when the read began, which another of the reader's streams may have found.
     pub fn handle_first_version(&mut self, version: Option<Version>) {
         self.locator.handle_first_version(version);
@@ -226,11 +231,11 @@ impl LeaseStream {
         Ok(frames)
     }
 
-    /// The rest of a chunk that ends where its old images did, if the stream has just passed one. No void marks such a loss,
-    /// and a disk that returns may yet fill it. `frames` are all that the stream has found since `from`.
+    /// The rest of a chunk that ends where a frame was given up on, if the stream has just passed one. No void marks such a
+    /// loss, and a disk that returns may yet fill it. `frames` are all that the stream has found since `from`.
     fn lost_end(&self, from: Offset, frames: &[Frame]) -> Option<Range<Offset>> {
         let source = self.locator.source();
-        let passed = source.lost_ends.within(from..self.at).intersection(&self.stops_at);
+        let passed = self.stops_at.within(from..self.at);
         let mut starts = passed.ranges().iter().map(|range| range.start);
         let lost = starts.find(|start| !frames.iter().any(|frame| frame.offset == *start))?;
         Some(lost..source.chunk_end(lost))

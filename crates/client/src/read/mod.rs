@@ -48,6 +48,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 mod time;
+mod undated;
 mod unpack;
 mod visibility;
 mod window;

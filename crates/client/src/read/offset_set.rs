@@ -51,6 +51,10 @@ impl OffsetSet {
         self.0.splice(touched, [joined]);
     }
 
+    pub fn insert_all(&mut self, other: &Self) {
+        other.0.iter().for_each(|range| self.insert(range.clone()));
+    }
+
     pub fn remove(&mut self, gone: Range<Offset>) {
         if gone.is_empty() {
             return;

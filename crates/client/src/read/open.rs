@@ -6,9 +6,11 @@ use protocol::Offset;
 use protocol::messages::namespace::Opened;
 
 use super::cursor::Origin;
+use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::Position;
 use super::source_file::SourceFile;
+use super::time::Bound;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
 use crate::{Client, Error};
 
@@ -50,7 +52,13 @@ impl Client {
             allows_repeats: options.allow_repeats || matches!(options.from, Start::End | Start::Last(_)),
             ..self.source(opened, options.give_up_after)
         };
+        let mut undated = OffsetSet::default();
         let mut to = match &options.to {
+            Some(Stop::Time(time)) => {
+                let cut = source.cut_at_time(*time, Bound::Stop).await?;
+                undated.insert_all(&cut.undated);
+                Some(source.position_at(&cut))
+            }
             Some(stop) => Some(source.resolve_stop(stop, path).await?),
             None => None,
         };
@@ -72,7 +80,9 @@ impl Client {
             Start::Number(_) => unreachable!("such a read is numbered"),
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
             Start::Time(at) => {
-                let position = source.position_at_time(at, super::time::Bound::Start).await?;
+                let cut = source.cut_at_time(at, Bound::Start).await?;
+                undated.insert_all(&cut.undated);
+                let position = source.position_at(&cut);
                 if !options.allow_repeats
                     && source.is_window_trimmed(&options.from, options.to.as_ref()).await?
                 {
@@ -106,6 +116,9 @@ impl Client {
                 cursor
             }
         };
+        if !options.allow_repeats {
+            source.check_no_loss_among(&undated).await?;
+        }
         Ok(Reader::new(source, cursor, Query { may_skip_below, last, ..Query::new(options, to, as_of) }))
     }
 
@@ -127,7 +140,6 @@ impl Client {
             hidden: Default::default(),
             given_up: Default::default(),
             voids: Default::default(),
-            lost_ends: Default::default(),
             retried: Default::default(),
             known_amendment: None,
             seal_waits: Default::default(),

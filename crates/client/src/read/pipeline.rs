@@ -143,7 +143,6 @@ impl Pipeline {
         self.source.hidden = self.hidden_offsets(&cursor);
         self.source.voids = self.losses(AmendmentKind::GivenUp);
         self.source.given_up = self.stops(AmendmentKind::GivenUp);
-        self.source.lost_ends = self.stops(AmendmentKind::LostEnd);
         self.source.retried = RetriedBatches::new(&self.amendments);
         let batches = match (self.error_of_split(), self.pending()) {
             (Some(error), _) => stream::repeat_with(move || Err(error.clone())).boxed(),

@@ -37,8 +37,6 @@ pub struct SourceFile {
     pub given_up: OffsetSet,
     /// Where each frame that was given up on began, whether or not the reader stops there.
     pub voids: OffsetSet,
-    /// The offsets at which a lease may end only because its disks were old images.
-    pub lost_ends: OffsetSet,
     pub retried: RetriedBatches,
     /// The version of the last amendment that the reader knows of, and where to say that the file has another.
     pub known_amendment: Option<(Version, Arc<Notify>)>,

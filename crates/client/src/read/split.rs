@@ -72,6 +72,9 @@ pub struct Split {
     /// Its window may lack records that were trimmed, and this split fails for that.
     #[serde(default)]
     reports_trim: bool,
+    /// Its window may lack what was given up on at these offsets, and this split fails for that.
+    #[serde(default)]
+    reports_loss: Option<Range<Offset>>,
 }
 
 impl Split {
@@ -120,12 +123,14 @@ impl Client {
         check_window(&bounds.from, bounds.to.as_ref())?;
         let split = |opened: Opened, _| async move {
             let source = self.source(opened.clone(), self.config().timeout);
-            let window = source.offsets_between(since, until).await?;
+            let (window, undated) = source.offsets_between(since, until).await?;
             let mut splits = self.splits_within(&opened, &window, target_bytes).await?;
             splits.iter_mut().for_each(|split| split.follows_window = bounds.is_window());
+            let bare = Splitter::new(opened, 0).bare_split(Range::default());
             if source.is_window_trimmed(&bounds.from, bounds.to.as_ref()).await? {
-                report_trim(&mut splits, Splitter::new(opened, 0).bare_split(Range::default()));
+                report_trim(&mut splits, bare.clone());
             }
+            report_loss(&mut splits, source.loss_among(&undated).await?, bare);
             Ok(splits)
         };
         self.split_each(self.find_files(path).await?, split).await
@@ -195,10 +200,10 @@ impl Client {
             let since = if let Start::Time(time) = options.from { Some(time) } else { None };
             let until = if let Some(Stop::Time(time)) = options.to { Some(time) } else { None };
             let within = match since.or(until) {
-                Some(_) if !options.is_numbered() => Some(source.offsets_between(since, until).await?),
+                Some(_) if !options.is_numbered() => Some(source.offsets_between(since, until).await?.0),
                 _ => None,
             };
-            let parts = source.numbered_parts(&path, options.clone(), within, target_bytes).await?;
+            let (parts, loss) = source.numbered_parts(&path, options.clone(), within, target_bytes).await?;
             let bare = Splitter::new(opened, 0).bare_split(Range::default());
             let trim_above = parts.first().and_then(|(part, _)| part.known_trim);
             let split = |(part, bytes)| Split { numbered: Some(part), bytes, ..bare.clone() };
@@ -206,6 +211,7 @@ impl Client {
             if source.is_numbered_window_trimmed(options, trim_above).await? {
                 report_trim(&mut splits, split(Default::default()));
             }
+            report_loss(&mut splits, loss, split(Default::default()));
             Ok(splits)
         };
         self.split_each(files, split).await
@@ -263,7 +269,7 @@ impl Client {
             if plan.is_last || plan.end >= offsets.end {
                 if *opened.amended > Version(0) {
                     let amendments = locator.source().list_amendments().await?;
-                    let given_up = amendments.iter().filter(|it| it.kind == AmendmentKind::LostEnd);
+                    let given_up = amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp);
                     let offsets = given_up.map(|it| it.offsets.start);
                     offsets.filter(|it| (start..plan.end).contains(it)).for_each(|it| splitter.cover(it));
                 }
@@ -295,6 +301,9 @@ impl Client {
             options.give_up_after,
         );
         source.allows_repeats = split.allow_repeats;
+        if let Some(lost) = split.reports_loss.as_ref().filter(|_| !split.allow_repeats) {
+            return Err(Error::Lost { from: lost.start, to: lost.end });
+        }
         if let Some(part) = &split.numbered {
             return Ok(source.read_numbered_part(part));
         }
@@ -324,6 +333,10 @@ impl Client {
 fn report_trim(splits: &mut Vec<Split>, empty: Split) {
     splits.extend(splits.is_empty().then_some(empty));
     splits[0].reports_trim = true;
+}
+
+fn report_loss(splits: &mut Vec<Split>, loss: Option<Range<Offset>>, empty: Split) {
+    splits.extend(loss.is_some().then_some(Split { reports_loss: loss, ..empty }));
 }
 
 /// Groups a file's extents into splits, in offset order.
@@ -371,6 +384,7 @@ impl Splitter {
             starts_with_frame: false,
             follows_window: false,
             reports_trim: false,
+            reports_loss: None,
         }
     }
 

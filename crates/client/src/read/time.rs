@@ -44,11 +44,15 @@ struct Boundary {
 }
 
 /// Where a time lies in a file.
-struct Cut {
+pub struct Cut {
     head: Boundary,
     /// The concurrent leases below the head that go on past the time.
     leases: Vec<(ConcurrentLease, Boundary)>,
     version: Version,
+    /// A file with no amendment has no frame that was given up on.
+    pub is_amended: bool,
+    /// A frame that was given up on at one of these offsets may belong to the read that this bounds, wherever it lies.
+    pub undated: OffsetSet,
 }
 
 /// Where a lease's frames from some time on begin.
@@ -67,7 +71,8 @@ struct Candidate {
 
 impl Client {
     /// The lowest number of any record that a read from `time` gives, or the file's next number if there is none. It waits and
-    /// fails as [`Start::Time`](crate::Start::Time) does.
+    /// fails as [`Start::Time`](crate::Start::Time) does. If a record that was given up on may be the first, this is the
+    /// start of its leap, so that a read from there reports the loss.
     pub async fn number_at_time(&self, path: &str, time: SystemTime) -> Result<RecordNumber, Error> {
         self.number_at_time_of(self.open(path, false).await?, time).await
     }
@@ -80,7 +85,15 @@ impl Client {
 
 impl SourceFile {
     pub async fn number_at_time(&self, time: SystemTime) -> Result<RecordNumber, Error> {
-        let Cut { head, leases, .. } = self.cut_at_time(time, Bound::Start).await?;
+        let cut = self.cut_at_time(time, Bound::Start).await?;
+        let number = self.number_at(&cut).await?;
+        match self.loss_among(&cut.undated).await? {
+            Some(_) => self.before_leap(number).await,
+            None => Ok(number),
+        }
+    }
+
+    pub async fn number_at(&self, Cut { head, leases, .. }: &Cut) -> Result<RecordNumber, Error> {
         let rests = leases.iter().map(|(lease, next)| next.record..ChunkOrdinal::start_of(lease.chunks.end));
         let among = rests.chain([head.record..ChunkOrdinal::MAX]).collect();
         let request = FindNumber { added: Added, file: self.file, among };
@@ -95,33 +108,42 @@ impl SourceFile {
     }
 
     /// The offsets of the records from `since` up to `until`. Each of its ranges starts at a frame boundary.
+    /// The second set has both times' [undated](Cut::undated) offsets.
     pub async fn offsets_between(
         &self,
         since: Option<SystemTime>,
         until: Option<SystemTime>,
-    ) -> Result<OffsetSet, Error> {
+    ) -> Result<(OffsetSet, OffsetSet), Error> {
+        let mut undated = OffsetSet::default();
         let mut offsets = OffsetSet::from(Offset(0)..Offset(u64::MAX));
         if let Some(until) = until {
-            offsets = self.position_at_time(until, Bound::Stop).await?.passed();
+            let cut = self.cut_at_time(until, Bound::Stop).await?;
+            offsets = self.position_at(&cut).passed();
+            undated.insert_all(&cut.undated);
         }
         if let Some(since) = since {
-            offsets = offsets.without(&self.position_at_time(since, Bound::Start).await?.passed());
+            let cut = self.cut_at_time(since, Bound::Start).await?;
+            offsets = offsets.without(&self.position_at(&cut).passed());
+            undated.insert_all(&cut.undated);
         }
-        Ok(offsets)
+        Ok((offsets, undated))
     }
 
     pub async fn position_at_time(&self, time: SystemTime, bound: Bound) -> Result<Position, Error> {
-        let Cut { head, leases, version } = self.cut_at_time(time, bound).await?;
-        let leases = leases.into_iter().map(|(lease, next)| LeasePosition {
+        Ok(self.position_at(&self.cut_at_time(time, bound).await?))
+    }
+
+    pub fn position_at(&self, Cut { head, leases, version, .. }: &Cut) -> Position {
+        let leases = leases.iter().map(|(lease, next)| LeasePosition {
             version: lease.version,
             next: Place::boundary(next.offset),
             end: self.chunk_size.start_of(lease.chunks.end),
         });
         let leases = leases.filter(|lease| !lease.is_finished()).collect();
-        Ok(Position { leases, ..Position::at_version(head.offset, version) })
+        Position { leases, ..Position::at_version(head.offset, *version) }
     }
 
-    async fn cut_at_time(&self, time: SystemTime, bound: Bound) -> Result<Cut, Error> {
+    pub async fn cut_at_time(&self, time: SystemTime, bound: Bound) -> Result<Cut, Error> {
         let request = FindTime { added: Added, file: self.file, time: time.into() };
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
@@ -160,8 +182,16 @@ impl SourceFile {
         bound: Bound,
         candidates: TimeCandidates,
     ) -> Result<Cut, Error> {
-        let mut walk =
-            Walk { source: self, time, leases: Vec::new(), version: Version(0), provisional: None };
+        let mut walk = Walk {
+            source: self,
+            time,
+            leases: Vec::new(),
+            version: Version(0),
+            provisional: None,
+            is_amended: false,
+            passed_ends: OffsetSet::default(),
+            unstamped: Vec::new(),
+        };
         let mut head = Later::At(self.chunk_boundary(ChunkIndex(0)));
         for chunks in candidates.chunks {
             head = walk.go_through(chunks).await?;
@@ -169,15 +199,29 @@ impl SourceFile {
         let (leases, places): (Vec<_>, Vec<_>) = walk.leases.into_iter().unzip();
         let searches = places.into_iter().chain([head]).map(|later| self.boundary_of(later, time));
         let mut boundaries = join_all(searches).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut undated = OffsetSet::default();
+        if walk.is_amended {
+            for &Boundary { offset, .. } in &boundaries {
+                let end = if walk.unstamped.contains(&offset) { self.chunk_end(offset) } else { offset + 1 };
+                undated.insert(offset..end);
+            }
+            if bound == Bound::Start {
+                undated.insert_all(&walk.passed_ends);
+            }
+        }
         let head = boundaries.pop().expect("the head's was searched for");
 
         // If a second seal cut a record that this read had delivered, the next read would deliver its resent copy.
         let provisional = candidates.first_provisional.map(|index| self.chunk_size.start_of(index));
         match provisional.filter(|offset| bound == Bound::Stop && *offset < head.offset) {
             Some(offset) if !self.allows_repeats => Err(Error::Unfinalized { offset }),
-            _ => {
-                Ok(Cut { head, leases: leases.into_iter().zip(boundaries).collect(), version: walk.version })
-            }
+            _ => Ok(Cut {
+                head,
+                leases: leases.into_iter().zip(boundaries).collect(),
+                version: walk.version,
+                is_amended: walk.is_amended,
+                undated,
+            }),
         }
     }
 
@@ -218,6 +262,11 @@ struct Walk<'a> {
     version: Version,
     /// A provisional chunk that has made its lease count as going on past the time.
     provisional: Option<Offset>,
+    is_amended: bool,
+    /// The ends of the leases that have only earlier frames, but weren't sealed before the time.
+    passed_ends: OffsetSet,
+    /// The starts of the chunks that count as later only because their pads have no stamp.
+    unstamped: Vec<Offset>,
 }
 
 impl Walk<'_> {
@@ -227,6 +276,7 @@ impl Walk<'_> {
         while at < chunks.end {
             let layout = self.source.locate(at, CHUNKS_PER_LAYOUT).await?;
             self.version = self.version.max(layout.version);
+            self.is_amended |= *layout.amended > Version(0);
             at = at.max(self.source.chunk_size.index_of(layout.start));
             let Some((lease, _)) = first_lease(&layout).filter(|(_, first)| *first < chunks.end) else {
                 match layout.next_page().filter(|next| at < *next) {
@@ -336,12 +386,13 @@ impl Walk<'_> {
     }
 
     /// Frames that no stamp follows in their chunk have the time of its row, and no candidate's row is from before the time.
-    async fn probe(&self, Candidate { extent, is_padded }: &Candidate) -> Result<Finding, Error> {
+    async fn probe(&mut self, Candidate { extent, is_padded }: &Candidate) -> Result<Finding, Error> {
         let (source, index) = (self.source, extent.replicas.handle.index);
         if !is_padded {
             let found = source.search(extent, self.time).await?;
             let boundary = boundary_in(extent, found);
             return Ok(if found.is_end {
+                self.passed_ends.insert(boundary.offset..boundary.offset + 1);
                 Finding::Earlier(boundary)
             } else {
                 Finding::Later(Later::At(boundary))
@@ -350,7 +401,10 @@ impl Walk<'_> {
         let position = extent.to.saturating_sub(HEADER_BYTES as u32);
         let (pad, _) = source.client.fetch_frame(&extent.replicas, position).await?;
         Ok(match TimeOfDay::of(&Header::decode(&pad).expect("the frame has been verified")) {
-            None => Finding::Later(Later::At(source.chunk_boundary(index))),
+            None => {
+                self.unstamped.push(source.chunk_size.start_of(index));
+                Finding::Later(Later::At(source.chunk_boundary(index)))
+            }
             Some(stamp) if stamp < self.time => Finding::Earlier(source.chunk_boundary(index + 1)),
             Some(_) => Finding::Later(Later::Within(extent.clone())),
         })

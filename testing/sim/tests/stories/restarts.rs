@@ -330,7 +330,6 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 }
 
 #[test]
-#[should_panic(expected = "the reader passed the loss in silence")] // Known bug W580
 fn a_reader_stops_at_a_last_frame_that_was_given_up_on_for_bad_sectors() {
     let mut settings = Settings::plain(1 << 20);
     settings.chunkserver.store.cache_bytes = 0;

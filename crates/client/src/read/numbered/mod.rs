@@ -24,9 +24,11 @@ use self::runs::Tolerance;
 use self::scan::NumberedScanner;
 use super::cursor::Origin;
 use super::dedup::{DedupReader, RecordBatch};
+use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
+use super::time::Bound;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
 use crate::{Client, Error, FileNumbers, Offset, Opened};
 
@@ -80,9 +82,12 @@ impl ReadOptions {
 impl SourceFile {
     pub async fn numbered_reader(self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
         let asked = options.clone();
-        let cursor = self.resolve_numbers(path, &mut options).await?;
+        let (cursor, unchecked) = self.resolve_numbers(path, &mut options).await?;
         if !options.allow_repeats && self.is_numbered_window_trimmed(&asked, cursor.known_trim).await? {
             return Err(Error::WindowTrimmed);
+        }
+        if !options.allow_repeats {
+            self.check_no_loss_among(&unchecked).await?;
         }
         Ok(Reader::new(self, cursor, Query::new(options, None, None)))
     }
@@ -97,8 +102,13 @@ impl SourceFile {
             || self.is_window_trimmed(&options.from, options.to.as_ref()).await?)
     }
 
-    /// Turns the read's stop into a number, and returns the cursor at its start.
-    async fn resolve_numbers(&self, path: &str, options: &mut ReadOptions) -> Result<Cursor, Error> {
+    /// Turns the read's stop into a number, and returns the cursor at its start. It also returns the offsets at which a
+    /// loss concerns a read by time, though its leap may be outside the read's numbers.
+    async fn resolve_numbers(
+        &self,
+        path: &str,
+        options: &mut ReadOptions,
+    ) -> Result<(Cursor, OffsetSet), Error> {
         if options.offset_order || options.frames {
             return Err(not_by_number("follow in the order of offsets, or show frames"));
         }
@@ -107,11 +117,20 @@ impl SourceFile {
             cursor.number.ok_or_else(|| not_by_number("use the cursor of a read in another order"))
         };
         let is_window = options.is_window();
+        let mut unchecked = OffsetSet::default();
+        let mut before_stop = OffsetSet::default();
         let to = match &options.to {
             None => RecordNumber(u64::MAX),
             Some(Stop::Number(number)) => *number,
             Some(Stop::Cursor(cursor)) => number_of(cursor)?,
-            Some(Stop::Time(time)) => self.number_at_time(*time).await?,
+            Some(Stop::Time(time)) => {
+                let cut = self.cut_at_time(*time, Bound::Start).await?;
+                unchecked.insert_all(&cut.undated);
+                if cut.is_amended {
+                    before_stop = self.position_at(&cut).passed();
+                }
+                self.number_at(&cut).await?
+            }
             Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
         };
         options.to = Some(Stop::Number(to));
@@ -137,7 +156,10 @@ impl SourceFile {
                 self.cursor_at_number(self.start_of_last(count, numbers.first..end).await?)
             }
             Start::Time(time) => {
-                let number = self.number_at_time(*time).await?;
+                let cut = self.cut_at_time(*time, Bound::Start).await?;
+                unchecked.insert_all(&cut.undated);
+                unchecked.insert_all(&before_stop.without(&self.position_at(&cut).passed()));
+                let number = self.number_at(&cut).await?;
                 options.skip_trimmed_below = self.file_numbers().await?.trimmed_below;
                 Cursor { origin: is_window.then_some(Origin::at(Offset(0))), ..self.cursor_at_number(number) }
             }
@@ -148,7 +170,7 @@ impl SourceFile {
             cursor.known_trim =
                 Some(KnownTrim { below, start: self.locate(Default::default(), 1).await?.start });
         }
-        Ok(cursor)
+        Ok((cursor, unchecked))
     }
 
     pub fn cursor_at_number(&self, number: RecordNumber) -> Cursor {

@@ -24,15 +24,16 @@ pub struct NumberedPart {
 
 impl SourceFile {
     /// The parts of a read with these bounds, each with about how many bytes it has. Each begins where a run does.
+    /// With them comes a loss that the job must report, and that none of them may reach.
     pub async fn numbered_parts(
         &self,
         path: &str,
         mut options: ReadOptions,
         within: Option<OffsetSet>,
         target_bytes: u64,
-    ) -> Result<Vec<(NumberedPart, u64)>, Error> {
+    ) -> Result<(Vec<(NumberedPart, u64)>, Option<Range<Offset>>), Error> {
         let mut delivered_from = if options.is_window() { Offset(0) } else { Offset(u64::MAX) };
-        let start = self.resolve_numbers(path, &mut options).await?;
+        let (start, unchecked) = self.resolve_numbers(path, &mut options).await?;
         let first = start.number.expect("the read is numbered");
         let stop = options.to_number();
         // On a wide file, records at those offsets may be numbered after the first that is beyond them.
@@ -70,12 +71,13 @@ impl SourceFile {
             delivered_from,
             within: within.clone(),
         };
-        Ok(starts
+        let parts = starts
             .iter()
             .zip(ends)
             .filter(|((start, _), end)| start < end)
             .map(|(&(start, bytes), end)| (part(start..end), bytes))
-            .collect())
+            .collect();
+        Ok((parts, self.loss_among(&unchecked).await?))
     }
 
     /// Only `stat` counts the open chunks. A file that has left `path` is judged by its first finished ones.

@@ -14,4 +14,5 @@ pub mod story;
 mod surviving_writers;
 mod unsteady_servers;
 mod voids;
+mod windows;
 mod zeroed_logs;
