@@ -2387,3 +2387,7 @@ The checker now also accepts the error if that very reader gave a record from wi
 
 `a_consumer_that_resets_to_the_end_of_a_replaced_topic_skips_none_of_it` demanded a false end, which was the bug W640. It now accepts any way of skipping nothing, and is marked as the known bug W422. A new story demands the true end.
 `a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one` again asks for the end after its refused fetch, as it did before W422's fix. These have had no independent check.
+## `a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening` (W580)
+
+The story gave up on the unreadable end of a log, and demanded that a plain reader pass that place with no error. S16 says that a reader fails there, since the hidden part may have held an acknowledged record.
+It now demands `Lost` exactly after "abcde", "f" from a plain reader that begins beyond the loss, and all six letters from one that allows repeats. Its faults, times and seeds are unchanged. This has had no independent check yet.

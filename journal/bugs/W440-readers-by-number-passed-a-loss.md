@@ -28,4 +28,4 @@ In `testing/sim/tests/stories/leaps.rs`, the two named `new_readers_stop_at_…`
 
 Below level 2 only readers from the beginning are mended, since a consumer's first place and a leap are results of log entries.
 A directory's totals don't say that a file beneath it awaits a seal. A trim of one lease of a wide file can take the leap of another lease's loss with it.
-A read by number that starts at a time begins at a stored record, and so passes a leap just before that.
+A read by number that starts at a time begins at a stored record, and so passes a leap just before that. [W600](W600-a-window-passed-a-given-up-record.md) mends this for give-ups.

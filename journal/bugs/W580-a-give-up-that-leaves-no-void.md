@@ -1,6 +1,4 @@
-# W580: Readers pass a given-up last frame in silence if it leaves no void
-
-This is open.
+# W580: Readers passed a given-up last frame in silence if it left no void
 
 ## How it showed
 
@@ -10,14 +8,16 @@ It has been shown only in the simulator.
 
 ## Cause
 
-The coordinator records a `GivenUp` amendment, and the chunk is sealed just before the frame, with no void. A reader stops at such an amendment only if it finds a void there, or if there is a `LostEnd` amendment too.
-By reading, `quarantine::give_up` writes no mark when the replica ends at the frame and was waiting only for its log. The seal then finds no hole to fill.
+The coordinator records a `GivenUp` amendment, and the chunk is sealed just before the frame, with no void. A reader stopped at such an amendment only if it found a void there, or if there was a `LostEnd` amendment too.
 
-## Fixes left to try
+## Fix
 
-None has been tried. `LeaseStream::lost_end` could stop at every `GivenUp` offset that has no frame, or the store could write a mark in that case too.
-Either also stops readers after the give-ups of H32 and H63, where nothing may be missing, so their tests would need a change.
+`LeaseStream::lost_end` stops at every `GivenUp` offset that has no frame, and some split covers each one. `LostEnd` is still recorded, since it is part of a frozen format and older clients need it.
 
 ## Test
 
-`a_reader_stops_at_a_last_frame_that_was_given_up_on_for_bad_sectors` is marked as expected to fail.
+`a_reader_stops_at_a_last_frame_that_was_given_up_on_for_bad_sectors` was marked as expected to fail, and now passes.
+
+## Cost
+
+Readers also stop after a give-up at a lease's end where nothing was missing, as in H32 and H63, until they allow repeats or the place is trimmed. The cluster can't tell those cases from this one, which is why their seals wait.

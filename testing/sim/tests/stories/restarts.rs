@@ -14,6 +14,8 @@ use runtime::{now, sleep};
 use sim_runtime::Volume;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredReplica, Story};
 
+use crate::hidden_losses::story::{read_between_losses, read_past_losses};
+
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
 /// With its header, a record fills two sectors.
@@ -491,7 +493,9 @@ fn a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening() {
                 client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
             cluster.give_up(&client, &unreadable).await.unwrap();
             assert!(is_sealed_within(&client, 25 * SECOND - restarted.elapsed()).await);
-            assert_eq!(read(&client).await, "abcdef");
+            // Nothing can show that the hidden tables had no further record.
+            assert_eq!(read_between_losses(&client).await, ["abcde", "f"]);
+            assert_eq!(read_past_losses(&client).await, ("abcdef".to_owned(), None));
             cluster.run_liveness_phase().await;
         });
     }

@@ -94,8 +94,9 @@ fn each_window_that_borders_on_a_void_fails() {
 fn a_window_that_starts_after_the_last_record_of_old_images_fails() {
     usual().tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "ab").await;
-        let since = quiet_time().await;
+        sleep(2 * SECOND).await;
         let images = replicas[0].images();
+        let since = quiet_time().await;
         stop_reports(cluster, &replicas[0]);
         append(cluster, &client, "c").await;
         while_down(&replicas, || {
