@@ -2390,4 +2390,5 @@ The checker now also accepts the error if that very reader gave a record from wi
 ## `a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening` (W580)
 
 The story gave up on the unreadable end of a log, and demanded that a plain reader pass that place with no error. S16 says that a reader fails there, since the hidden part may have held an acknowledged record.
-It now demands `Lost` exactly after "abcde", "f" from a plain reader that begins beyond the loss, and all six letters from one that allows repeats. Its faults, times and seeds are unchanged. This has had no independent check yet.
+It now demands `Lost` exactly after "abcde", "f" from a plain reader that begins beyond the loss, and all six letters from one that allows repeats.
+`giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing` made the same demand. It now demands all three letters, then `Lost` at their end, and no alarm. Neither story's faults, times or seeds have changed, and neither has had an independent check yet.

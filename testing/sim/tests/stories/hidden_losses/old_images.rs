@@ -36,7 +36,7 @@ pub async fn append_after_images(cluster: &Cluster, client: &Client, age: Durati
 
 impl Imaged {
     /// Restarts the first `count` servers on their images, and the others after `harm`.
-    async fn go_back(&self, cluster: &Cluster, count: usize, harm: impl Fn(&Node)) {
+    pub async fn go_back(&self, cluster: &Cluster, count: usize, harm: impl Fn(&Node)) {
         while_down(&self.servers, || {
             self.servers.iter().zip(&self.images).take(count).for_each(|(it, images)| it.restore(images));
             self.servers[count..].iter().for_each(|server| harm(server));
@@ -46,7 +46,7 @@ impl Imaged {
     }
 }
 
-fn wipe(server: &Node) {
+pub fn wipe(server: &Node) {
     server.volumes().for_each(|disk| disk.wipe());
 }
 

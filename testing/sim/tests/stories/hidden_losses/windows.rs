@@ -6,6 +6,7 @@ use client::{Client, Error, ReadOptions, Reader, Split, Start, Stop};
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use runtime::sleep;
 
+use super::old_images::{KNOWN_AGE, append_after_images, wipe};
 use super::story::*;
 
 async fn quiet_time() -> SystemTime {
@@ -64,11 +65,7 @@ fn each_window_that_borders_on_a_void_fails() {
     usual().tell(async |cluster, client| {
         let mut times = vec![quiet_time().await];
         let (lease, replicas) = append(cluster, &client, "a").await;
-        for letter in ["b", "c", "d", "e"] {
-            times.push(quiet_time().await);
-            append(cluster, &client, letter).await;
-        }
-        for letter in ["f", "g", "h"] {
+        for letter in ["b", "c", "d", "e", "f", "g", "h"] {
             times.push(quiet_time().await);
             append(cluster, &client, letter).await;
         }
@@ -92,19 +89,11 @@ fn each_window_that_borders_on_a_void_fails() {
 
 #[test]
 fn a_window_that_starts_after_the_last_record_of_old_images_fails() {
-    usual().tell(async |cluster, client| {
-        let (_, replicas) = append(cluster, &client, "ab").await;
-        sleep(2 * SECOND).await;
-        let images = replicas[0].images();
-        let since = quiet_time().await;
-        stop_reports(cluster, &replicas[0]);
-        append(cluster, &client, "c").await;
-        while_down(&replicas, || {
-            replicas[0].restore(&images);
-            replicas[1..].iter().flat_map(|it| &it.disks).for_each(|(_, disk)| disk.wipe());
-        });
-        let until = quiet_time().await;
-        heal_and_give_up(cluster, &client).await;
+    usual().tell_twins(async |cluster, client| {
+        let imaged = append_after_images(cluster, &client, KNOWN_AGE).await;
+        let (since, until) = (runtime::wall_time() - 2 * SECOND, runtime::wall_time() + 3 * SECOND);
+        imaged.go_back(cluster, 1, wipe).await;
+        give_up_as_the_alarm_says(&client).await;
         sleep(60 * SECOND).await;
         expect_window(&client, since, until, "", false).await;
 

@@ -195,7 +195,7 @@ fn giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing() {
     usual().tell_twins(async |cluster, client| {
         wipe_one_disk_and_zero_a_log(cluster, &client).await;
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, "abc").await;
+        expect_what_is_left(&client, "abc").await;
     });
 }
 
