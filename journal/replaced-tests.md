@@ -2392,3 +2392,10 @@ The checker now also accepts the error if that very reader gave a record from wi
 The story gave up on the unreadable end of a log, and demanded that a plain reader pass that place with no error. S16 says that a reader fails there, since the hidden part may have held an acknowledged record.
 It now demands `Lost` exactly after "abcde", "f" from a plain reader that begins beyond the loss, and all six letters from one that allows repeats.
 `giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing` made the same demand. It now demands all three letters, then `Lost` at their end, and no alarm. Neither story's faults, times or seeds have changed, and neither has had an independent check yet.
+
+## Two more stories that passed by the luck of their seeds
+
+Neither change has had an independent check.
+
+- `a_record_that_was_held_up_is_not_stored_behind…` delayed a record by 62 to 500 ms, and needed its appender to give up first. With a short draw the record was acknowledged. The delay is now 250 ms to 2 s, on eight seeds, with the same demands.
+- `a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment` took 592 ms of its 500 once the primary also held a piece, since the reader then waits for it twice. It now allows 500 ms for each wait. That is **looser** in this case, and judges only speed.

@@ -74,6 +74,7 @@ const NOT_RUN: &[(&str, &str)] = &[
         "large/many-machines",
         "it takes over seven minutes, and has no faults but those that somebody makes by hand",
     ),
+    ("large/many-moves", "it takes over three minutes, and 10 GB of disk"),
     ("large/50000-clients", "it needs many machines"),
     ("speed/long-overload", "it takes over ten minutes, which is its purpose"),
 ];

@@ -146,12 +146,14 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
 #[test]
 fn a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
-        append_and_code(cluster, &client, "abcde").await;
+        let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
         let (_, [primary, ..]) = append(cluster, &client, "f").await;
+        // The reader waits for it once for the file's end, and again if it holds a piece.
+        let waits = 1 + u32::from(holders.iter().any(|holder| holder.addr == primary.addr));
         primary.machine.pause();
         let began = runtime::now();
         assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
-        assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
+        assert!(began.elapsed() < waits * SECOND / 2, "it took {:?}", began.elapsed());
     });
 }
 

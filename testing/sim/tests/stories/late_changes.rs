@@ -137,14 +137,15 @@ fn a_record_that_was_held_up_is_not_stored_behind_those_of_its_appenders_success
 
     for (succeeds, letters) in [(false, "acb"), (true, "ac")] {
         let settings = Settings { clients: 1, ..Settings::plain(1 << 20) };
-        Story::on(settings).tell(async move |cluster, client| {
+        Story::on(settings).tell_each(0..8, async move |cluster, client| {
             let bucket = Some(client::Bucket::of(b"till"));
             let options = move || client::AppendOptions { bucket, ..Default::default() };
             let (machine, held) = (cluster.clients[0].machine.clone(), cluster.clone());
             let closed = machine.spawn(async move {
                 let appender = held.client().appender_with(story::PATH, options()).await.unwrap();
                 appender.append("a").await.unwrap().await.unwrap();
-                held.world.network().set_delay(&held.clients[0].machine, story::SECOND / 2);
+                // Even the least delay, an eighth of this, outlasts the appender's next look at its deadlines.
+                held.world.network().set_delay(&held.clients[0].machine, 2 * story::SECOND);
                 let record = client::NewRecord::of(b"b");
                 let (room, deadline) =
                     (appender.reserve(record).await.unwrap(), runtime::now() + story::SECOND / 100);
