@@ -29,6 +29,7 @@ pub struct LiveState<M> {
     pub relied_on: Arc<()>,
     /// Its level is raised to the machine's before anybody can read the machine.
     identity: Identity,
+    pub(crate) leaders_time: parking_lot::Mutex<crate::leaders_time::LeadersTime>,
 }
 
 impl<M: StateMachine> LiveState<M> {
@@ -39,6 +40,7 @@ impl<M: StateMachine> LiveState<M> {
             unsaved_bytes: 0.into(),
             relied_on: Arc::default(),
             identity: Identity::default(),
+            leaders_time: Default::default(),
         };
         state.publish_applied_index();
         state
@@ -60,7 +62,11 @@ impl<M: StateMachine> LiveState<M> {
                 let command = decode_at(level, &bytes).map_err(|_| {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))
                 })?;
-                Box::new((live.machine.apply(index, command), began.elapsed()))
+                let outcome = live.machine.apply(index, command);
+                if let Some(time) = live.machine.time_of_day() {
+                    self.leaders_time.lock().handle_command(began, time);
+                }
+                Box::new((outcome, began.elapsed()))
             }
             Content::Membership(membership) => {
                 live.meta.membership = Some(LoggedMembership { since: entry.id, membership });

@@ -46,11 +46,36 @@ pub struct ClockVotes {
     has_majority: bool,
     /// The last majority's time. A leader that it has outvoted goes by it even once the majority is silent.
     agreed: Option<Reading>,
+    began: Instant,
+    /// When there was last a sign that the leader's clock is fast, with no majority to say.
+    doubted: Option<Instant>,
 }
 
 impl ClockVotes {
     pub fn new(interval: Duration, now: Instant) -> Self {
-        Self { interval, votes: BTreeMap::new(), servers: 0, counted: now, has_majority: false, agreed: None }
+        Self {
+            interval,
+            votes: BTreeMap::new(),
+            servers: 0,
+            counted: now,
+            has_majority: false,
+            agreed: None,
+            began: now,
+            doubted: None,
+        }
+    }
+
+    /// Doubts a new leader's clock if it is ahead of both the log and `known`, an earlier reading of the cluster's time.
+    /// The log alone is no sign, since it is as old as any outage.
+    pub fn check_own_clock(&mut self, own: Reading, logged: SystemTime, known: Reading) {
+        let drift_max = (own.now - known.now) / 10;
+        if logged.max(known.at(own.now) + drift_max) + LEAD_MAX < own.wall {
+            self.doubted = Some(own.now);
+        }
+    }
+
+    pub fn was_doubted_within(&self, span: Duration, now: Instant) -> bool {
+        self.doubted.is_some_and(|then| now - then < span)
     }
 
     pub fn handle_vote(&mut self, server: ServerNumber, wall: SystemTime, own: Reading) {
@@ -58,6 +83,10 @@ impl ClockVotes {
         let reading = Reading { wall, ..own };
         self.votes.insert(server, Vote { first_heard: earlier.unwrap_or(own.now), reading });
         if earlier.is_none() && !self.has_majority {
+            // A later vote may have been held up by a pause of the leader.
+            if own.now - self.began < LEAD_MAX / 2 && wall + LEAD_MAX < own.wall {
+                self.doubted = Some(own.now);
+            }
             self.count(own);
         }
     }
@@ -98,6 +127,9 @@ impl ClockVotes {
         if self.has_majority {
             self.agreed = Some(Reading { wall: median, ..own });
         } else if !is_fresh(self.counted) || self.correction(own).is_none() {
+            if self.correction(own).is_some_and(|agreed| agreed < own.wall) {
+                self.doubted = Some(own.now);
+            }
             self.agreed = None;
         }
         self.counted = own.now;

@@ -22,6 +22,12 @@ const PROBATION: Duration = Duration::from_secs(600);
 /// How far an operator's clock may be from those that the operator vouches for.
 const OPERATOR_TOLERANCE: Duration = Duration::from_secs(60);
 
+pub fn time_in_doubt() -> Refusal {
+    Refusal::NotYet(
+        "the leader's clock seems fast, and is being checked; try again in a few seconds".to_owned(),
+    )
+}
+
 pub struct TimeOfDayClock {
     last: Reading,
     pub votes: ClockVotes,
@@ -107,10 +113,28 @@ impl TimeOfDayClock {
         self.settled
     }
 
+    /// The wait is bounded, since a cluster may have no majority.
+    fn awaits_votes(&self, now: Instant) -> bool {
+        self.has_voters
+            && self.votes.majority(now).is_none()
+            && self.votes.was_doubted_within(self.patience, now)
+    }
+
+    /// The time, and how far it may soon go back if it comes from a clock that is in doubt.
+    pub fn read_with_doubt(&mut self, own: Reading) -> (SystemTime, Option<SystemTime>) {
+        let time = self.read(own);
+        let is_outvoted =
+            self.ahead_since.is_some() && self.votes.was_doubted_within(3 * self.patience, own.now);
+        (time, (is_outvoted || self.awaits_votes(own.now)).then_some(self.settled))
+    }
+
     /// The time, for a reader who needs everything up to `needed` to be settled. That is done if it has passed.
     pub fn settle(&mut self, needed: SystemTime, own: Reading) -> Result<SystemTime, Refusal> {
         let time = self.read(own);
         let Some(since) = self.ahead_since else {
+            if self.awaits_votes(own.now) {
+                return Err(time_in_doubt());
+            }
             if needed <= time {
                 self.settled = self.settled.max(needed);
             }

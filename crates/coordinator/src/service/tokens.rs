@@ -17,7 +17,7 @@ impl Leader {
     /// Checks the rights of a token whose secret has been checked. `None` is a caller that needed no token.
     pub fn authorise(&self, token: Option<TokenId>, access: Access) -> Result<(), Refusal> {
         token.map_or(Ok(()), |id| {
-            self.read(|catalog| catalog.authorise_id(id, access, self.clock.time_of_day()))
+            self.read(|catalog| self.clock.check_token(|time| catalog.authorise_id(id, access, time)))
         })
     }
 
@@ -60,8 +60,9 @@ impl Leader {
     ) -> Result<GrantedFileToken, Refusal> {
         self.check_secured()?;
         let lifetime = self.config.file_token_lifetime;
-        let file_token =
-            self.read(|catalog| catalog.file_token(&token, file, self.clock.time_of_day(), lifetime))?;
+        let file_token = self.read(|catalog| {
+            self.clock.check_token(|time| catalog.file_token(&token, file, time, lifetime))
+        })?;
         Ok(GrantedFileToken { file_token, lifetime })
     }
 

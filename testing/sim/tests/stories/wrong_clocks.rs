@@ -1,6 +1,6 @@
 //! The cluster's time of day while machines' clocks are wrong (T10).
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use client::{Client, Error};
 use protocol::level::Added;
@@ -143,21 +143,26 @@ fn only_an_operator_takes_the_time_back_over_a_window_that_has_been_read() {
     });
 }
 
+async fn create_token(cluster: &Cluster, lifetime: Duration) -> TokenKey {
+    let key = TokenKey { id: TokenId(7), secret: Secret::draw(runtime::random) };
+    let request = CreateToken {
+        id: key.id,
+        secret: key.secret.fingerprint(),
+        name: String::new(),
+        rights: Rights::READ,
+        scope: FilePath::root(),
+        lifetime: Some(lifetime),
+    };
+    cluster.operator_client().change(&request).await.unwrap();
+    key
+}
+
 #[test]
 fn slow_clocks_neither_revive_a_token_nor_lengthen_its_life() {
     for (step, after) in [(step_every_clock as fn(&Cluster, i64), 250), (step_the_coordinators_clocks, 150)] {
         let settings = Settings { secured: true, ..Settings::plain(CHUNK_BYTES) };
         Story::on(settings).after(3 * SECOND).run(async move |cluster| {
-            let key = TokenKey { id: TokenId(7), secret: Secret::draw(runtime::random) };
-            let request = CreateToken {
-                id: key.id,
-                secret: key.secret.fingerprint(),
-                name: String::new(),
-                rights: Rights::READ,
-                scope: FilePath::root(),
-                lifetime: Some(200 * SECOND),
-            };
-            cluster.operator_client().change(&request).await.unwrap();
+            let key = create_token(&cluster, 200 * SECOND).await;
             cluster.client_of(key).stat("/").await.unwrap();
             sleep(after * SECOND).await;
             step(&cluster, -3600);
@@ -166,4 +171,66 @@ fn slow_clocks_neither_revive_a_token_nor_lengthen_its_life() {
             assert!(matches!(refusal, Error::Unauthenticated(_)), "{refusal}");
         });
     }
+}
+
+/// Stops the leader, once the other coordinators' clocks are a day fast. They have either stepped, or been fast since they started.
+async fn elect_a_fast_leader(cluster: &Cluster, has_started_fast: bool) {
+    let leader = cluster.leader().clone();
+    for node in cluster.coordinators.iter().filter(|node| node.name() != leader.name()) {
+        node.machine.step_wall_time(86_400);
+        if has_started_fast {
+            while_down(std::slice::from_ref(node), || {});
+            sleep(100 * SECOND).await;
+        }
+    }
+    leader.stop(Stop::PowerCut);
+}
+
+/// Starts a call every 50 ms for 10 s, so that some arrive before the votes do.
+async fn throughout_an_election<T>(call: impl AsyncFn() -> T) -> Vec<T> {
+    futures::future::join_all((0..200).map(async |nth| {
+        sleep(nth * SECOND / 20).await;
+        call().await
+    }))
+    .await
+}
+
+async fn expect_tomorrow_to_stay_unsettled(cluster: &Cluster, client: &Client) {
+    let (since, until) = (wall_time(), wall_time() + 80_000 * SECOND);
+    throughout_an_election(async || drop(client.reader(PATH, window(since, until)).await)).await;
+    assert!(cluster.leaders_catalog().settled_time() < until.into(), "tomorrow has been settled");
+}
+
+#[test]
+fn a_new_leader_settles_no_time_that_only_its_own_clock_has_reached() {
+    for has_started_fast in [false, true] {
+        usual().tell(async move |cluster, client| {
+            let [since, until] = append_alone(cluster, &client, "abc").await;
+            elect_a_fast_leader(cluster, has_started_fast).await;
+            expect_tomorrow_to_stay_unsettled(cluster, &client).await;
+            assert_eq!(read_window(&client, since, until).await, "abc");
+        });
+    }
+}
+
+fn a_token_outlasts(fault: impl AsyncFnOnce(&Cluster) + 'static) {
+    let settings = Settings { secured: true, ..Settings::plain(CHUNK_BYTES) };
+    Story::on(settings).after(3 * SECOND).run(async move |cluster| {
+        let key = create_token(&cluster, 3600 * SECOND).await;
+        fault(&cluster).await;
+        throughout_an_election(async || cluster.client_of(key).stat("/").await.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_new_leader_with_a_fast_clock_ends_no_token() {
+    a_token_outlasts(async |cluster| elect_a_fast_leader(cluster, true).await);
+}
+
+#[test]
+#[should_panic(expected = "has expired")] // Known bug W620
+fn coordinators_that_all_restart_with_fast_clocks_end_no_token() {
+    a_token_outlasts(async |cluster| {
+        while_down(&cluster.coordinators, || step_the_coordinators_clocks(cluster, 86_400));
+    });
 }
