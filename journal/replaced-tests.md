@@ -2368,14 +2368,14 @@ No case or assertion was removed.
   `replicas_are_kept_while_their_new_pieces_do_not_read_back` now also runs on three seeds with the scrubber slowed to a byte a second.
 - `expire-on-an-unchecked-history`: since 11159992 retention also waits for a chunk's servers (W8), and the story had them all down.
   The mutant now names a new story, in which the holders are up but missed the rule's change, and the witnesses are down. The old story stays.
+
 ## A read from beyond a cut, in the black box
 
 Since [W545](bugs/W545-a-repeat-past-the-cut.md)'s fix, a read also stops with `MayRepeat` if it starts between a cut and the resend. Three runs of three failed on that.
 The judge now allows that stop only at a record's first surviving copy, and only if an unpadded chunk ends between the read's start and the highest offset that was acknowledged before the record was sent.
-A range of the last reading that stops is judged in the same way, and is read again with `--seek`. The ranges must still add up to the whole. This is **looser** for a start beyond the cut's chunk, and stricter within it. It has had no independent check.
-## Stops after a cut (W545b)
+A range of the last reading that stops is judged in the same way, and is read again with `--seek`. The ranges must still add up to the whole. This is **looser** for a start beyond the cut's chunk, and stricter within it.
 
-These have had no independent check.
+## Stops after a cut (W545b)
 
 `no_denial` now accepts `MayRepeat` from an honest read that starts at a bare offset beyond a cut, as `scan_from` does. A seek must then succeed, within the same 10 s for both.
 This is weaker than before. It excuses [a known bug](bugs/W545b-stops-long-after-a-cut.md#what-is-left), which has a marked test.
@@ -2383,19 +2383,47 @@ This is weaker than before. It excuses [a known bug](bugs/W545b-stops-long-after
 `check_error` took `MayRepeat` to be true only after a trim or an accepted loss. In seed 3000000004 at `19da7c3d`, a follower gave two uncommitted records that a reopened seal had put back, at offsets 79768 and 79864.
 Their one holder was wiped, and a second seal cut them. Its cursor had room for no writers, and kept only the last offset, so it had to stop (S16, K4).
 The checker now also accepts the error if that very reader gave a record from within a cut, between the doubted frame's bound and that frame.
+
 ## The end of a replaced topic
 
 `a_consumer_that_resets_to_the_end_of_a_replaced_topic_skips_none_of_it` demanded a false end, which was the bug W640. It now accepts any way of skipping nothing, and is marked as the known bug W422. A new story demands the true end.
-`a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one` again asks for the end after its refused fetch, as it did before W422's fix. These have had no independent check.
+`a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one` again asks for the end after its refused fetch, as it did before W422's fix.
+
 ## `a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening` (W580)
 
 The story gave up on the unreadable end of a log, and demanded that a plain reader pass that place with no error. S16 says that a reader fails there, since the hidden part may have held an acknowledged record.
 It now demands `Lost` exactly after "abcde", "f" from a plain reader that begins beyond the loss, and all six letters from one that allows repeats.
-`giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing` made the same demand. It now demands all three letters, then `Lost` at their end, and no alarm. Neither story's faults, times or seeds have changed, and neither has had an independent check yet.
+`giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing` made the same demand. It now demands all three letters, then `Lost` at their end, and no alarm. Neither story's faults, times or seeds have changed.
 
 ## Two more stories that passed by the luck of their seeds
 
-Neither change has had an independent check.
-
 - `a_record_that_was_held_up_is_not_stored_behind…` delayed a record by 62 to 500 ms, and needed its appender to give up first. With a short draw the record was acknowledged. The delay is now 250 ms to 2 s, on eight seeds, with the same demands.
 - `a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment` took 592 ms of its 500 once the primary also held a piece, since the reader then waits for it twice. It now allows 500 ms for each wait. That is **looser** in this case, and judges only speed.
+
+## An independent check of the changes from 3c777f82 to 689c3aa7
+
+Somebody who wrote none of them read these commits' changes to existing tests and checkers, which include those of the six sections above. Nothing was built or run. The mends below have not been made.
+
+### Looser
+
+| Test | Was the old one wrong? | What the new one lets through | Mend |
+|---|---|---|---|
+| `no_denial` | No. It showed W545b, which breaks promise 89, and now has a marked story | Any `MayRepeat` beyond any cut, even one that a hostile client caused. The seek must still succeed in time | Remove the excuse when W545b is fixed. Until then, leave out cuts that a trim had passed |
+| `a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment` | Not shown. The reader really waits twice for one paused server, and the limit was raised after it failed | 1 s instead of 500 ms, if the primary holds any piece, even one that the read doesn't need. It judges only speed | Keep 500 ms with a primary that holds no piece, and mark the other case as expected to fail |
+| The black box's `stopped_after_a_cut` and `read_split` | Yes: they forbade the stop that W545's fix needs | A needless stop at a first copy, after any unpadded chunk's end, whether or not a second seal cut it. A loss or a repeat still fails, and so now does a stop at a duplicate | Demand that the file's layout shows a cut there |
+| `check_error` | Yes: a cursor with no room for writers has to stop there | That stop from a reader that did have room, too. It counts what any read of the same step gave. The excuse is narrow, and hides no loss or repeat | Excuse only a read whose start couldn't name its writers |
+| `a_consumer_that_resets_to_the_end_of_a_replaced_topic_skips_none_of_it` | Yes: it demanded a false end | It is expected to fail, and shows W422 rightly. But its assertion would hold for any other answer to the fetch, even another error or missing records | Demand "xy" of a fetch that isn't out of range |
+| `known_bugs.py` | Yes: it lacked several open bugs | It drops W323, W390 and H373, which remain before an upgrade is finalized, so only other bugs keep promises 13 and 94 from being reported as held. It has no entry for W545b, so the probe `marked_tests` raises `KeyError`, and `open_bugs` doesn't match that name | Enter W545b, and allow a letter at a name's end. Link and enter the bugs that remain at older levels |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening` and `giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing` | The old ones were wrong, since they demanded W580's silence. The new ones are as strict: they demand every letter, and the error in its exact place |
+| `a_record_that_was_held_up_is_not_stored_behind…` | The old set-up could fail by its draw. Its timing has changed, but it is stricter: the control still proves that the record comes late, now on eight seeds |
+| `a_topic_that_is_made_again_after_a_restore…` | The old order only avoided W640's false end. It is as strict |
+| `replicas_are_kept_while_their_new_pieces_do_not_read_back` and `a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once` | Neither was wrong. Both are stricter, since they keep the old case and add to it |
+| `every_promise_is_kept_to_kafkas_groups_and_administrators` and `a_reader_stops_at_a_last_frame…` | Stricter. The first runs again, with the seed that failed, and the second is no longer marked |
+| The mutants `expire-on-an-unchecked-history` and `pass-a-second-trim` | As strict. Each makes the same fault, and the first one's old story stays |
+| `large/many-moves` in `NOT_RUN` | The suite didn't run it before either, so no test checks its limits |
+| `scan_from`, `slow_clocks_neither_revive_a_token…`, `test_log_mounts.py`, `eventually` and the simulator's Kafka client | Only shared code has changed. Their demands and limits are the same |
