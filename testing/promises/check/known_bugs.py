@@ -5,7 +5,7 @@ import re
 ROOT = pathlib.Path(__file__).resolve().parents[3]
 BREAKS = {
     "W620": [140],
-    "L210": [75], "L401": [200], "W301": [25, 26], "W380": [140], "W440": [138], "W443": [92], "W612": [76],
+    "L210": [75], "L401": [200], "W301": [25, 26], "W380": [140], "W440": [138], "W443": [92], "W612": [76], "W545b": [89],
     "W312": [103], "W422": [103, 124], "W423": [103], "W642": [178], "X32": [89],
     "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H60": [14, 15], "H63": [67], "H126": [15],
     "H316": [12], "H461": [67], "H610": [72], "H611": [12], "X10": [89], "X11": [89], "X40": [89],
@@ -16,7 +16,7 @@ BREAKS = {
 def open_bugs():
     """The names of the bugs whose files the README or the known issues link to."""
     text = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
-    return sorted(set(re.findall(r"journal/bugs/([A-Z]\d+)-", text)))
+    return sorted(set(re.findall(r"journal/bugs/([A-Z]\d+[a-z]?)-", text)))
 
 
 def against(promise):
