@@ -2427,3 +2427,8 @@ Somebody who wrote none of them read these commits' changes to existing tests an
 | The mutants `expire-on-an-unchecked-history` and `pass-a-second-trim` | As strict. Each makes the same fault, and the first one's old story stays |
 | `large/many-moves` in `NOT_RUN` | The suite didn't run it before either, so no test checks its limits |
 | `scan_from`, `slow_clocks_neither_revive_a_token…`, `test_log_mounts.py`, `eventually` and the simulator's Kafka client | Only shared code has changed. Their demands and limits are the same |
+
+## The simulator's Kafka client, and the later part of a pack
+
+Seed 973 failed with "gateways send sound batches". The batch was sound: it was the later part of a pack, whose offset deltas begin above 0, as in a batch that Kafka has compacted. The simulator's client read it as a stored pack, whose deltas begin at 0.
+It now decodes such a batch with the `kafka-protocol` library, which checks its checksum too, and demands consecutive offsets up to the batch's last. The seed then passes every check of the records. This has had no independent check.

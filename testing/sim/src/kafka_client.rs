@@ -12,7 +12,9 @@ use kafka_protocol::messages::{
     SaslAuthenticateRequest, SaslHandshakeRequest, TopicName,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
-use kafka_protocol::records::{Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType};
+use kafka_protocol::records::{
+    Compression, Record, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
+};
 use protocol::frame::{Codec, Pack};
 use protocol::{Fingerprint, RecordNumber, Role, Token, pack};
 use runtime::net::Stream;
@@ -262,6 +264,7 @@ impl KafkaConnection {
 
 /// The offset after the first of `batches`, and that batch's values.
 fn take_batch(batches: &mut Bytes) -> (RecordNumber, Vec<(RecordNumber, Bytes)>) {
+    let mut whole = batches.clone();
     let first = RecordNumber(batches.get_u64());
     let length = batches.get_u32() as usize;
     let mut batch = batches.split_to(length);
@@ -272,6 +275,17 @@ fn take_batch(batches: &mut Bytes) -> (RecordNumber, Vec<(RecordNumber, Bytes)>)
     // Two times, and the producer's claim.
     batch.advance(30);
     let records = batch.get_u32();
+    // The later part of a pack keeps its records' offset deltas, as a compacted batch does in Kafka. So it is no pack itself.
+    if first + u64::from(records) != end {
+        let part = RecordBatchDecoder::decode(&mut whole).expect("gateways send sound batches").records;
+        let part = Vec::from_iter(
+            part.into_iter()
+                .map(|it| (RecordNumber(it.offset.cast_unsigned()), it.value.unwrap_or_default())),
+        );
+        let numbers = part.iter().map(|(number, _)| number.0);
+        assert!(numbers.eq(end.0 - u64::from(records)..end.0), "a part of a pack has no gap");
+        return (end, part);
+    }
     let appended_bytes =
         pack::examine(codec, None, &batch).expect("gateways send sound batches").appended_bytes as u32;
     let pack = Pack { codec, records, appended_bytes, is_kafka: true };
