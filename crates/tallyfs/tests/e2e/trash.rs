@@ -18,6 +18,16 @@ fn a_purge_reaches_a_file_that_was_removed_with_its_directory() {
 }
 
 #[test]
+fn fsck_finds_no_problem_just_after_an_open_file_is_removed() {
+    let cluster = Cluster::small();
+    for _ in 0..5 {
+        cluster.tallyfs("append /open").feed("one\n").ok();
+        cluster.tallyfs("rm /open").run().ok();
+        cluster.tallyfs("fsck").run().ok();
+    }
+}
+
+#[test]
 fn fsck_names_a_file_in_the_trash_whose_chunks_are_out_of_reach() {
     let mut cluster = Cluster::small();
     cluster.tallyfs("append /logs/old").feed("one\n").ok();

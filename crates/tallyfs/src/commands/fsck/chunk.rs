@@ -24,6 +24,8 @@ pub struct Findings {
     pub faults: Vec<Fault>,
     /// A holder refused the check, as one does that has given its replica or its piece to another.
     pub has_refusal: bool,
+    /// A replica is at an older version, as it is until its holder has heard of the seal.
+    pub has_old_version: bool,
 }
 
 impl Findings {
@@ -36,9 +38,10 @@ impl Findings {
 pub async fn check_chunk(client: &Client, chunk: &Location, may_be_prefix: bool) -> Findings {
     if let Some(error) = &chunk.length_error {
         let problem = format!("it wasn't read, since its primary didn't say how much is committed: {error}");
-        return Findings { faults: vec![(chunk.primary().cloned(), problem)], has_refusal: false };
+        return Findings { faults: vec![(chunk.primary().cloned(), problem)], ..Findings::default() };
     }
-    let Findings { mut faults, mut has_refusal } = check_replicas(client, chunk, may_be_prefix).await;
+    let Findings { mut faults, mut has_refusal, has_old_version } =
+        check_replicas(client, chunk, may_be_prefix).await;
     if chunk.pieces.is_some() {
         let pieces = check_pieces(client, chunk).await;
         faults.extend(pieces.faults);
@@ -48,7 +51,7 @@ pub async fn check_chunk(client: &Client, chunk: &Location, may_be_prefix: bool)
     } else if chunk.holders.len() < 3 {
         faults.push((None, format!("it has {} of its three replicas", chunk.holders.len())));
     }
-    Findings { faults, has_refusal }
+    Findings { faults, has_refusal, has_old_version }
 }
 
 /// Asks again while the disk is busy with other checks, which may be this command's own.
@@ -85,7 +88,11 @@ async fn check_replicas(client: &Client, chunk: &Location, may_be_prefix: bool) 
         faults.push((None, "its replicas have different bytes".to_owned()));
     }
     faults.extend(replicas.iter().flatten().find_map(|replica| *replica.undecodable_pack).map(pack_fault));
-    Findings { faults, has_refusal: replicas.iter().any(|it| it.as_ref().is_err_and(is_refusal)) }
+    Findings {
+        faults,
+        has_refusal: replicas.iter().any(|it| it.as_ref().is_err_and(is_refusal)),
+        has_old_version: replicas.iter().flatten().any(|it| it.version < chunk.version),
+    }
 }
 
 fn replica_fault(
@@ -116,7 +123,7 @@ async fn check_pieces(client: &Client, chunk: &Location) -> Findings {
             // The caller lists a chunk that has a fault again, and then checks its replicas.
             Ok(None) => {
                 let problem = "it has just gone back to replicas, which weren't read".to_owned();
-                return Findings { faults: vec![(None, problem)], has_refusal: true };
+                return Findings { faults: vec![(None, problem)], has_refusal: true, ..Findings::default() };
             }
             Ok(Some(checked)) => {
                 findings = piece_findings(checked);
@@ -145,7 +152,7 @@ pub fn piece_findings(checked: CheckedPieces) -> Findings {
         ));
     }
     faults.extend(checked.undecodable_pack.map(pack_fault));
-    Findings { faults, has_refusal }
+    Findings { faults, has_refusal, ..Findings::default() }
 }
 
 fn is_refusal(error: &client::Error) -> bool {

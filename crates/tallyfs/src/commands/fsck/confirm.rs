@@ -31,18 +31,24 @@ impl FileChecks {
         has_faults
     }
 
+    pub fn has_old_version(&self) -> bool {
+        self.latest.values().any(|(_, findings)| findings.has_old_version)
+    }
+
     pub fn doubts(&self) -> Doubts {
         Doubts::of(self.latest.values())
     }
 
     /// Takes a new listing of the chunks that the [`doubts`](Self::doubts) cover, and returns those to check again.
-    pub fn handle_listing(&mut self, mut listed: Vec<Location>) -> Vec<Location> {
+    /// While `awaits_seal`, an old version isn't believed.
+    pub fn handle_listing(&mut self, mut listed: Vec<Location>, awaits_seal: bool) -> Vec<Location> {
         let now = BTreeMap::from_iter(listed.iter().map(|chunk| (chunk.handle, chunk)));
         self.latest.retain(|_, (before, findings)| {
             findings.faults.is_empty() || now.get(&before.handle).is_some_and(|now| is_same(before, now))
         });
-        let is_confirmed =
-            |(_, it): &CheckedChunk| !it.faults.is_empty() && (!it.has_refusal || self.has_repeated);
+        let may_pass =
+            |it: &Findings| it.has_refusal && !self.has_repeated || it.has_old_version && awaits_seal;
+        let is_confirmed = |(_, it): &CheckedChunk| !it.faults.is_empty() && !may_pass(it);
         listed.retain(|chunk| !self.latest.get(&chunk.index()).is_some_and(is_confirmed));
         listed
     }
@@ -121,7 +127,11 @@ mod tests {
     }
 
     fn missing_replica(server: &str) -> Findings {
-        Findings { faults: vec![(Some(server.into()), "no replica".to_owned())], has_refusal: true }
+        Findings {
+            faults: vec![(Some(server.into()), "no replica".to_owned())],
+            has_refusal: true,
+            ..Findings::default()
+        }
     }
 
     fn missing_piece(server: &str) -> Findings {
@@ -145,7 +155,7 @@ mod tests {
         let mut checks = FileChecks::default();
         let mut listed = Vec::from_iter(chunks());
         while checks.handle_round(listed.into_iter().map(&mut check).collect()) {
-            listed = checks.handle_listing(chunks().filter(|it| checks.doubts().cover(it)).collect());
+            listed = checks.handle_listing(chunks().filter(|it| checks.doubts().cover(it)).collect(), false);
         }
         checks.into_results().map(|(_, findings)| findings.faults.len()).sum()
     }
@@ -166,11 +176,22 @@ mod tests {
         }
     }
 
+    #[test]
+    fn an_old_version_is_believed_only_once_the_seal_has_had_its_time() {
+        let listed = || vec![chunk(0, ChunkState::Finished)];
+        let old = Findings { has_refusal: false, has_old_version: true, ..missing_replica("a") };
+        let mut checks = FileChecks::default();
+        checks.handle_round(listed().into_iter().zip([old]).collect());
+        assert_eq!(checks.handle_listing(listed(), true).len(), 1);
+        assert!(checks.handle_listing(listed(), false).is_empty());
+        assert_eq!(checks.into_results().next().unwrap().1.faults.len(), 1);
+    }
+
     /// The lease's servers stop after its first chunk has been read, and before the coordinator has recorded that one.
     #[test]
     fn a_fault_is_not_dropped_because_its_lease_is_now_listed_only_as_far_as_a_clean_chunk() {
         let open = chunk(1, ChunkState::Open { primary: "server:1".into() });
-        let unanswered = Findings { faults: vec![(None, "no answer".to_owned())], has_refusal: false };
+        let unanswered = Findings { faults: vec![(None, "no answer".to_owned())], ..Findings::default() };
         let doubts = Doubts::of(&[(chunk(0, ChunkState::Finished), Findings::default()), (open, unanswered)]);
         assert!(doubts.cover(&chunk(0, ChunkState::Unsealed)));
         assert!(!doubts.cover(&chunk(0, ChunkState::Finished)));

@@ -244,10 +244,11 @@ impl Checker<'_> {
         } else {
             self.starts.extend(listed.first().map(|first| (file.id, first.index())));
         }
-        let mut checks = FileChecks::default();
+        let (mut checks, mut seal_deadline) = (FileChecks::default(), None);
         while checks.handle_round(self.check_chunks(file, listed).await) {
+            let awaits_seal = checks.has_old_version() && self.wait_for_seal(&mut seal_deadline).await;
             let Some(doubtful) = self.locate_doubtful(file, &checks).await? else { return Ok(()) };
-            listed = checks.handle_listing(doubtful);
+            listed = checks.handle_listing(doubtful, awaits_seal);
         }
         self.report.files += u64::from(file.snapshot.is_none() && !file.is_in_trash);
         self.report.problems.extend(file.short_seal.clone().map(|(index, server)| Problem {
@@ -315,19 +316,25 @@ impl Checker<'_> {
         checks: &FileChecks,
     ) -> Result<Option<Vec<Location>>> {
         let doubts = checks.doubts();
-        let deadline = runtime::now() + self.seal_timeout;
+        let mut deadline = None;
         loop {
             let Some(mut chunks) = self.locate(file).await? else { return Ok(None) };
             chunks.retain(|chunk| doubts.cover(chunk));
-            if !chunks.iter().any(has_unknown_end) {
+            if !chunks.iter().any(has_unknown_end) || !self.wait_for_seal(&mut deadline).await {
                 return Ok(Some(chunks));
             }
-            if runtime::now() >= deadline {
-                self.seal_timeout = Duration::ZERO;
-                return Ok(Some(chunks));
-            }
-            runtime::sleep(SEAL_POLL_INTERVAL).await;
         }
+    }
+
+    /// Pauses, or returns false if the seal's time is up. The first call sets the deadline. Once one seal has missed its
+    /// own, the report has a problem, and no other is waited for.
+    async fn wait_for_seal(&mut self, deadline: &mut Option<runtime::Instant>) -> bool {
+        if *deadline.get_or_insert(runtime::now() + self.seal_timeout) <= runtime::now() {
+            self.seal_timeout = Duration::ZERO;
+            return false;
+        }
+        runtime::sleep(SEAL_POLL_INTERVAL).await;
+        true
     }
 }
 
