@@ -2432,3 +2432,10 @@ Somebody who wrote none of them read these commits' changes to existing tests an
 
 Seed 973 failed with "gateways send sound batches". The batch was sound: it was the later part of a pack, whose offset deltas begin above 0, as in a batch that Kafka has compacted. The simulator's client read it as a stored pack, whose deltas begin at 0.
 It now decodes such a batch with the `kafka-protocol` library, which checks its checksum too, and demands consecutive offsets up to the batch's last. The seed then passes every check of the records. This has had no independent check.
+
+## Three checks made stricter again
+
+- `saved_on_three` counted disks, not servers, in every run with swapped disks, and this file didn't say so. A disk now counts apart from its server only if the run has moved it there alone, which is the one swap that can put two replicas on a server.
+- `run_without_some_coordinators` heals rot only if the dead and the rotten together would be a majority. So five members again meet a death beside rot.
+- `a_paused_primary_costs…` allowed 1 s if the primary held a piece. On twelve seeds the failover took 480 to 496 ms, and a piece on the primary added up to two hedges of 50 ms: the reader's, and that of the holder that decodes.
+  Having the reader remember the silent primary saved only the first (542 ms), and wasn't kept. The limit is now 500 ms and those two hedges.

@@ -72,11 +72,12 @@ impl Node {
 
     /// The disk with this identity, and its directory.
     pub fn disk_named(&self, id: DiskId) -> Option<&(PathBuf, Volume)> {
-        let is_it = |(dir, volume): &&(PathBuf, Volume)| {
-            volume.with_durable(store::identity_path(dir), store::disk_named_in) == Some(Some(id))
-        };
-        self.disks.iter().find(is_it)
+        self.disks.iter().find(|mounted| identity_of(mounted) == Some(id))
     }
+}
+
+pub(crate) fn identity_of((dir, volume): &(PathBuf, Volume)) -> Option<DiskId> {
+    volume.with_durable(store::identity_path(dir), store::disk_named_in).flatten()
 }
 
 pub(crate) fn with_replica_on<T>(

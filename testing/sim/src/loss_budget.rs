@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use protocol::coding::PARITY_PIECES;
-use protocol::{Addr, Handle};
+use protocol::{Addr, DiskId, Handle};
 use sim_runtime::Image;
 
 use crate::damage::Loss;
@@ -30,6 +30,8 @@ pub(crate) struct LossBudget {
     coordinators: BTreeMap<Addr, bool>,
     /// Servers that are never coming back.
     pub destroyed: BTreeSet<Addr>,
+    /// Disks that have been put beside another server's, which may have replicas of the same chunks.
+    pub moved_alone: BTreeSet<DiskId>,
 }
 
 impl LossBudget {

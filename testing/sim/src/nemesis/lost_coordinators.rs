@@ -25,12 +25,18 @@ impl Cluster {
     /// liveness phase with no operator.
     pub(crate) async fn run_without_some_coordinators(self: &Rc<Self>) {
         self.until_all_coordinators_vote().await;
-        self.heal_coordinators().await;
+        let most = self.coordinators.len() / 2;
+        let dead = self.some_of(&self.coordinators, self.random().between(1..=most));
+        let is_lost = |node: &&Rc<Node>| {
+            dead.iter().any(|it| it.addr == node.addr) || self.loss_budget.borrow().may_be_rotten(&node.addr)
+        };
+        if self.coordinators.iter().filter(is_lost).count() > most {
+            self.heal_coordinators().await;
+        }
         workload::resume(self);
         self.sleep_between_ms(500, 2000).await;
         Nemesis::new(self, Vec::new()).start_appends().await;
         runtime::cover("a coordinator never returns from a power cut");
-        let dead = self.some_of(&self.coordinators, self.random().between(1..=self.coordinators.len() / 2));
         cut_power(&dead);
         self.permanent_faults.borrow_mut().extend(dead.into_iter().map(|node| (Fault::PowerCut, node)));
         let site = [&self.coordinators[..], &self.servers].concat();

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use sim_runtime::Hang;
 
 use super::Nemesis;
+use crate::durable_state::identity_of;
 use crate::{Node, Stop};
 
 impl Nemesis {
@@ -43,7 +44,13 @@ impl Nemesis {
             }
             // A disk that leaves its log behind has lost data.
             (2, disks) if one.log_device.is_none() => {
-                let ((our_dir, ours), (their_dir, theirs)) = (random.pick(disks), random.pick(&other.disks));
+                let pair @ [(our_dir, ours), (their_dir, theirs)] =
+                    [random.pick(disks), random.pick(&other.disks)];
+                self.cluster
+                    .loss_budget
+                    .borrow_mut()
+                    .moved_alone
+                    .extend(pair.into_iter().filter_map(identity_of));
                 tracing::info!("{} and {} swap {our_dir:?} and {their_dir:?}", one.name(), other.name());
                 runtime::cover("two servers swap a disk");
                 ours.swap_with(theirs);

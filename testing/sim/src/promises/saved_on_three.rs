@@ -9,7 +9,7 @@ use protocol::level::Feature;
 use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
 
 use super::{Contents, frames, saved_as_pieces};
-use crate::durable_state::with_replica_on;
+use crate::durable_state::{identity_of, with_replica_on};
 use crate::history::RecordId;
 use crate::{Cluster, StoredReplica};
 
@@ -36,7 +36,8 @@ pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = H
     let mut holders: BTreeMap<_, _> = owed.iter().map(|&handle| (handle, BTreeSet::new())).collect();
     for (server, disk) in cluster.servers.iter().flat_map(|it| it.disks.iter().map(move |disk| (it, disk))) {
         // Only a swap of disks may leave two of the three on one server.
-        let holder = (server.name(), cluster.settings.moves_disks.then_some(&disk.0));
+        let moved = identity_of(disk).filter(|id| cluster.loss_budget.borrow().moved_alone.contains(id));
+        let holder = (server.name(), moved);
         let count_if_good = |handle, _, bytes: &[u8]| {
             if bytes.starts_with(wire_state.chunks[&handle].acknowledged()) {
                 holders.entry(handle).or_default().insert(holder);

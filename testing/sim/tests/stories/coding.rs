@@ -148,12 +148,13 @@ fn a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
         let (_, [primary, ..]) = append(cluster, &client, "f").await;
-        // The reader waits for it once for the file's end, and again if it holds a piece.
-        let waits = 1 + u32::from(holders.iter().any(|holder| holder.addr == primary.addr));
+        // If it holds a piece, the reader hedges around it, and so does the holder that decodes.
+        let hedges = 2 * u32::from(holders.iter().any(|holder| holder.addr == primary.addr));
+        let limit = SECOND / 2 + hedges * client.config().hedge_delay;
         primary.machine.pause();
         let began = runtime::now();
         assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
-        assert!(began.elapsed() < waits * SECOND / 2, "it took {:?}", began.elapsed());
+        assert!(began.elapsed() < limit, "it took {:?}", began.elapsed());
     });
 }
 
