@@ -179,6 +179,7 @@ pub enum Command {
     /// Gives a range of offsets to each partition of the topic at this path that needs one (K5).
     AssignOffsets(Added<1>, FilePath),
     SaveRoster(protocol::messages::kafka_rosters::SaveRoster),
+    ForgetGroup(protocol::messages::topics::ForgetGroup),
     /// Takes a snapshot, unless it would have a file that the leader hasn't waited for (T13).
     CreateAwaitedSnapshot(Added<2>, protocol::messages::snapshots::CreateSnapshot, super::AwaitedFiles),
     /// Records that a server has shown this position, which isn't in our history (S19).
@@ -314,6 +315,9 @@ impl Catalog {
                 let create =
                     |it: &mut Self| it.create_topic(&request.path, request.partitions).map(|()| Answer::Done);
                 return self.create_once(request.creation, &request.path, create);
+            }
+            Command::ForgetGroup(request) => {
+                return self.apply_once(request.nonce, |it| it.forget_group(&request).map(|()| Answer::Done));
             }
             Command::AddPartitions(request) => {
                 return self

@@ -40,6 +40,15 @@ impl Name {
         let (words, _) = hash.as_bytes().as_chunks();
         Self(u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
     }
+
+    /// A name among this one's [`children`](Self::children).
+    pub fn child(self, bytes: &[u8]) -> Self {
+        Self(self.0, Self::hashed(bytes).1)
+    }
+
+    pub fn children(self) -> std::ops::RangeInclusive<Self> {
+        Self(self.0, 0)..=Self(self.0, u64::MAX)
+    }
 }
 
 impl PartKey for Name {
@@ -165,14 +174,21 @@ impl Catalog {
             if let Some(left) = left.filter(|_| self.has(Feature::EarlierOffsets)) {
                 self.kafka_offsets.handle_left(file, left);
             }
+            // A file brings its groups' offsets to its new name.
+            if left.is_none_or(|(name, _)| name != partition.name) {
+                self.begin_groups_of(file..=file);
+            }
         }
         Ok(())
     }
 
     fn named_partitions(&self, path: &FilePath, node: FileId) -> Vec<Partition> {
         let partition = |(index, file)| {
+            // A lost history may have served an older file from 0, but only under the name that it had then.
+            let has_moved = |id| self.node(id).is_some_and(|it| it.moved > self.head.lost_history.abandoned_through);
+            let as_new_as = if self.ancestors(file).any(has_moved) { FileId(u64::MAX) } else { file };
             let skipped =
-                if self.has(Feature::EarlierOffsets) { self.entries_skipped_before(file) } else { 0 };
+                if self.has(Feature::EarlierOffsets) { self.entries_skipped_before(as_new_as) } else { 0 };
             let base_min = (skipped / LOST_ENTRIES_PER_RANGE).saturating_mul(STRIDE);
             Partition { name: Name::of(path, index), file, next: self.file_numbers(file).next, base_min }
         };

@@ -1,76 +1,31 @@
 //! The rosters of Kafka's groups (K6). Without its roster, a group's members join again when its gateway changes.
 
 use bytes::Bytes;
-use consensus::{BadPart, PartId};
-use imbl::{OrdMap, OrdSet};
 use protocol::level::Feature;
 use protocol::messages::consumers::Superseded;
 use protocol::messages::kafka_rosters::{FoundRoster, ROSTER_BYTES_MAX, SaveRoster};
 use protocol::{Fingerprint, Nonce, Refusal, TokenId};
 use serde::{Deserialize, Serialize};
 
+use super::Catalog;
+use super::evicting_table::{Entry, Evictable, EvictingTable};
 use super::kafka_offsets::Name;
-use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
-use super::quotas::{Ledger, Owner};
 use super::snapshot::KAFKA_ROSTER;
-use super::{Catalog, Uptime};
 
-const BYTES_MAX: u64 = 64 << 20;
-const ROSTER_OVERHEAD_BYTES: u64 = 256;
+pub(super) type KafkaRosters = EvictingTable<Roster>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct StoredRoster {
-    owner: Owner,
-    saved: Uptime,
+pub(super) struct Roster {
     version: Nonce,
     bytes: Bytes,
 }
 
-impl StoredRoster {
-    fn charge(&self) -> u64 {
-        ROSTER_OVERHEAD_BYTES + self.bytes.len() as u64
-    }
-}
+impl Evictable for Roster {
+    const PART: u8 = KAFKA_ROSTER;
+    const TABLE_BYTES_MAX: u64 = 64 << 20;
 
-/// Only `by_name` is in a snapshot.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct KafkaRosters {
-    by_name: OrdMap<Name, StoredRoster>,
-    by_age: OrdSet<(Owner, Uptime, Name)>,
-    bytes: Ledger<()>,
-}
-
-impl KafkaRosters {
-    fn insert(&mut self, name: Name, roster: StoredRoster) {
-        self.by_age.insert((roster.owner, roster.saved, name));
-        self.bytes.resize(roster.owner, 0, roster.charge());
-        self.by_name.insert(name, roster);
-    }
-
-    fn remove(&mut self, name: Name) {
-        if let Some(roster) = self.by_name.remove(&name) {
-            self.by_age.remove(&(roster.owner, roster.saved, name));
-            self.bytes.resize(roster.owner, roster.charge(), 0);
-        }
-    }
-
-    /// The token with the most bytes gives up its oldest rosters, so that one's flood can't push out another's few.
-    fn shrink_to(&mut self, bytes_max: u64) {
-        while let Some(owner) = self.bytes.largest_owner().filter(|_| self.bytes.total() > bytes_max) {
-            let oldest = self.by_age.get_next(&(owner, Uptime::default(), Name::default()));
-            self.remove(oldest.expect("an owner with bytes has a roster").2);
-        }
-    }
-}
-
-impl Table for KafkaRosters {
-    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
-        parts.add_map(KAFKA_ROSTER, table.of(|it| &it.by_name));
-    }
-
-    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
-        self.insert(PartKey::of_part(id)?, bytes.decode()?);
-        Ok(())
+    fn heap_bytes(&self) -> usize {
+        self.bytes.len()
     }
 }
 
@@ -81,7 +36,7 @@ fn name_of(group: Fingerprint, token: Option<TokenId>) -> Name {
 
 impl Catalog {
     pub fn roster(&self, group: Fingerprint, token: Option<TokenId>) -> FoundRoster {
-        let stored = self.kafka_rosters.by_name.get(&name_of(group, token));
+        let stored = self.kafka_rosters.entries().get(&name_of(group, token)).map(|it| &it.value);
         FoundRoster {
             version: stored.map(|it| it.version),
             bytes: stored.map(|it| it.bytes.clone()).unwrap_or_default(),
@@ -108,23 +63,9 @@ impl Catalog {
         let name = name_of(group, self.caller);
         self.kafka_rosters.remove(name);
         if !bytes.is_empty() {
-            let roster = StoredRoster { owner: self.caller, saved: self.uptime(), version, bytes };
-            self.kafka_rosters.insert(name, roster);
-            self.kafka_rosters.shrink_to(BYTES_MAX);
+            let value = Roster { version, bytes };
+            self.kafka_rosters.insert(name, Entry { owner: self.caller, saved: self.uptime(), value });
         }
         Ok(())
     }
-}
-
-#[test]
-fn a_flood_of_rosters_pushes_out_only_its_own_oldest() {
-    let mut table = KafkaRosters::default();
-    for (nth, token) in (0..).zip([1, 2, 2, 2]) {
-        let saved = Uptime(std::time::Duration::from_secs(nth));
-        let roster =
-            StoredRoster { owner: Some(TokenId(token)), saved, version: Nonce(nth), bytes: Bytes::new() };
-        table.insert(Name::hashed(&nth.to_le_bytes()), roster);
-    }
-    table.shrink_to(3 * ROSTER_OVERHEAD_BYTES);
-    assert_eq!(Vec::from_iter(table.by_age.iter().map(|(_, saved, _)| saved.0.as_secs())), [0, 2, 3]);
 }

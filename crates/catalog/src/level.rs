@@ -13,9 +13,13 @@ impl Catalog {
 
     pub(super) fn finalize(&mut self, level: Level) {
         let had_numbers = self.has(Feature::Numbers);
+        let had_rosters = self.has(Feature::KafkaRosters);
         *self.head.settings.level = level.max(self.level());
         if self.has(Feature::Numbers) && !had_numbers {
             self.begin_numbering();
+        }
+        if !had_rosters {
+            self.begin_groups_of(protocol::FileId(0)..=self.head.last_file);
         }
     }
 

@@ -21,6 +21,8 @@ mod failover_stats;
 mod grants;
 mod housekeeping;
 mod kafka_offsets;
+mod kafka_beginnings;
+mod evicting_table;
 mod kafka_rosters;
 mod kafka_writers;
 mod lease_index;
@@ -148,6 +150,7 @@ pub struct Catalog {
     producers: producers::Producers,
     kafka_offsets: kafka_offsets::KafkaOffsets,
     kafka_rosters: kafka_rosters::KafkaRosters,
+    kafka_beginnings: kafka_beginnings::KafkaBeginnings,
     kafka_writers: kafka_writers::KafkaWriters,
     leases: lease_table::Leases,
     concurrent: lease_table::ConcurrentLeases,

@@ -55,6 +55,7 @@ pub const OFFSETS_USED: u8 = 84;
 pub const OFFSET_FLOOR: u8 = 85;
 pub const FORMER_OFFSETS: u8 = 86;
 pub const KAFKA_ROSTER: u8 = 87;
+pub const KAFKA_BEGINNING: u8 = 88;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const CODING_RULE: u8 = 70;
@@ -110,6 +111,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_offsets), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_rosters), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_beginnings), &mut parts);
         parts.add_map(EPOCH, catalog.of(|it| &it.epochs));
         Table::save(catalog.of(|it| &it.leases), &mut parts);
         Table::save(catalog.of(|it| &it.provisional), &mut parts);
@@ -171,6 +173,7 @@ impl Catalog {
             OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR | FORMER_OFFSETS => {
                 self.kafka_offsets.restore(id, bytes)?
             }
+            KAFKA_BEGINNING => self.kafka_beginnings.restore(id, bytes)?,
             KAFKA_ROSTER => self.kafka_rosters.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
             LEASE => self.leases.restore(id, bytes)?,

@@ -50,8 +50,6 @@ pub struct Partition {
     pub path: FilePath,
     pub opened: Opened,
     pub offsets: OffsetRange,
-    /// The newest file among its topic's partitions.
-    pub newest_in_topic: FileId,
 }
 
 /// A file, as the partition that a client takes it for.
@@ -254,10 +252,9 @@ async fn level_of_cluster(client: &Client, wanted: Feature) -> Result<Level, Err
 async fn look_up(client: Client, path: FilePath) -> Result<Arc<Topic>, Error> {
     let OpenedTopic { node, partitions } =
         client.call(&OpenTopic { added: Added, path: path.clone() }).await?;
-    let newest_in_topic = partitions.iter().map(|(opened, _)| opened.file).max().unwrap_or(node);
     let partition = |(index, (opened, offsets)): (usize, (Opened, _))| {
         let path = if opened.file == node { path.clone() } else { path.join(&index.to_string())? };
-        Ok(Partition { path, opened, offsets, newest_in_topic })
+        Ok(Partition { path, opened, offsets })
     };
     let partitions = partitions.into_iter().enumerate().map(partition).collect::<Result<_, Error>>()?;
     Ok(Arc::new(Topic { path, node, partitions }))

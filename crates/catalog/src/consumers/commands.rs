@@ -42,7 +42,6 @@ impl Catalog {
             // The answer is remembered, and a snapshot at an older level would leave this out.
             owner: consumer.owner.filter(|_| self.has(Feature::OwnedConsumers)).into(),
             is_with_members: (*consumer.members_epoch == Some(consumer.place.epoch())).into(),
-            newest_file: (*consumer.newest_file).into(),
         }))
     }
 
@@ -92,17 +91,18 @@ impl Catalog {
             (Some(key), ConsumerChange::Remove) => {
                 self.check_may_manage(key)?;
                 self.remove_consumer(key);
+                self.handle_offset_removed(name, file);
             }
         }
         if let ConsumerChange::OpenForGroup { has_members, .. } = change
             && self.has(Feature::KafkaRosters)
             && let Some((key, _)) = self.consumers.find(file, name)
         {
-            let newest_file = self.head.last_file;
-            self.update_consumer(key, |it| {
+            let owner = self.update_consumer(key, |it| {
                 *it.members_epoch = has_members.then_some(it.place.epoch());
-                it.newest_file.get_or_insert(newest_file);
+                it.owner
             })?;
+            self.begin_group(name, file, owner);
         }
         Ok(Answer::Consumer(Added, self.consumer(file, name)?))
     }
@@ -125,7 +125,6 @@ impl Catalog {
             runners: Runners::Any,
             metadata: String::new(),
             members_epoch: None.into(),
-            newest_file: None.into(),
         };
         self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
         let key = (file, ConsumerId(self.head.applied.0));

@@ -1,7 +1,9 @@
 //! Consumers that are the offsets of Kafka's groups. Each begins at the group's first commit, and belongs to one token.
 
+use std::ops::RangeInclusive;
+
 use protocol::level::Feature;
-use protocol::messages::consumers::{ConsumerName, KnownTrim, Superseded};
+use protocol::messages::consumers::{ConsumerId, ConsumerName, KnownTrim, Superseded};
 use protocol::{Access, FileId, RecordNumber, Refusal, Rights, TokenId};
 
 use super::table::{Consumer, Key, Runners};
@@ -40,6 +42,18 @@ impl Catalog {
         }
         self.open_consumer(key, false)?;
         place.map_or(Ok(()), |place| self.move_group(key, place))
+    }
+
+    /// K7, for the groups that have offsets in these files already.
+    pub(crate) fn begin_groups_of(&mut self, files: RangeInclusive<FileId>) {
+        if !self.has(Feature::KafkaRosters) {
+            return;
+        }
+        let consumers = self.consumers.clone();
+        let theirs = consumers.iter_from((*files.start(), ConsumerId(0))).take_while(|(key, _)| files.contains(&key.0));
+        for ((file, _), consumer) in theirs.filter(|(_, it)| it.runners != Runners::Any) {
+            self.begin_group(&consumer.name, file, consumer.owner);
+        }
     }
 
     pub fn check_may_run(&self, key: Key, token: Option<TokenId>) -> Result<(), Refusal> {

@@ -30,8 +30,6 @@ pub(super) struct Consumer {
     pub metadata: String,
     /// The epoch under which a Kafka group's members last opened it.
     pub members_epoch: Since<2, Option<ConsumerEpoch>>,
-    /// The cluster's newest file when a Kafka group first opened it.
-    pub newest_file: Since<2, Option<FileId>>,
 }
 
 /// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.

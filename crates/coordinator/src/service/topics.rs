@@ -9,7 +9,7 @@ use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
 use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, SaveRoster};
 use protocol::messages::topics::{
-    AddPartitions, CreateTopic, GatewayList, OpenTopic, OpenedTopic, RegisterGateway,
+    AddPartitions, CreateTopic, ForgetGroup, IsNewToGroup, GatewayList, OpenTopic, OpenedTopic, RegisterGateway,
 };
 use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Refusal, TokenId};
 use runtime::Instant;
@@ -119,6 +119,15 @@ impl Leader {
     ) -> Result<(), Refusal> {
         self.read(|catalog| catalog.require(Feature::KafkaRosters))?;
         self.propose(Command::SaveRoster(request).by(token)).await.map(drop)
+    }
+
+    pub async fn is_new_to_group(self: Arc<Self>, request: IsNewToGroup) -> Result<bool, Refusal> {
+        Ok(self.read(|catalog| catalog.is_new_to_group(&request)))
+    }
+
+    pub async fn forget_group(self: Arc<Self>, request: ForgetGroup, token: Option<TokenId>) -> Result<(), Refusal> {
+        self.read(|catalog| catalog.require(Feature::KafkaRosters))?;
+        self.propose_once(request.nonce, Command::ForgetGroup(request).by(token)).await.map(drop)
     }
 
     pub async fn open_topic(

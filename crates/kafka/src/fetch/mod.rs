@@ -108,10 +108,8 @@ async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Resul
     let partition = context.session.topics.partition_at(topic, asked.partition, offset).await?;
     let from = match partition.offsets.number_at(offset) {
         Some(number) => number,
-        // The consumer was moved to a file that had the name meanwhile, and an error would send it past its backlog in this one.
-        None if offset > 0 && partition.offsets.earlier.is_some() => {
-            offsets::start_of(context, &partition).await?
-        }
+        // The consumer is in an earlier file of the name, and an error would send most clients past all that this one has (K5).
+        None if offset > 0 => offsets::start_of(context, &partition).await?,
         // A consumer at 0 has read nothing of any file.
         None if offset == 0 => RecordNumber(0),
         None => return Err(ResponseError::OffsetOutOfRange),

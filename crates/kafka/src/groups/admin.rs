@@ -147,14 +147,8 @@ async fn delete_group(group: &GroupRef<'_>, view: View) -> Result<(), ResponseEr
     let check_empty = || with_members(group, view, |_| Err(ResponseError::NonEmptyGroup)).unwrap_or(Ok(()));
     check_empty()?;
     let offsets = list_offsets(group.context, Some(&group.key.name)).await?;
-    // This covers the topics that have gone. Any other caller leaves the group's offsets in topics that it can't read.
-    let forget_topics = || {
-        if matches!(view, View::All) {
-            group.context.broker.groups.lock().known_offsets.remove_topics(&group.key);
-        }
-    };
     if offsets.is_empty() {
-        forget_topics();
+        group.forget_topics().await?;
         // A group whose members have just left without committing is known only here.
         let has_run = group.update(0, |group| Ok(group.membership.has_run()))?;
         return has_run.then_some(()).ok_or(ResponseError::GroupIdNotFound);
@@ -167,9 +161,9 @@ async fn delete_group(group: &GroupRef<'_>, view: View) -> Result<(), ResponseEr
     }
     for offset in offsets {
         check_empty()?;
-        group.delete_offset(&offset.topic, offset.partition, offset.file).await.map_err(for_group)?;
+        group.delete_offset(&offset.topic, offset.file).await.map_err(for_group)?;
     }
-    forget_topics();
+    group.forget_topics().await?;
     group.context.broker.groups.lock().remove(&group.key);
     Ok(())
 }

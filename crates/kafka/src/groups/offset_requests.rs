@@ -27,13 +27,9 @@ use super::{GroupRef, check_connection, error_code};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::fetch::offsets::{EARLIEST, start_of};
-use crate::topics::Partition;
 
 /// How many partitions of one request are with the leader at once. Commits that wait together share a log entry.
 const PARTITIONS_AT_ONCE: usize = 32;
-
-/// A followed topic's [`GroupRef::newest_file_at_start_in`], which a request looks up at most once.
-type NewestFile = tokio::sync::OnceCell<Result<Option<FileId>, ResponseError>>;
 
 type ByTopic<T> = Vec<(TopicName, Vec<T>)>;
 
@@ -116,53 +112,13 @@ async fn commit(
         // Kafka stores any other negative offset, and clients read it back as none.
         place => place,
     };
-    let outcome = match group.commit_offset(from, topic, file, place, metadata).await {
+    match group.commit_offset(from, topic, file, place, metadata).await {
         // If that was a fence, a member now learns that it is unknown, and anybody else opens the consumer again.
         Err(ResponseError::CoordinatorLoadInProgress | ResponseError::UnknownMemberId) => {
             group.commit_offset(from, topic, file, place, metadata).await
         }
         outcome => outcome,
-    };
-    outcome?;
-    if place.is_some() {
-        note_partition(group, topic, partition.partition_index, file);
-        note_topic(group, topic, &found);
-    } else {
-        group.forget_partition(topic, partition.partition_index);
     }
-    Ok(())
-}
-
-fn note_topic(group: &GroupRef, topic: &str, partition: &Partition) {
-    group.context.broker.groups.lock().known_offsets.insert_topic(
-        &group.key,
-        topic,
-        partition.newest_in_topic,
-    );
-}
-
-fn note_partition(group: &GroupRef, topic: &str, index: i32, file: FileId) {
-    group.context.broker.groups.lock().known_offsets.insert_partition(&group.key, topic, index, file);
-}
-
-/// Whether a partition has been replaced or added since the group began on its topic.
-async fn is_new(
-    group: &GroupRef<'_>,
-    topic: &str,
-    index: i32,
-    file: FileId,
-    newest: &NewestFile,
-) -> Result<bool, ResponseError> {
-    let is_known_as_new = {
-        let known = &group.context.broker.groups.lock().known_offsets;
-        known.had_another_file(&group.key, topic, index, file)
-            || known.had_topic_before(&group.key, topic, file)
-    };
-    if is_known_as_new || index == 0 {
-        return Ok(is_known_as_new);
-    }
-    let newest = newest.get_or_init(|| Box::pin(group.newest_file_at_start_in(topic))).await;
-    newest.map(|newest| newest.is_some_and(|it| it < file))
 }
 
 pub async fn fetch_offsets(context: Context, request: OffsetFetchRequest) -> OffsetFetchResponse {
@@ -174,12 +130,10 @@ pub async fn fetch_offsets(context: Context, request: OffsetFetchRequest) -> Off
             Err(error) => return OffsetFetchResponse::default().with_error_code(error.code()),
         },
     };
-    let group = &group.as_ref().map_err(|error| *error).and_then(|group| {
-        Ok((group, BTreeMap::from_iter(group.topics()?.into_iter().map(|it| (it, NewestFile::new())))))
-    });
+    let group = &group.as_ref().map_err(|error| *error).and_then(|group| Ok((group, group.topics()?)));
     let topics = for_each_partition(topics, |topic, index| async move {
         match group {
-            Ok((group, followed)) => (index, fetch(group, &topic, index, followed.get(&topic.0)).await),
+            Ok((group, followed)) => (index, fetch(group, &topic, index, followed.contains(&topic.0)).await),
             Err(error) => (index, Err(*error)),
         }
     });
@@ -214,28 +168,19 @@ async fn fetch(
     group: &GroupRef<'_>,
     topic: &str,
     partition: i32,
-    followed: Option<&NewestFile>,
+    is_followed: bool,
 ) -> Result<Option<(i64, String)>, ResponseError> {
     let fetching = async {
         let found =
             group.context.session.topics.partition(topic, partition).await.map_err(for_coordinator)?;
         let file = found.opened.file;
-        let mut state = match followed.is_some() {
+        let state = match is_followed {
             true => group.fetch_offset(topic, file).await?,
             false => group.read(file).await?,
         };
         if state.is_none() {
-            let is_new = match followed {
-                Some(newest) => is_new(group, topic, partition, file, newest).await?,
-                None => false,
-            };
-            state = group.begin(found.opened.clone(), followed.is_some(), is_new).await?;
-        }
-        if followed.is_some() {
-            note_partition(group, topic, partition, file);
-            if state.is_some() {
-                note_topic(group, topic, &found);
-            }
+            let start = group.begin(topic, found.opened, is_followed).await?;
+            return Ok(start.map(|it| (found.offsets.offset_of(it), String::new())));
         }
         // A trimmed wide file begins with scattered records below Kafka's log start, where a fetch would be out of range.
         Ok(state.map(|it| (found.offsets.offset_of(it.place.max(it.known_trim.below)), it.metadata)))
@@ -271,7 +216,7 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
         .collect();
     let topics = for_each_partition(topics, |topic, index| async move {
         let outcome = match file_of(group.context, &topic, index).await {
-            Ok(file) => group.delete_offset(&topic, index, file).await,
+            Ok(file) => group.delete_offset(&topic, file).await,
             Err(error) => Err(error),
         };
         OffsetDeleteResponsePartition::default()

@@ -8,14 +8,15 @@
 use std::sync::{Arc, Weak};
 
 use client::{Client, Error, ErrorKind, Opened};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
     ChangeConsumer, CommitRange, ConsumerChange, ConsumerHandle, ConsumerName, ConsumerState, GetConsumer,
     ListConsumers,
 };
+use protocol::messages::topics::{ForgetGroup, IsNewToGroup};
 use protocol::{FileId, Nonce, RecordNumber};
 
 use super::membership::Identity;
@@ -71,27 +72,30 @@ impl GroupRef<'_> {
         }
     }
 
-    /// Stores and returns a partition's start as the offset of a group that has none there, where a reset to the end could skip
-    /// records. That is if the partition `is_new` to the group's topic, if the offset may have been lost, or if the partition is
-    /// empty, so that every reset policy begins there.
+    /// Gives a partition's start as the offset of a group that has none there, where a reset to the end could skip records.
+    /// That is if the partition is new to the group (K7), if the offset may have been lost, or if the partition is empty, so that
+    /// every reset policy begins there. It is stored only for members, since anybody else may be a tool that shows lag.
     pub async fn begin(
         &self,
+        topic: &str,
         opened: Opened,
         is_followed: bool,
-        is_new: bool,
-    ) -> Result<Option<ConsumerState>, ResponseError> {
+    ) -> Result<Option<RecordNumber>, ResponseError> {
         let file = opened.file;
         let (predates_loss, mark) =
             self.update(0, |group| Ok((group.predates_loss, group.history_mark())))?;
         let was_seen =
             |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
-        let is_owed_all = is_new || (predates_loss && is_followed) || mark.is_some_and(was_seen);
+        let is_owed_all = (predates_loss && is_followed) || mark.is_some_and(was_seen) || self.is_new(topic, file).await?;
         if !is_followed && !is_owed_all {
             return Ok(None);
         }
         let client = &self.context.session.client;
         let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|error| for_group(&error))?;
         let start = log_start(numbers);
+        if !is_followed {
+            return Ok(Some(start));
+        }
         // The catalog's numbers may be a heartbeat behind.
         if !is_owed_all
             && (start < numbers.next
@@ -102,11 +106,11 @@ impl GroupRef<'_> {
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let change =
-            ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: is_followed };
+            ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: true };
         match self.change(file, None, change).await {
             Ok(made) => {
                 *open = made.as_ref().map(OpenConsumer::new);
-                Ok(made)
+                Ok(Some(start))
             }
             // A token with no room for the consumer may still read, and learns of that when it commits.
             Err(Error::Invalid(_)) if !is_owed_all => Ok(None),
@@ -114,13 +118,25 @@ impl GroupRef<'_> {
         }
     }
 
-    /// The cluster's newest file when the group first had an offset in a topic.
-    pub async fn newest_file_at_start_in(&self, topic: &str) -> Result<Option<FileId>, ResponseError> {
-        let offsets = list_offsets(self.context, Some(&self.key.name)).await?;
-        let files = Vec::from_iter(offsets.iter().filter(|it| it.topic.as_str() == topic).map(|it| it.file));
-        let states: Vec<_> =
-            stream::iter(files).map(|file| self.read(file)).buffered(LOOK_UPS_MAX).try_collect().await?;
-        Ok(states.into_iter().filter_map(|it| *it?.newest_file).min())
+    async fn is_new(&self, topic: &str, partition: FileId) -> Result<bool, ResponseError> {
+        let session = &self.context.session;
+        let topic = session.topics.path_of(topic)?;
+        let request = IsNewToGroup { added: Added, group: self.key.name.clone(), topic, partition };
+        Ok(self.has_beginnings().await? && session.client.call(&request).await.map_err(|it| for_group(&it))?)
+    }
+
+    /// Removing its offsets takes a group out of the topics that exist, and this out of those that have gone or been replaced.
+    pub async fn forget_topics(&self) -> Result<(), ResponseError> {
+        if !self.has_beginnings().await? {
+            return Ok(());
+        }
+        let root = self.context.broker.config.root.clone();
+        let request = ForgetGroup { added: Added, nonce: Nonce(runtime::random()), group: self.key.name.clone(), root };
+        self.context.session.client.change(&request).await.map_err(|it| for_group(&it))
+    }
+
+    async fn has_beginnings(&self) -> Result<bool, ResponseError> {
+        self.context.session.topics.cluster_has(Feature::KafkaRosters).await.map_err(for_coordinator)
     }
 
     /// With no `place`, the group is left with no offset.
@@ -172,7 +188,6 @@ impl GroupRef<'_> {
     pub async fn delete_offset(
         &self,
         topic: &TopicName,
-        index: i32,
         file: FileId,
     ) -> Result<(), ResponseError> {
         let slot = self.slot(file).await?;
@@ -180,13 +195,7 @@ impl GroupRef<'_> {
         let stored = self.read_unused(topic, file).await?;
         self.update_existing(|group| check_slot(group, file, &slot))?;
         *open = None;
-        self.remove(file, stored).await.map_err(|it| for_group(&it))?;
-        self.forget_partition(topic, index);
-        Ok(())
-    }
-
-    pub fn forget_partition(&self, topic: &str, index: i32) {
-        self.context.broker.groups.lock().known_offsets.remove_partition(&self.key, topic, index);
+        self.remove(file, stored).await.map_err(|it| for_group(&it))
     }
 
     /// The consumer, unless its topic is wanted by members of the caller's token, or of the token that owns it.

@@ -103,8 +103,6 @@ pub struct ConsumerState {
     pub owner: Hint<2, Option<TokenId>>,
     /// Nobody has opened or moved it since a Kafka group's members did.
     pub is_with_members: Hint<2, bool>,
-    /// The cluster's newest file when a Kafka group first opened it. A partition with a higher id has been added since.
-    pub newest_file: Hint<2, Option<FileId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::consumers::ConsumerName;
 use super::namespace::{Creation, Opened};
 use crate::level::{Added, Hint};
 use crate::{Addr, ClusterId, FileId, FilePath, Nonce, RecordNumber, Rights};
@@ -15,6 +16,8 @@ requests! {
     271: CreateTopic => (), |it| Path(Rights::APPEND, &it.path), once creation;
     272: AddPartitions => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
     273: RegisterGateway => GatewayList, |_| Gateway, repeatable "the leader forgets it within seconds";
+    274: IsNewToGroup => bool, |it| Path(Rights::READ, &it.topic), reads 0;
+    275: ForgetGroup => (), |_| Somewhere(Rights::ANY), once nonce;
 }
 
 /// The most partitions that a topic has.
@@ -80,6 +83,24 @@ pub struct AddPartitions {
     pub node: FileId,
     /// How many it is to have in all.
     pub partitions: u32,
+}
+
+/// Asks whether a partition has come into a topic since a group first had an offset under the topic's name (K7).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IsNewToGroup {
+    pub added: Added<2>,
+    pub group: ConsumerName,
+    pub topic: FilePath,
+    pub partition: FileId,
+}
+
+/// Makes a group new to the topics under `root`, even those that have gone, where the caller ran it or has `admin` (K7).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForgetGroup {
+    pub added: Added<2>,
+    pub nonce: Nonce,
+    pub group: ConsumerName,
+    pub root: FilePath,
 }
 
 /// Tells the leader that a gateway serves Kafka's clients, and asks which others do. Only the leader's memory has this.

@@ -44,7 +44,7 @@ use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
 use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId};
-use protocol::messages::topics::{AddPartitions, CreateTopic, OpenTopic, PARTITIONS_MAX};
+use protocol::messages::topics::{AddPartitions, CreateTopic, ForgetGroup, IsNewToGroup, OpenTopic, PARTITIONS_MAX};
 use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
@@ -196,6 +196,10 @@ pub fn all() -> Result<Vec<Flood>> {
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
         ClaimBatch => it.call(new_claim(it)).await;
         GetUptime => it.call(GetUptime(Default::default())).await;
+        IsNewToGroup => {
+            it.call(IsNewToGroup { added: Added, group: "group".parse().ok()?, topic: it.new_path(), partition: any_file(it) }).await
+        };
+        ForgetGroup => it.call(ForgetGroup { added: Added, nonce: nonce(), group: "group".parse().ok()?, root: it.new_path() }).await;
         GetRoster => it.call(GetRoster { added: Added, group: protocol::Fingerprint::of(b"group") }).await;
         SaveRoster => {
             let version = nonce();

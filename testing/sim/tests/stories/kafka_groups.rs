@@ -11,7 +11,7 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::{
-    DeleteGroupsRequest, GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest,
+    GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest,
     OffsetFetchRequest, SyncGroupRequest, TopicName,
 };
 use kafka_protocol::protocol::{Request, StrBytes};
@@ -30,14 +30,14 @@ const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x010\xff\xff\xff\xff";
 /// The same with the topics "0" and "1".
 const WIDER_SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x02\0\x010\0\x011\xff\xff\xff\xff";
 
-struct Member<'a> {
+pub struct Member<'a> {
     gateway: &'a Machine,
     connection: KafkaConnection,
     id: StrBytes,
     generation: i32,
 }
 
-fn group() -> GroupId {
+pub fn group() -> GroupId {
     GroupId("group".into())
 }
 
@@ -53,7 +53,7 @@ fn join_request(subscription: &'static [u8]) -> JoinGroupRequest {
 
 impl<'a> Member<'a> {
     /// Joins at whichever running gateway has the group, and waits until it is the only member.
-    async fn join(cluster: &'a Cluster) -> Self {
+    pub async fn join(cluster: &'a Cluster) -> Self {
         let gateways = cluster.clients.iter().map(|node| &node.machine).filter(|it| !it.is_paused());
         let attempts = join_all(gateways.map(|gateway| Self::join_at(cluster, gateway))).await;
         let mut members = Vec::from_iter(attempts.into_iter().flatten());
@@ -88,13 +88,13 @@ impl<'a> Member<'a> {
         assert_eq!(self.call(sync.with_member_id(self.id.clone())).await.error_code, 0);
     }
 
-    async fn call<R: Request>(&mut self, request: R) -> R::Response {
+    pub async fn call<R: Request>(&mut self, request: R) -> R::Response {
         self.connection.send(&request).await.unwrap();
         self.connection.receive::<R>().await.unwrap()
     }
 
     /// Pauses its gateway, and connects to the other.
-    async fn change_gateway(&mut self, cluster: &'a Cluster) {
+    pub async fn change_gateway(&mut self, cluster: &'a Cluster) {
         self.gateway.pause();
         sleep(5 * SECOND).await;
         self.gateway = cluster.clients.iter().map(|node| &node.machine).find(|it| !it.is_paused()).unwrap();
@@ -106,16 +106,16 @@ impl<'a> Member<'a> {
         ResponseError::try_from_code(self.call(request.with_generation_id(self.generation)).await.error_code)
     }
 
-    async fn leave(&mut self) {
+    pub async fn leave(&mut self) {
         let members = vec![MemberIdentity::default().with_member_id(self.id.clone())];
         self.call(LeaveGroupRequest::default().with_group_id(group()).with_members(members)).await;
     }
 
-    async fn committed(&mut self) -> Result<i64, ResponseError> {
+    pub async fn committed(&mut self) -> Result<i64, ResponseError> {
         self.committed_on("0", 0).await
     }
 
-    async fn committed_on(&mut self, topic: &'static str, partition: i32) -> Result<i64, ResponseError> {
+    pub async fn committed_on(&mut self, topic: &'static str, partition: i32) -> Result<i64, ResponseError> {
         let topic = OffsetFetchRequestTopic::default().with_name(TopicName(topic.into()));
         let topics = Some(vec![topic.with_partition_indexes(vec![partition])]);
         let response =
@@ -124,7 +124,7 @@ impl<'a> Member<'a> {
         ResponseError::try_from_code(answer.error_code).map_or(Ok(answer.committed_offset), Err)
     }
 
-    async fn commit(&mut self, offset: i64) -> Option<ResponseError> {
+    pub async fn commit(&mut self, offset: i64) -> Option<ResponseError> {
         self.commit_in(self.generation, offset).await
     }
 
@@ -136,7 +136,7 @@ impl<'a> Member<'a> {
         request.with_generation_id_or_member_epoch(generation).with_topics(vec![topic])
     }
 
-    async fn commit_in(&mut self, generation: i32, offset: i64) -> Option<ResponseError> {
+    pub async fn commit_in(&mut self, generation: i32, offset: i64) -> Option<ResponseError> {
         let response = self.call(self.commit_request(generation, offset)).await;
         ResponseError::try_from_code(response.topics[0].partitions[0].error_code)
     }
@@ -242,7 +242,7 @@ fn a_groups_place_in_an_empty_partition_outlives_its_gateway() {
 }
 
 /// Tells of a group's only member, on a partition with three records.
-fn tell_of_member(story: impl for<'a> AsyncFnOnce(&'a Cluster, client::Client, Member<'a>) + Send + 'static) {
+pub fn tell_of_member(story: impl for<'a> AsyncFnOnce(&'a Cluster, client::Client, Member<'a>) + Send + 'static) {
     tell(async |cluster, client, _| {
         write_each(&client, PATH, "abc").await;
         sleep(5 * SECOND).await;
@@ -412,96 +412,6 @@ fn a_gateway_that_has_not_heard_of_its_successor_undoes_no_commit_of_that_one() 
         old.gateway.resume();
         _ = old.connection.call(&old.commit_request(-1, 2)).await;
         assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 3);
-    });
-}
-
-#[test]
-fn a_group_begins_at_the_start_only_of_a_partition_that_was_added_after_its_first_commit() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        write_each(&client, PATH, "a").await;
-        assert_eq!(gateway.grow("0", 2).await, Ok(()));
-        write_each(&client, "/queues/0/1", "b").await;
-        sleep(5 * SECOND).await;
-        let mut member = Member::join(cluster).await;
-        assert_eq!(member.commit(1).await, None);
-        write_each(&client, "/queues/0/2", "c").await;
-        member.change_gateway(cluster).await;
-        assert_eq!([member.committed_on("0", 1).await, member.committed_on("0", 2).await], [Ok(-1), Ok(0)]);
-    });
-}
-
-#[test]
-fn a_group_begins_at_the_start_of_a_topic_that_has_replaced_its_own() {
-    tell_of_member(async |_, client, mut member| {
-        assert_eq!(member.commit(3).await, None);
-        client.remove(PATH, false).await.unwrap();
-        write_each(&client, PATH, "x").await;
-        sleep(5 * SECOND).await;
-        assert_eq!(member.committed().await, Ok(STRIDE as i64));
-    });
-}
-
-#[test]
-fn a_group_begins_at_the_start_of_every_partition_of_a_wider_topic_that_has_replaced_its_own() {
-    tell_of_member(async |_, client, mut member| {
-        assert_eq!(member.commit(3).await, None);
-        client.remove(PATH, false).await.unwrap();
-        write_each(&client, "/queues/0/0", "x").await;
-        write_each(&client, "/queues/0/1", "y").await;
-        sleep(5 * SECOND).await;
-        assert_eq!(member.committed().await, Ok(STRIDE as i64));
-        assert_eq!(member.committed_on("0", 1).await.map(|it| it % STRIDE as i64), Ok(0));
-    });
-}
-
-#[test]
-fn a_group_with_a_deleted_ones_name_is_new_to_a_replaced_topic() {
-    for topic_goes_first in [false, true] {
-        tell_of_member(async move |cluster, client, mut member| {
-            assert_eq!(member.commit(3).await, None);
-            member.leave().await;
-            if topic_goes_first {
-                client.remove(PATH, false).await.unwrap();
-            }
-            member.call(DeleteGroupsRequest::default().with_groups_names(vec![group()])).await;
-            if !topic_goes_first {
-                client.remove(PATH, false).await.unwrap();
-            }
-            write_each(&client, PATH, "x").await;
-            sleep(5 * SECOND).await;
-            assert_eq!(Member::join(cluster).await.committed().await, Ok(-1));
-        });
-    }
-}
-
-#[test]
-#[should_panic(expected = "the member would skip to the end")] // Known bug W422
-fn a_group_begins_at_the_start_of_a_replaced_topic_at_another_gateway() {
-    tell_of_member(async |cluster, client, mut member| {
-        assert_eq!(member.commit(3).await, None);
-        member.change_gateway(cluster).await;
-        client.remove(PATH, false).await.unwrap();
-        write_each(&client, PATH, "x").await;
-        sleep(5 * SECOND).await;
-        assert_eq!(member.committed().await.unwrap(), STRIDE as i64, "the member would skip to the end");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the member would skip to the end")] // Known bug W422
-fn a_group_that_last_ran_before_finalizing_begins_at_the_start_of_an_added_partition() {
-    tell_at(Level(1), async |cluster, client, [mut gateway, _]| {
-        write_each(&client, PATH, "a").await;
-        sleep(5 * SECOND).await;
-        let mut member = Member::join(cluster).await;
-        assert_eq!(member.commit(1).await, None);
-        member.leave().await;
-        cluster.finalize().await.unwrap();
-        assert_eq!(gateway.grow("0", 2).await, Ok(()));
-        write_each(&client, "/queues/0/1", "b").await;
-        member.change_gateway(cluster).await;
-        let first = Member::join(cluster).await.committed_on("0", 1).await.unwrap();
-        assert_eq!(first, 0, "the member would skip to the end");
     });
 }
 

@@ -117,12 +117,8 @@ pub async fn write_each(client: &Client, path: &str, letters: &str) {
     }
 }
 
-fn is_out_of_range(consumed: Result<String, String>) -> bool {
-    consumed.is_err_and(|error| error.contains("OffsetOutOfRange"))
-}
-
 #[test]
-fn a_consumer_whose_topic_is_replaced_is_told_that_its_offset_is_gone() {
+fn a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one() {
     tell(async |_, client, [mut gateway, _]| {
         gateway.produce_each("abc").await;
         assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
@@ -130,21 +126,22 @@ fn a_consumer_whose_topic_is_replaced_is_told_that_its_offset_is_gone() {
             client.remove(PATH, false).await.unwrap();
             write_each(&client, PATH, "vwxyz").await;
             gateway.metadata().await;
-            assert!(is_out_of_range(gateway.consume(base - STRIDE + 3, base - STRIDE + 5).await));
+            assert_eq!(gateway.consume(base - STRIDE + 3, base + 5).await.unwrap(), "vwxyz");
+            assert_eq!(gateway.watermarks().await, [base, base + 5]);
             assert_eq!(gateway.consume(0, base + 5).await.unwrap(), "vwxyz");
         }
     });
 }
 
 #[test]
-fn a_consumer_that_reconnects_as_its_topic_is_replaced_is_told_too() {
+fn a_consumer_that_reconnects_as_its_topic_is_replaced_skips_none_of_the_new_one() {
     tell(async |_, client, [mut gateway, mut other]| {
         gateway.produce_each("ab").await;
         assert_eq!(gateway.consume(0, 2).await.unwrap(), "ab");
         client.remove(PATH, false).await.unwrap();
         client.appender(PATH).await.unwrap().append("z").await.unwrap().await.unwrap();
         other.produce_each("ab").await;
-        assert!(other.consume(2, 3).await.is_err(), "it skipped the new file's first records");
+        assert_eq!(other.consume(2, STRIDE + 3).await.unwrap(), "zab");
     });
 }
 
@@ -164,7 +161,7 @@ fn every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic() {
         cluster.leader().stop(Stop::Crash);
         sleep(10 * SECOND).await;
         assert_eq!(gateway.watermarks().await, [STRIDE, STRIDE + 3]);
-        assert!(is_out_of_range(gateway.consume(1, 2).await));
+        assert_eq!(gateway.consume(1, STRIDE + 3).await.unwrap(), "xya");
         assert_eq!(gateway.delete_below(1).await, Ok(STRIDE as i64));
     });
 }
@@ -478,22 +475,30 @@ fn a_consumer_inside_a_batch_of_a_file_that_returns_to_its_name_gets_only_the_re
 
 #[test]
 fn a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        client.rename(PATH, "/moved", false).await.unwrap();
-        sleep(5 * SECOND).await;
-        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
-        write_each(&client, PATH, "").await;
-        assert_eq!(gateway.watermarks().await, [0, 0]);
-        sleep(5 * SECOND).await;
-        cluster.restore_coordinators(&backup);
-        sleep(10 * SECOND).await;
-        crate::rolled_back_coordinators::accept_loss(&client).await;
-        sleep(10 * SECOND).await;
-        write_each(&client, PATH, "xyz").await;
-        assert!(is_out_of_range(gateway.consume(2, 3).await), "it skipped the new file's first records");
-        let [_, end] = gateway.watermarks().await;
-        assert_eq!(gateway.consume(0, end).await.unwrap(), "xyz");
-    });
+    for is_an_older_file in [false, true] {
+        tell(async move |cluster, client, [mut gateway, _]| {
+            client.rename(PATH, "/moved", false).await.unwrap();
+            sleep(5 * SECOND).await;
+            let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+            write_each(&client, PATH, "").await;
+            assert_eq!(gateway.watermarks().await, [0, 0]);
+            sleep(5 * SECOND).await;
+            cluster.restore_coordinators(&backup);
+            sleep(10 * SECOND).await;
+            crate::rolled_back_coordinators::accept_loss(&client).await;
+            sleep(10 * SECOND).await;
+            if is_an_older_file {
+                client.rename("/moved", PATH, false).await.unwrap();
+            }
+            write_each(&client, PATH, "xyz").await;
+            let [start, end] = gateway.watermarks().await;
+            assert!(start >= STRIDE, "a consumer of the lost topic would skip this one's first records");
+            // An older file's consumers stop at the loss.
+            for from in [2, 0].into_iter().filter(|_| !is_an_older_file) {
+                assert_eq!(gateway.consume(from, end).await.unwrap(), "xyz");
+            }
+        });
+    }
 }
 
 #[test]
@@ -548,32 +553,6 @@ fn a_consumer_that_has_had_a_record_of_a_lease_gets_the_next_with_no_leader() {
         assert_eq!(consumer.consume(1, 2).await.unwrap(), "b");
         assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
         cluster.coordinators.iter().for_each(|it| it.machine.resume());
-    });
-}
-
-#[test]
-fn a_consumer_that_is_out_of_range_in_a_replaced_topic_is_told_the_true_end() {
-    tell(async |_, client, [mut gateway, _]| {
-        gateway.produce_each("a").await;
-        client.remove(PATH, false).await.unwrap();
-        write_each(&client, PATH, "xy").await;
-        gateway.metadata().await;
-        assert!(is_out_of_range(gateway.consume(1, 2).await));
-        assert_eq!(gateway.watermarks().await, [STRIDE, STRIDE + 2]);
-    });
-}
-
-#[test]
-#[should_panic(expected = "the reset skips the new topic's first records")] // Known bug W422
-fn a_consumer_that_resets_to_the_end_of_a_replaced_topic_skips_none_of_it() {
-    tell(async |_, client, [mut gateway, _]| {
-        gateway.produce_each("a").await;
-        client.remove(PATH, false).await.unwrap();
-        write_each(&client, PATH, "xy").await;
-        gateway.metadata().await;
-        let must_reset = is_out_of_range(gateway.consume(1, STRIDE + 2).await);
-        let first = if must_reset { gateway.watermarks().await[1] } else { STRIDE };
-        assert_eq!(first, STRIDE, "the reset skips the new topic's first records");
     });
 }
 

@@ -20,6 +20,7 @@ mod failures;
 mod hidden_losses;
 mod hung_disks;
 mod kafka_groups;
+mod kafka_new_partitions;
 mod kafka_produce;
 mod kafka_topics;
 mod known_faults;

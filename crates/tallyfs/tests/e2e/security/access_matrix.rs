@@ -64,6 +64,8 @@ fn needs(method: u16) -> Needs {
         271 => Needs::AppendTarget,
         272 => Needs::AdminTarget,
         273 => Needs::Gateway,
+        274 => Needs::ReadTarget,
+        275 => Needs::AnyRightSomewhere,
         775 => Needs::ReadSomewhere,
         225 | 226 => Needs::AppendSomewhere,
         290 => Needs::AppendTarget,

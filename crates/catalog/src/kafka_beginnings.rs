@@ -1,0 +1,89 @@
+//! K7: which partitions a topic had when a group first had an offset in it. The group reads any other from its start.
+//!
+//! A group's offsets go with their files, so this is kept under the topic's name, and outlasts them.
+
+use protocol::level::Feature;
+use protocol::messages::consumers::ConsumerName;
+use protocol::messages::topics::{ForgetGroup, IsNewToGroup};
+use protocol::{Access, FileId, FilePath, Refusal, Rights};
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+use super::evicting_table::{Entry, Evictable, EvictingTable};
+use super::kafka_offsets::Name;
+use super::quotas::Owner;
+use super::snapshot::KAFKA_BEGINNING;
+
+pub(super) type KafkaBeginnings = EvictingTable<Beginning>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Beginning {
+    topic: FilePath,
+    /// Where the group has no offset in one of these, it follows its own `auto.offset.reset`.
+    partitions: Vec<FileId>,
+}
+
+impl Evictable for Beginning {
+    const PART: u8 = KAFKA_BEGINNING;
+    const TABLE_BYTES_MAX: u64 = 64 << 20;
+
+    fn heap_bytes(&self) -> usize {
+        self.topic.as_str().len() + size_of_val(&*self.partitions)
+    }
+}
+
+fn name_of(group: &ConsumerName, topic: &FilePath) -> Name {
+    Name::hashed(group.as_str().as_bytes()).child(topic.as_str().as_bytes())
+}
+
+impl Catalog {
+    pub fn is_new_to_group(&self, IsNewToGroup { group, topic, partition, .. }: &IsNewToGroup) -> bool {
+        let beginning = self.kafka_beginnings.entries().get(&name_of(group, topic));
+        beginning.is_some_and(|it| !it.value.partitions.contains(partition))
+    }
+
+    /// Notes that a group has an offset in a file.
+    pub(super) fn begin_group(&mut self, group: &ConsumerName, file: FileId, owner: Owner) {
+        for (topic, node) in self.possible_topics_of(file) {
+            let name = name_of(group, &topic);
+            let earlier = self.kafka_beginnings.remove(name).map(|it| it.value);
+            let value = earlier.unwrap_or_else(|| Beginning { topic, partitions: self.partitions_of(node) });
+            self.kafka_beginnings.insert(name, Entry { owner, saved: self.uptime(), value });
+        }
+    }
+
+    /// Whoever removes an offset wants the group to be reset there. Without its last one, it has left the topic.
+    pub(super) fn handle_offset_removed(&mut self, group: &ConsumerName, file: FileId) {
+        for (topic, node) in self.possible_topics_of(file) {
+            let name = name_of(group, &topic);
+            let Some(mut entry) = self.kafka_beginnings.remove(name) else { continue };
+            let mut partitions = self.partitions_of(node);
+            if partitions.iter().any(|it| self.consumer(*it, group).is_ok_and(|it| it.is_some())) {
+                partitions.retain(|it| *it == file || entry.value.partitions.contains(it));
+                entry.value.partitions = partitions;
+                self.kafka_beginnings.insert(name, entry);
+            }
+        }
+    }
+
+    pub(super) fn forget_group(&mut self, ForgetGroup { group, root, .. }: &ForgetGroup) -> Result<(), Refusal> {
+        self.require(Feature::KafkaRosters)?;
+        let may_forget = |Entry { owner, value: Beginning { topic, .. }, .. }: &Entry<Beginning>| {
+            let administers = |token| self.authorise_id(token, Access::Path(Rights::ADMIN, topic), self.now()).is_ok();
+            topic.is_within(root) && (*owner == self.caller || self.caller.is_none_or(administers))
+        };
+        let all = self.kafka_beginnings.entries().range(Name::hashed(group.as_str().as_bytes()).children());
+        for name in Vec::from_iter(all.filter(|(_, it)| may_forget(it)).map(|(name, _)| *name)) {
+            self.kafka_beginnings.remove(name);
+        }
+        Ok(())
+    }
+
+    /// A file that is named by a number is a topic or a partition of one, depending on the gateway's root.
+    fn possible_topics_of(&self, file: FileId) -> Vec<(FilePath, FileId)> {
+        let path = self.path_of(file).parse().ok().filter(|path| self.resolve(path) == Ok(file));
+        let numbered = path.as_ref().and_then(FilePath::split_last).filter(|(_, name)| name.parse::<u32>().is_ok());
+        let directory = numbered.map(|(directory, _)| directory);
+        path.into_iter().chain(directory).zip(self.ancestors(file)).collect()
+    }
+}
