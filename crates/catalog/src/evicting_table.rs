@@ -12,7 +12,9 @@ use super::quotas::{Ledger, Owner};
 
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
-pub(super) trait Evictable: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub(super) trait Evictable:
+    Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static
+{
     const PART: u8;
     const TABLE_BYTES_MAX: u64;
 
@@ -57,7 +59,8 @@ impl<T: Evictable> EvictingTable<T> {
         self.by_age.insert((entry.owner, entry.saved, name));
         self.bytes.resize(entry.owner, 0, entry.charge());
         self.by_name.insert(name, entry);
-        while let Some(owner) = self.bytes.largest_owner().filter(|_| self.bytes.total() > T::TABLE_BYTES_MAX) {
+        while let Some(owner) = self.bytes.largest_owner().filter(|_| self.bytes.total() > T::TABLE_BYTES_MAX)
+        {
             let oldest = self.by_age.get_next(&(owner, Uptime::default(), Name::default()));
             self.remove(oldest.expect("an owner with bytes has an entry").2);
         }

@@ -66,10 +66,14 @@ impl Catalog {
         }
     }
 
-    pub(super) fn forget_group(&mut self, ForgetGroup { group, root, .. }: &ForgetGroup) -> Result<(), Refusal> {
+    pub(super) fn forget_group(
+        &mut self,
+        ForgetGroup { group, root, .. }: &ForgetGroup,
+    ) -> Result<(), Refusal> {
         self.require(Feature::KafkaRosters)?;
         let may_forget = |Entry { owner, value: Beginning { topic, .. }, .. }: &Entry<Beginning>| {
-            let administers = |token| self.authorise_id(token, Access::Path(Rights::ADMIN, topic), self.now()).is_ok();
+            let administers =
+                |token| self.authorise_id(token, Access::Path(Rights::ADMIN, topic), self.now()).is_ok();
             topic.is_within(root) && (*owner == self.caller || self.caller.is_none_or(administers))
         };
         let all = self.kafka_beginnings.entries().range(Name::hashed(group.as_str().as_bytes()).children());
@@ -82,7 +86,8 @@ impl Catalog {
     /// A file that is named by a number is a topic or a partition of one, depending on the gateway's root.
     fn possible_topics_of(&self, file: FileId) -> Vec<(FilePath, FileId)> {
         let path = self.path_of(file).parse().ok().filter(|path| self.resolve(path) == Ok(file));
-        let numbered = path.as_ref().and_then(FilePath::split_last).filter(|(_, name)| name.parse::<u32>().is_ok());
+        let numbered =
+            path.as_ref().and_then(FilePath::split_last).filter(|(_, name)| name.parse::<u32>().is_ok());
         let directory = numbered.map(|(directory, _)| directory);
         path.into_iter().chain(directory).zip(self.ancestors(file)).collect()
     }

@@ -185,7 +185,8 @@ impl Catalog {
     fn named_partitions(&self, path: &FilePath, node: FileId) -> Vec<Partition> {
         let partition = |(index, file)| {
             // A lost history may have served an older file from 0, but only under the name that it had then.
-            let has_moved = |id| self.node(id).is_some_and(|it| it.moved > self.head.lost_history.abandoned_through);
+            let has_moved =
+                |id| self.node(id).is_some_and(|it| it.moved > self.head.lost_history.abandoned_through);
             let as_new_as = if self.ancestors(file).any(has_moved) { FileId(u64::MAX) } else { file };
             let skipped =
                 if self.has(Feature::EarlierOffsets) { self.entries_skipped_before(as_new_as) } else { 0 };

@@ -50,7 +50,9 @@ impl Catalog {
             return;
         }
         let consumers = self.consumers.clone();
-        let theirs = consumers.iter_from((*files.start(), ConsumerId(0))).take_while(|(key, _)| files.contains(&key.0));
+        let theirs = consumers
+            .iter_from((*files.start(), ConsumerId(0)))
+            .take_while(|(key, _)| files.contains(&key.0));
         for ((file, _), consumer) in theirs.filter(|(_, it)| it.runners != Runners::Any) {
             self.begin_group(&consumer.name, file, consumer.owner);
         }

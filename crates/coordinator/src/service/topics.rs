@@ -9,7 +9,8 @@ use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
 use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, SaveRoster};
 use protocol::messages::topics::{
-    AddPartitions, CreateTopic, ForgetGroup, IsNewToGroup, GatewayList, OpenTopic, OpenedTopic, RegisterGateway,
+    AddPartitions, CreateTopic, ForgetGroup, GatewayList, IsNewToGroup, OpenTopic, OpenedTopic,
+    RegisterGateway,
 };
 use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Refusal, TokenId};
 use runtime::Instant;
@@ -125,7 +126,11 @@ impl Leader {
         Ok(self.read(|catalog| catalog.is_new_to_group(&request)))
     }
 
-    pub async fn forget_group(self: Arc<Self>, request: ForgetGroup, token: Option<TokenId>) -> Result<(), Refusal> {
+    pub async fn forget_group(
+        self: Arc<Self>,
+        request: ForgetGroup,
+        token: Option<TokenId>,
+    ) -> Result<(), Refusal> {
         self.read(|catalog| catalog.require(Feature::KafkaRosters))?;
         self.propose_once(request.nonce, Command::ForgetGroup(request).by(token)).await.map(drop)
     }

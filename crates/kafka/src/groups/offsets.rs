@@ -86,7 +86,8 @@ impl GroupRef<'_> {
             self.update(0, |group| Ok((group.predates_loss, group.history_mark())))?;
         let was_seen =
             |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
-        let is_owed_all = (predates_loss && is_followed) || mark.is_some_and(was_seen) || self.is_new(topic, file).await?;
+        let is_owed_all =
+            (predates_loss && is_followed) || mark.is_some_and(was_seen) || self.is_new(topic, file).await?;
         if !is_followed && !is_owed_all {
             return Ok(None);
         }
@@ -105,8 +106,7 @@ impl GroupRef<'_> {
         }
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
-        let change =
-            ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: true };
+        let change = ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: true };
         match self.change(file, None, change).await {
             Ok(made) => {
                 *open = made.as_ref().map(OpenConsumer::new);
@@ -122,7 +122,8 @@ impl GroupRef<'_> {
         let session = &self.context.session;
         let topic = session.topics.path_of(topic)?;
         let request = IsNewToGroup { added: Added, group: self.key.name.clone(), topic, partition };
-        Ok(self.has_beginnings().await? && session.client.call(&request).await.map_err(|it| for_group(&it))?)
+        Ok(self.has_beginnings().await?
+            && session.client.call(&request).await.map_err(|it| for_group(&it))?)
     }
 
     /// Removing its offsets takes a group out of the topics that exist, and this out of those that have gone or been replaced.
@@ -131,7 +132,8 @@ impl GroupRef<'_> {
             return Ok(());
         }
         let root = self.context.broker.config.root.clone();
-        let request = ForgetGroup { added: Added, nonce: Nonce(runtime::random()), group: self.key.name.clone(), root };
+        let request =
+            ForgetGroup { added: Added, nonce: Nonce(runtime::random()), group: self.key.name.clone(), root };
         self.context.session.client.change(&request).await.map_err(|it| for_group(&it))
     }
 
@@ -185,11 +187,7 @@ impl GroupRef<'_> {
         self.context.session.client.call(&commit).await.map_err(failed)
     }
 
-    pub async fn delete_offset(
-        &self,
-        topic: &TopicName,
-        file: FileId,
-    ) -> Result<(), ResponseError> {
+    pub async fn delete_offset(&self, topic: &TopicName, file: FileId) -> Result<(), ResponseError> {
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let stored = self.read_unused(topic, file).await?;

@@ -44,7 +44,9 @@ use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
 use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId};
-use protocol::messages::topics::{AddPartitions, CreateTopic, ForgetGroup, IsNewToGroup, OpenTopic, PARTITIONS_MAX};
+use protocol::messages::topics::{
+    AddPartitions, CreateTopic, ForgetGroup, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
+};
 use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};

@@ -11,8 +11,8 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::{
-    GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest,
-    OffsetFetchRequest, SyncGroupRequest, TopicName,
+    GroupId, HeartbeatRequest, JoinGroupRequest, LeaveGroupRequest, OffsetCommitRequest, OffsetFetchRequest,
+    SyncGroupRequest, TopicName,
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use protocol::RecordNumber;
@@ -242,7 +242,9 @@ fn a_groups_place_in_an_empty_partition_outlives_its_gateway() {
 }
 
 /// Tells of a group's only member, on a partition with three records.
-pub fn tell_of_member(story: impl for<'a> AsyncFnOnce(&'a Cluster, client::Client, Member<'a>) + Send + 'static) {
+pub fn tell_of_member(
+    story: impl for<'a> AsyncFnOnce(&'a Cluster, client::Client, Member<'a>) + Send + 'static,
+) {
     tell(async |cluster, client, _| {
         write_each(&client, PATH, "abc").await;
         sleep(5 * SECOND).await;

@@ -3,18 +3,16 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use client::{Client, ReadOptions, Start};
+use client::Client;
 use kafka_protocol::ResponseError::*;
-use kafka_protocol::messages::{InitProducerIdRequest, TransactionalId};
+use protocol::RecordNumber;
 use protocol::frame::crc;
 use protocol::level::Level;
-use protocol::messages::housekeeping::Undelete;
 use protocol::messages::width::WidthLimits;
-use protocol::{FilePath, LogIndex, Nonce, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Node, Produced, Settings, Stop, Story};
 
-use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, forget, read, while_down};
+use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, forget, while_down};
 use crate::numbered_reads::expect_by_number;
 
 pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
@@ -25,13 +23,13 @@ pub fn tell_at(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gate
     tell_as(with_two_clients(level), story);
 }
 
-fn with_two_clients(level: Level) -> Story {
+pub fn with_two_clients(level: Level) -> Story {
     let mut settings = Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) };
     settings.cluster.level = level.into();
     Story::on(settings).damaging_disks()
 }
 
-fn tell_as(start: Story, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+pub fn tell_as(start: Story, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
     start.tell(async |cluster, client| {
         cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
         sleep(2 * SECOND).await;
@@ -46,11 +44,11 @@ impl Gateway {
         Self(KafkaConnection::open(&cluster.clients[nth].machine, &cluster.files()[0]).await.unwrap())
     }
 
-    async fn send(&mut self, batch: Bytes) {
+    pub async fn send(&mut self, batch: Bytes) {
         self.0.send(&self.0.produce_request(batch)).await.unwrap();
     }
 
-    async fn answer(&mut self) -> Produced {
+    pub async fn answer(&mut self) -> Produced {
         self.0.receive_produced().await.unwrap()
     }
 
@@ -60,7 +58,7 @@ impl Gateway {
     }
 }
 
-fn letters(claim: KafkaClaim, letters: &str) -> Bytes {
+pub fn letters(claim: KafkaClaim, letters: &str) -> Bytes {
     claim.batch(letters.bytes().map(|letter| vec![letter; 900].into()))
 }
 
@@ -73,12 +71,12 @@ pub fn at(number: u64) -> Produced {
     Ok(Some(RecordNumber(number)))
 }
 
-fn replicas(cluster: &Cluster) -> [Rc<Node>; 3] {
+pub fn replicas(cluster: &Cluster) -> [Rc<Node>; 3] {
     cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap())
 }
 
 /// The file has each letter once, and no copy that readers have to drop.
-async fn expect_stored(client: &Client, letters: &str) {
+pub async fn expect_stored(client: &Client, letters: &str) {
     expect_by_number(client, letters).await;
     assert_eq!(client.numbers(PATH).await.unwrap().end.0, letters.len() as u64);
 }
@@ -198,214 +196,6 @@ fn a_batch_that_only_the_primary_has_is_not_taken_for_stored() {
     });
 }
 
-/// Has a second seal cut a batch, which is stored again and read once. The story goes on with that retry's offset.
-fn after_a_cut_batch(
-    story: impl AsyncFnOnce(&Rc<Cluster>, Client, Gateway, client::Offset) + Send + 'static,
-) {
-    tell(async move |cluster, client, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("a")).await, at(0));
-        let [primary, near, far] = replicas(cluster);
-        cluster.world.network().cut(&primary.machine, &far.machine);
-        primary.disks[0].1.hang(sim_runtime::Hang::AllCalls);
-        one.send(batch("bc")).await;
-        sleep(SECOND / 20).await;
-
-        // The seal has the batch, from the one disk that took it. Nobody can copy that, so the seal stays provisional.
-        cluster
-            .servers
-            .iter()
-            .for_each(|it| cluster.world.network().raise_firewall(&it.machine, &near.machine));
-        [&cluster.clients[0], &primary, &far].iter().for_each(|it| it.stop(Stop::PowerCut));
-        sleep(5 * SECOND).await;
-        let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
-        let mut last = client::Offset(0);
-        for letter in *b"ab" {
-            let record = early.next().await.unwrap().unwrap();
-            assert_eq!(record.data[0], letter);
-            last = record.offset;
-        }
-        other.send(batch("d")).await;
-        assert_eq!(other.answer().await, Err(RequestTimedOut));
-
-        near.stop(Stop::PowerCut);
-        primary.disks[0].1.end_hang();
-        cluster.world.network().heal();
-        [primary, far].iter().for_each(|it| it.restart());
-        sleep(5 * SECOND).await;
-        forget(&client, &[near]).await;
-        let number = other.produce(batch("bc")).await.unwrap().unwrap();
-        assert_eq!(other.produce(batch("d")).await, at(number.0 + 2));
-        expect_by_number(&client, "abcd").await;
-        let from = Start::Cursor(early.cursor());
-        let mut resumed = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-        for letter in [Some(b'c'), Some(b'd'), None] {
-            assert_eq!(resumed.next().await.unwrap().map(|record| record.data[0]), letter);
-        }
-
-        // Like a cursor that has had too many writers, a bare offset can't say whose records were cut.
-        let from = Start::Offset(last + 1);
-        let mut blind = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-        let next = blind.next().await.map(|record| record.map(|it| char::from(it.data[0])));
-        let Err(client::Error::MayRepeat { offset }) = next else { panic!("it got {next:?}") };
-        story(cluster, client, other, offset).await;
-    });
-}
-
-async fn first_letter(client: &Client, from: client::Offset, resumes: bool) -> Result<char, client::Error> {
-    let options = ReadOptions { from: Start::Offset(from), resumes, ..ReadOptions::default() };
-    Ok(client.reader(PATH, options).await?.next().await?.unwrap().data[0].into())
-}
-
-#[test]
-fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
-    after_a_cut_batch(async |_, client, _, offset| {
-        assert_eq!(first_letter(&client, offset, false).await, Err(client::Error::MayRepeat { offset }));
-    });
-}
-
-#[test]
-fn a_cut_that_a_trim_has_passed_stops_only_a_read_that_resumes() {
-    after_a_cut_batch(async |cluster, client, _, offset| {
-        cluster.release(&cluster.files()[0], offset);
-        let trim = client.prepare_trim(PATH, &client::Stop::Offset(offset)).await.unwrap();
-        client.change(&trim).await.unwrap();
-        assert_eq!(first_letter(&client, offset, false).await, Ok('b'));
-        assert_eq!(first_letter(&client, offset, true).await, Err(client::Error::MayRepeat { offset }));
-    });
-}
-
-#[test]
-#[should_panic(expected = "a new batch is doubted")] // Known bug W545b
-fn a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after() {
-    after_a_cut_batch(async |_, client, mut gateway, _| {
-        for text in ["e", "f", "g", "h", "i", "j"] {
-            gateway.produce(batch(text)).await.unwrap();
-        }
-        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
-        let mut last = client::Offset(0);
-        while let Some(record) = reader.next().await.unwrap() {
-            last = record.offset;
-        }
-        let read = first_letter(&client, last, false).await;
-        assert_ne!(read, Err(client::Error::MayRepeat { offset: last }), "a new batch is doubted");
-        assert_eq!(read, Ok('j'));
-    });
-}
-
-#[test]
-fn a_batch_that_a_late_disk_brings_back_is_read_once() {
-    for twin in with_two_clients(Level::NEWEST).twins() {
-        tell_as(twin, async |cluster, client, [mut gateway, _]| {
-            assert_eq!(gateway.produce(batch("a")).await, at(0));
-            let [primary, secondaries @ ..] = replicas(cluster);
-            secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
-            gateway.send(batch("bc")).await;
-            sleep(SECOND / 20).await;
-            primary.stop(Stop::PowerCut);
-            cluster.take_for_dead(&primary);
-            while_down(&secondaries, || cluster.world.network().heal());
-            _ = gateway.answer().await;
-            let number = gateway.produce(batch("bc")).await.unwrap().unwrap();
-            assert_eq!(gateway.produce(batch("d")).await, at(number.0 + 2));
-
-            primary.restart();
-            sleep(90 * SECOND).await;
-            assert_eq!(client.stat(PATH).await.unwrap().file.unwrap().records, 6);
-            assert_eq!(read(&client).await, ("abcd".to_owned(), None));
-            expect_by_number(&client, "abcd").await;
-            let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
-            for letter in "abcd".bytes().map(Some).chain([None]) {
-                assert_eq!(reader.next().await.unwrap().map(|record| record.data[0]), letter);
-                let from = Start::Cursor(reader.cursor());
-                reader = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-            }
-            assert_eq!(gateway.produce(batch("bc")).await, Ok(Some(number)));
-        });
-    }
-}
-
-#[test]
-fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed() {
-    tell(async |cluster, client, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("abc")).await, at(0));
-        assert_eq!(one.produce(batch("def")).await, at(3));
-        while_down(&cluster.servers, || {});
-        assert_eq!(other.produce(batch("abc")).await, at(0));
-        for text in ["XXX", "YYY"] {
-            other.produce(letters(KafkaClaim::NONE, text)).await.unwrap();
-        }
-        sleep(3 * SECOND).await;
-        let second_lease = cluster.chunk_size().start_of(cluster.lease(cluster.files()[0].id).unwrap().first);
-        client.trim(PATH, &client::Stop::Offset(second_lease)).await.unwrap();
-        sleep(120 * SECOND).await;
-        while_down(&cluster.coordinators, || {});
-        sleep(30 * SECOND).await;
-        assert_eq!(cluster.leaders_catalog().unfolded_rows(cluster.files()[0].id).count(), 0);
-        assert_eq!(one.produce(batch("def")).await, Ok(None));
-        assert_eq!(one.produce(batch("h")).await, Err(OutOfOrderSequenceNumber));
-        assert_eq!(one.produce(batch("g")).await, at(12));
-        assert_eq!(read(&client).await, ("XXXYYYg".to_owned(), None));
-    });
-}
-
-/// Cuts the power of the lease's three servers, appends X, and gives the end of the lease.
-async fn skip_lease(cluster: &Cluster, client: &Client) -> client::Stop {
-    let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
-    replicas(cluster).iter().for_each(|replica| replica.stop(Stop::PowerCut));
-    crate::kafka_topics::write_each(client, PATH, "X").await;
-    client::Stop::Offset(cluster.chunk_size().start_of(limit))
-}
-
-#[test]
-fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
-    tell(async |cluster, client, [mut one, mut other]| {
-        cluster.clients[1].machine.pause();
-        other.send(batch("a")).await;
-        drop(other);
-        assert_eq!(one.produce(batch("a")).await, at(0));
-        let servers = replicas(cluster);
-        let end = skip_lease(cluster, &client).await;
-        forget(&client, &servers).await;
-        client.trim(PATH, &end).await.unwrap();
-        cluster.clients[1].machine.resume();
-        sleep(10 * SECOND).await;
-        assert_eq!(read(&client).await, ("X".to_owned(), None));
-    });
-}
-
-#[test]
-fn a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again() {
-    // At later levels the trim waits for the fold.
-    tell_at(Level(1), async |cluster, client, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("ab")).await, at(0));
-        let options = ReadOptions { follow: true, ..ReadOptions::default() };
-        let mut follower = client.reader(PATH, options.clone()).await.unwrap();
-        for letter in *b"ab" {
-            assert_eq!(follower.next().await.unwrap().unwrap().data[0], letter);
-        }
-        let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
-
-        // Nobody can copy from the last replica, so the seal stays provisional, and its chunk can't be folded.
-        let [primary, near, far] = replicas(cluster);
-        [primary, far].iter().for_each(|it| it.stop(Stop::PowerCut));
-        let network = cluster.world.network();
-        cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &near.machine));
-        crate::kafka_topics::write_each(&client, PATH, "X").await;
-        assert_eq!(follower.next().await.unwrap().unwrap().data[0], b'X');
-        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
-        for text in ["ab", "c"] {
-            other.produce(batch(text)).await.unwrap();
-        }
-        assert_eq!(read(&client).await, ("Xabc".to_owned(), None));
-
-        let from = Start::Cursor(follower.cursor());
-        let resumed = client.reader(PATH, ReadOptions { from, ..options }).await.unwrap();
-        for (which, mut reader) in [("first", follower), ("resumed", resumed)] {
-            assert_eq!(reader.next().await.unwrap().unwrap().data[0], b'c', "the {which} reader");
-        }
-    });
-}
-
 #[test]
 fn producers_share_a_wide_file_and_each_is_told_its_numbers() {
     tell(async |cluster, client, [mut gateway, mut consumer]| {
@@ -423,133 +213,6 @@ fn producers_share_a_wide_file_and_each_is_told_its_numbers() {
         assert!(cluster.leaders_catalog().leases().filter(|it| it.open_chunk.records > 0).count() > 1);
         told.sort();
         assert_eq!(consumer.0.fetch(RecordNumber(0), RecordNumber(24)).await.unwrap(), told);
-    });
-}
-
-#[test]
-fn what_we_cannot_store_is_refused_with_kafkas_own_error_and_uses_no_sequence_number() {
-    tell(async |_, client, [mut gateway, _]| {
-        let edited = |position: usize, byte: u8| {
-            let mut bytes = batch("ab").to_vec();
-            bytes[position] = byte;
-            let checksum = crc(&bytes[21..]);
-            bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
-            Bytes::from(bytes)
-        };
-        let good = batch("ab");
-        for (what, bytes, error) in [
-            ("a bad checksum", [&good[..99], b"!", &good[100..]].concat().into(), CorruptMessage),
-            ("a short header", good.slice(..30), CorruptMessage),
-            ("a short batch", good.slice(..100), CorruptMessage),
-            ("no batch", Bytes::new(), InvalidRecord),
-            ("two batches", good.repeat(2).into(), InvalidRecord),
-            ("an old format", edited(16, 1), InvalidRecord),
-            ("a transaction", edited(22, 0x10), TransactionalIdAuthorizationFailed),
-            ("a control batch", edited(22, 0x30), InvalidRecord),
-            ("an unknown codec", edited(22, 5), UnsupportedCompressionType),
-            ("the wrong codec", edited(22, 4), InvalidRecord),
-            ("a wrong last offset", edited(26, 2), InvalidRecord),
-            ("a negative sequence", edited(53, 0xff), InvalidRecord),
-            ("a wrong count", edited(60, 3), InvalidRecord),
-            ("a record's wrong offset", edited(65, 2), InvalidRecord),
-            ("too many bytes", batch("abcde"), MessageTooLarge),
-        ] {
-            assert_eq!(gateway.produce(bytes).await, Err(error), "{what}");
-        }
-        let (request, id) = (gateway.0.produce_request(good), Some(TransactionalId("mine".into())));
-        gateway.0.send(&request.clone().with_acks(2)).await.unwrap();
-        assert_eq!(gateway.answer().await, Err(InvalidRequiredAcks));
-        gateway.0.send(&request.clone().with_transactional_id(id.clone())).await.unwrap();
-        assert_eq!(gateway.answer().await, Err(TransactionalIdAuthorizationFailed));
-        gateway.0.send(&InitProducerIdRequest::default().with_transactional_id(id)).await.unwrap();
-        let response = gateway.0.receive::<InitProducerIdRequest>().await.unwrap();
-        assert_eq!(response.error_code, TransactionalIdAuthorizationFailed.code());
-
-        // With acks=0, success gets no response, and a failure closes the connection.
-        gateway.0.send(&request.with_acks(0)).await.unwrap();
-        assert_eq!(gateway.produce(batch("c")).await, at(2));
-        gateway.0.send(&gateway.0.produce_request(batch("z")).with_acks(0)).await.unwrap();
-        assert!(gateway.0.receive_produced().await.is_err());
-        expect_stored(&client, "abc").await;
-    });
-}
-
-#[test]
-fn a_batch_for_a_removed_file_is_refused() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        client.remove(PATH, false).await.unwrap();
-        // The first try goes to the primary, and so is in doubt.
-        assert_eq!(gateway.produce(batch("b")).await, Err(RequestTimedOut));
-        assert_eq!(gateway.produce(batch("b")).await, Err(UnknownTopicOrPartition));
-        let path: FilePath = PATH.parse().unwrap();
-        let node = cluster.files()[0].id;
-        client
-            .change(&Undelete {
-                nonce: Nonce(1),
-                seen: LogIndex(u64::MAX),
-                path: path.clone(),
-                node,
-                to: path,
-            })
-            .await
-            .unwrap();
-        expect_stored(&client, "a").await;
-    });
-}
-
-#[test]
-fn a_batch_behind_one_in_doubt_gets_an_error_that_keeps_the_epoch() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        cluster.servers.iter().for_each(|it| it.machine.pause());
-        for text in ["b", "c"] {
-            assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
-        }
-        cluster.servers.iter().for_each(|it| it.machine.resume());
-        sleep(20 * SECOND).await;
-        assert_eq!(gateway.produce(batch("d")).await, Err(RequestTimedOut));
-        for text in ["b", "c", "d"] {
-            gateway.produce(batch(text)).await.unwrap();
-        }
-        expect_by_number(&client, "abcd").await;
-    });
-}
-
-#[test]
-fn a_stored_batch_whose_topic_is_deleted_before_its_answer_stays_in_doubt() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        let [primary, ..] = replicas(cluster);
-        cluster.world.network().cut(&primary.machine, &cluster.clients[0].machine);
-        gateway.send(batch("b")).await;
-        sleep(SECOND / 20).await;
-        client.remove(PATH, false).await.unwrap();
-        assert_eq!(gateway.answer().await, Err(RequestTimedOut));
-    });
-}
-
-#[test]
-fn a_committed_batch_whose_wide_topic_is_deleted_before_it_is_numbered_is_acknowledged() {
-    tell(async |_, client, [mut gateway, _]| {
-        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        gateway.send(batch("b")).await;
-        sleep(SECOND / 50).await;
-        client.remove(PATH, false).await.unwrap();
-        assert_eq!(gateway.answer().await, Ok(None));
-        assert_eq!(gateway.produce(batch("c")).await, Err(UnknownTopicOrPartition));
-    });
-}
-
-#[test]
-fn other_records_under_a_stored_batchs_sequence_number_are_refused() {
-    tell(async |_, _, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("a")).await, at(0));
-        let rival = letters(KafkaClaim { id: 7, epoch: 0, sequence: 0 }, "X");
-        for gateway in [&mut one, &mut other] {
-            assert_eq!(gateway.produce(rival.clone()).await, Err(OutOfOrderSequenceNumber));
-        }
     });
 }
 
@@ -598,64 +261,5 @@ fn a_producer_goes_on_in_a_topic_that_is_made_again_from_its_oldest_batch() {
         }
         assert_eq!(gateway.produce(batch("a")).await, Err(OutOfOrderSequenceNumber));
         expect_stored(&client, "bc").await;
-    });
-}
-
-#[test]
-fn a_gap_behind_a_batch_that_failed_at_the_look_up_is_refused_only_if_its_client_insists() {
-    tell(async |_, client, [mut gateway, _]| {
-        let mut send = async |text| {
-            let mut request = gateway.0.produce_request(batch(text));
-            request.topic_data[0].name.0 = "late".into();
-            gateway.0.send(&request).await.unwrap();
-            gateway.answer().await
-        };
-        assert_eq!(send("a").await, Err(UnknownTopicOrPartition));
-        client.appender("/queues/late").await.unwrap();
-        assert_eq!(send("b").await, Err(RequestTimedOut));
-        assert_eq!(send("b").await, Err(OutOfOrderSequenceNumber));
-    });
-}
-
-#[test]
-fn a_client_that_has_dropped_a_batch_in_doubt_is_told_of_the_gap() {
-    tell(async |cluster, _, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        cluster.servers.iter().for_each(|it| it.machine.pause());
-        for text in ["b", "c"] {
-            assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
-        }
-        cluster.servers.iter().for_each(|it| it.machine.resume());
-        sleep(20 * SECOND).await;
-        for error in [RequestTimedOut, OutOfOrderSequenceNumber] {
-            assert_eq!(gateway.produce(batch("d")).await, Err(error));
-        }
-    });
-}
-
-#[test]
-fn a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
-    tell(async |cluster, client, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("a")).await, at(0));
-        let servers = replicas(cluster);
-        let end = skip_lease(cluster, &client).await;
-        let early = client.trim(PATH, &end).await;
-        servers.iter().for_each(|it| it.restart());
-        sleep(30 * SECOND).await;
-        client.trim(PATH, &end).await.unwrap();
-        assert_eq!(other.produce(batch("a")).await, Ok(None), "the retry was stored again");
-        assert!(early.is_err_and(|it| it.to_string().contains("start or forget")));
-        assert_eq!(read(&client).await, ("X".to_owned(), None), "the retry was stored again");
-    });
-}
-
-#[test]
-fn a_request_may_name_a_partition_only_once() {
-    tell(async |_, client, [mut gateway, _]| {
-        let mut request = gateway.0.produce_request(letters(KafkaClaim::NONE, "a"));
-        request.topic_data[0].partition_data.extend_from_within(..);
-        let answers = gateway.0.call(&request).await.unwrap().responses.remove(0).partition_responses;
-        assert_eq!(Vec::from_iter(answers.iter().map(|it| it.error_code)), [0, InvalidRequest.code()]);
-        expect_stored(&client, "a").await;
     });
 }

@@ -1,0 +1,139 @@
+//! Kafka's batches that a second seal cuts, or that a late disk brings back (K2, K3). Each letter is a record.
+
+use std::rc::Rc;
+
+use client::{Client, ReadOptions, Start};
+use kafka_protocol::ResponseError::*;
+use protocol::level::Level;
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Stop};
+
+use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
+use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, with_two_clients};
+use crate::numbered_reads::expect_by_number;
+
+/// Has a second seal cut a batch, which is stored again and read once. The story goes on with that retry's offset.
+fn after_a_cut_batch(
+    story: impl AsyncFnOnce(&Rc<Cluster>, Client, Gateway, client::Offset) + Send + 'static,
+) {
+    tell(async move |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let [primary, near, far] = replicas(cluster);
+        cluster.world.network().cut(&primary.machine, &far.machine);
+        primary.disks[0].1.hang(sim_runtime::Hang::AllCalls);
+        one.send(batch("bc")).await;
+        sleep(SECOND / 20).await;
+
+        // The seal has the batch, from the one disk that took it. Nobody can copy that, so the seal stays provisional.
+        cluster
+            .servers
+            .iter()
+            .for_each(|it| cluster.world.network().raise_firewall(&it.machine, &near.machine));
+        [&cluster.clients[0], &primary, &far].iter().for_each(|it| it.stop(Stop::PowerCut));
+        sleep(5 * SECOND).await;
+        let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        let mut last = client::Offset(0);
+        for letter in *b"ab" {
+            let record = early.next().await.unwrap().unwrap();
+            assert_eq!(record.data[0], letter);
+            last = record.offset;
+        }
+        other.send(batch("d")).await;
+        assert_eq!(other.answer().await, Err(RequestTimedOut));
+
+        near.stop(Stop::PowerCut);
+        primary.disks[0].1.end_hang();
+        cluster.world.network().heal();
+        [primary, far].iter().for_each(|it| it.restart());
+        sleep(5 * SECOND).await;
+        forget(&client, &[near]).await;
+        let number = other.produce(batch("bc")).await.unwrap().unwrap();
+        assert_eq!(other.produce(batch("d")).await, at(number.0 + 2));
+        expect_by_number(&client, "abcd").await;
+        let from = Start::Cursor(early.cursor());
+        let mut resumed = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+        for letter in [Some(b'c'), Some(b'd'), None] {
+            assert_eq!(resumed.next().await.unwrap().map(|record| record.data[0]), letter);
+        }
+
+        // Like a cursor that has had too many writers, a bare offset can't say whose records were cut.
+        let from = Start::Offset(last + 1);
+        let mut blind = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+        let next = blind.next().await.map(|record| record.map(|it| char::from(it.data[0])));
+        let Err(client::Error::MayRepeat { offset }) = next else { panic!("it got {next:?}") };
+        story(cluster, client, other, offset).await;
+    });
+}
+
+async fn first_letter(client: &Client, from: client::Offset, resumes: bool) -> Result<char, client::Error> {
+    let options = ReadOptions { from: Start::Offset(from), resumes, ..ReadOptions::default() };
+    Ok(client.reader(PATH, options).await?.next().await?.unwrap().data[0].into())
+}
+
+#[test]
+fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
+    after_a_cut_batch(async |_, client, _, offset| {
+        assert_eq!(first_letter(&client, offset, false).await, Err(client::Error::MayRepeat { offset }));
+    });
+}
+
+#[test]
+fn a_cut_that_a_trim_has_passed_stops_only_a_read_that_resumes() {
+    after_a_cut_batch(async |cluster, client, _, offset| {
+        cluster.release(&cluster.files()[0], offset);
+        let trim = client.prepare_trim(PATH, &client::Stop::Offset(offset)).await.unwrap();
+        client.change(&trim).await.unwrap();
+        assert_eq!(first_letter(&client, offset, false).await, Ok('b'));
+        assert_eq!(first_letter(&client, offset, true).await, Err(client::Error::MayRepeat { offset }));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a new batch is doubted")] // Known bug W545b
+fn a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after() {
+    after_a_cut_batch(async |_, client, mut gateway, _| {
+        for text in ["e", "f", "g", "h", "i", "j"] {
+            gateway.produce(batch(text)).await.unwrap();
+        }
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        let mut last = client::Offset(0);
+        while let Some(record) = reader.next().await.unwrap() {
+            last = record.offset;
+        }
+        let read = first_letter(&client, last, false).await;
+        assert_ne!(read, Err(client::Error::MayRepeat { offset: last }), "a new batch is doubted");
+        assert_eq!(read, Ok('j'));
+    });
+}
+
+#[test]
+fn a_batch_that_a_late_disk_brings_back_is_read_once() {
+    for twin in with_two_clients(Level::NEWEST).twins() {
+        tell_as(twin, async |cluster, client, [mut gateway, _]| {
+            assert_eq!(gateway.produce(batch("a")).await, at(0));
+            let [primary, secondaries @ ..] = replicas(cluster);
+            secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
+            gateway.send(batch("bc")).await;
+            sleep(SECOND / 20).await;
+            primary.stop(Stop::PowerCut);
+            cluster.take_for_dead(&primary);
+            while_down(&secondaries, || cluster.world.network().heal());
+            _ = gateway.answer().await;
+            let number = gateway.produce(batch("bc")).await.unwrap().unwrap();
+            assert_eq!(gateway.produce(batch("d")).await, at(number.0 + 2));
+
+            primary.restart();
+            sleep(90 * SECOND).await;
+            assert_eq!(client.stat(PATH).await.unwrap().file.unwrap().records, 6);
+            assert_eq!(read(&client).await, ("abcd".to_owned(), None));
+            expect_by_number(&client, "abcd").await;
+            let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+            for letter in "abcd".bytes().map(Some).chain([None]) {
+                assert_eq!(reader.next().await.unwrap().map(|record| record.data[0]), letter);
+                let from = Start::Cursor(reader.cursor());
+                reader = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+            }
+            assert_eq!(gateway.produce(batch("bc")).await, Ok(Some(number)));
+        });
+    }
+}

@@ -1,0 +1,108 @@
+//! Kafka's producers whose batches have been trimmed (K4). Each letter is a record.
+
+use client::{Client, ReadOptions, Start};
+use kafka_protocol::ResponseError::*;
+use protocol::level::Level;
+use runtime::sleep;
+use tallyfs_sim::{Cluster, KafkaClaim, Stop};
+
+use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
+use crate::kafka_produce::{at, batch, letters, replicas, tell, tell_at};
+
+#[test]
+fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("abc")).await, at(0));
+        assert_eq!(one.produce(batch("def")).await, at(3));
+        while_down(&cluster.servers, || {});
+        assert_eq!(other.produce(batch("abc")).await, at(0));
+        for text in ["XXX", "YYY"] {
+            other.produce(letters(KafkaClaim::NONE, text)).await.unwrap();
+        }
+        sleep(3 * SECOND).await;
+        let second_lease = cluster.chunk_size().start_of(cluster.lease(cluster.files()[0].id).unwrap().first);
+        client.trim(PATH, &client::Stop::Offset(second_lease)).await.unwrap();
+        sleep(120 * SECOND).await;
+        while_down(&cluster.coordinators, || {});
+        sleep(30 * SECOND).await;
+        assert_eq!(cluster.leaders_catalog().unfolded_rows(cluster.files()[0].id).count(), 0);
+        assert_eq!(one.produce(batch("def")).await, Ok(None));
+        assert_eq!(one.produce(batch("h")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(one.produce(batch("g")).await, at(12));
+        assert_eq!(read(&client).await, ("XXXYYYg".to_owned(), None));
+    });
+}
+
+/// Cuts the power of the lease's three servers, appends X, and gives the end of the lease.
+async fn skip_lease(cluster: &Cluster, client: &Client) -> client::Stop {
+    let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
+    replicas(cluster).iter().for_each(|replica| replica.stop(Stop::PowerCut));
+    crate::kafka_topics::write_each(client, PATH, "X").await;
+    client::Stop::Offset(cluster.chunk_size().start_of(limit))
+}
+
+#[test]
+fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        cluster.clients[1].machine.pause();
+        other.send(batch("a")).await;
+        drop(other);
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let servers = replicas(cluster);
+        let end = skip_lease(cluster, &client).await;
+        forget(&client, &servers).await;
+        client.trim(PATH, &end).await.unwrap();
+        cluster.clients[1].machine.resume();
+        sleep(10 * SECOND).await;
+        assert_eq!(read(&client).await, ("X".to_owned(), None));
+    });
+}
+
+#[test]
+fn a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again() {
+    // At later levels the trim waits for the fold.
+    tell_at(Level(1), async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("ab")).await, at(0));
+        let options = ReadOptions { follow: true, ..ReadOptions::default() };
+        let mut follower = client.reader(PATH, options.clone()).await.unwrap();
+        for letter in *b"ab" {
+            assert_eq!(follower.next().await.unwrap().unwrap().data[0], letter);
+        }
+        let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
+
+        // Nobody can copy from the last replica, so the seal stays provisional, and its chunk can't be folded.
+        let [primary, near, far] = replicas(cluster);
+        [primary, far].iter().for_each(|it| it.stop(Stop::PowerCut));
+        let network = cluster.world.network();
+        cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &near.machine));
+        crate::kafka_topics::write_each(&client, PATH, "X").await;
+        assert_eq!(follower.next().await.unwrap().unwrap().data[0], b'X');
+        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
+        for text in ["ab", "c"] {
+            other.produce(batch(text)).await.unwrap();
+        }
+        assert_eq!(read(&client).await, ("Xabc".to_owned(), None));
+
+        let from = Start::Cursor(follower.cursor());
+        let resumed = client.reader(PATH, ReadOptions { from, ..options }).await.unwrap();
+        for (which, mut reader) in [("first", follower), ("resumed", resumed)] {
+            assert_eq!(reader.next().await.unwrap().unwrap().data[0], b'c', "the {which} reader");
+        }
+    });
+}
+
+#[test]
+fn a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let servers = replicas(cluster);
+        let end = skip_lease(cluster, &client).await;
+        let early = client.trim(PATH, &end).await;
+        servers.iter().for_each(|it| it.restart());
+        sleep(30 * SECOND).await;
+        client.trim(PATH, &end).await.unwrap();
+        assert_eq!(other.produce(batch("a")).await, Ok(None), "the retry was stored again");
+        assert!(early.is_err_and(|it| it.to_string().contains("start or forget")));
+        assert_eq!(read(&client).await, ("X".to_owned(), None), "the retry was stored again");
+    });
+}
