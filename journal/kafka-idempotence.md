@@ -73,7 +73,7 @@ A seal's finalizing usually waits 100 ms, to leave the disks to the next lease's
 
 ## Repeating it
 
-    cargo test --workspace --test stories kafka_produce
+    cargo test --workspace --test stories kafka_
     cargo xtask sim replay 3    # seeds that leave 3 when divided by 5 have Kafka producers
 
 ## What 640 seeds with Kafka's producers found

@@ -2439,3 +2439,7 @@ It now decodes such a batch with the `kafka-protocol` library, which checks its 
 - `run_without_some_coordinators` heals rot only if the dead and the rotten together would be a majority. So five members again meet a death beside rot.
 - `a_paused_primary_costs…` allowed 1 s if the primary held a piece. On twelve seeds the failover took 480 to 496 ms, and a piece on the primary added up to two hedges of 50 ms: the reader's, and that of the holder that decodes.
   Having the reader remember the silent primary saved only the first (542 ms), and wasn't kept. The limit is now 500 ms and those two hedges.
+## A consumer in a replaced topic
+
+Four stories in `kafka_topics.rs` demanded `OFFSET_OUT_OF_RANGE` for an offset of a replaced topic, which is what made clients skip in [W422](bugs/W422-a-group-skipped-a-new-partitions-start.md). Each now demands every record of the new topic from that offset.
+`a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one` also checks the watermarks after that fetch, and so replaces W640's story and W422's marked one.

@@ -7,9 +7,10 @@
 **Cause.** The record of the name's used offsets was lost too.
 
 **Fix.** From level 2, a file that is made after a loss begins at no less than 10¹² for each 1,000 skipped log entries, of which there are over a million. That follows from the file's id, so a second restore gives it the same offsets.
-Older files are left alone, since the lost history may have served them from 0.
+So does a file that is moved to a name after a loss, alone or with its directory. Other files are left alone, since the lost history may have served them from 0.
 
-**What is left.** A name that had had over 1,000 files, or an older file that is moved to a name which the lost history used.
+**What is left.** A name that had had over 1,000 files. Also a file that no Kafka client had looked up by the time of the backup, and that the lost history replaced before one did: the restore puts it back at its successor's offsets.
+Moving every such file up would instead make the consumers of those that weren't replaced read them again.
 
 **Cost.** After a restore, new topics begin at offsets of about 10¹⁵. A fetch from 0 still gives the first record.
 

@@ -12,6 +12,7 @@ A client that was restarted, or whose session expired, has dropped its id. So a 
 
 **What is left.** If the group's gateway is restarted as well as its members, nothing anywhere tells it from a new group. `a_young_group_that_loses_its_members_and_its_gateway_during_a_restore_skips_nothing` is marked.
 Giving every group the start would give each truly new `latest` group old records, and then stop it at the loss.
+[A run on Kafka](W423-a-quiet-member-that-joins-again.md#kafka-does-the-same) shows the same with all six clients that default to `latest`.
 
 **Cost.** After a restore, such a group reads its partitions again from their start, and then stops at the loss.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That part of W422's fix is undone. ListOffsets always gives the true end.
 
-**Cost.** A running member on `latest` skips the start of a replaced topic, as it did in 0.2.0. W422 lists that as open.
+**Cost.** None, since such a fetch is now served from the new topic's start.
 
-**Test.** `a_consumer_that_is_out_of_range_in_a_replaced_topic_is_told_the_true_end`.
+**Test.** `a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one`.

@@ -11,3 +11,5 @@
 **Cost.** One more entry for each group and topic, in a table whose bound is unchanged. W422's open cases apply here too.
 
 **Test.** `a_group_begins_at_the_start_of_every_partition_of_a_wider_topic_that_has_replaced_its_own`.
+
+A note in the catalog has since replaced the gateway's memory. W422 describes it.

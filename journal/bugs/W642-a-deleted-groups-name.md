@@ -6,12 +6,9 @@
 
 **Cause.** The gateway still remembered the deleted group's files, so it took the topic for replaced under the new group.
 
-**Fix.** OffsetDelete, DeleteGroups and a negative commit make it forget the partitions whose offsets they remove. If the caller of DeleteGroups may read every topic, it also forgets topics that have gone.
+**Fix.** That memory is now a note in the catalog (K7), which ends when any client removes the group's last offset in the topic. DeleteGroups also ends the notes of topics that have gone, where its token ran the group or has `admin`.
+The first fix cleared the gateway's memory, which missed a removal by a native client or at another gateway.
 
-**Cost.** One entry for each deleted group, in a table whose bound is unchanged.
+**Cost.** A log entry for each DeleteGroups.
 
-**Test.** `a_group_with_a_deleted_ones_name_is_new_to_a_replaced_topic`.
-
-## What is left
-
-A gateway doesn't hear of a removal by a native client or at another gateway. It also keeps a topic that was deleted before its group, if the caller may read only some topics. The new group then gets records that it didn't ask for, and misses none. These cases were found by reading, and have no test.
+**Test.** `a_group_with_a_deleted_ones_name_is_new_to_a_replaced_topic` and `a_group_that_a_native_client_or_another_gateway_has_removed_is_new_to_a_replaced_topic`.
