@@ -36,7 +36,12 @@ A read between two times is a job's share of the file, and a part of it is a wro
 
 `a_window_is_told_of_its_trimmed_records` was marked as failing, and the test above failed for splits. The cost is one more request for each window, three after a recent trim, and a few bytes for each file.
 
+## Trims from before the upgrade was finalized
+
+Those have no time, and at first no window heard of them. Below level 2 a window now takes any trim for a later one, and at level 2 such a trim counts as made at the finalizing.
+The window is then whole only if an earlier frame is left, in a lease that no trimmed lease overlaps. A trim to such a time keeps the chunk with that frame, so that a narrow file's job can still trim what it has read.
+`a_window_is_told_of_records_that_were_trimmed_before_the_upgrade_was_finalized` got an empty window without the fix.
+
 ## What is left
 
-Trims from before the upgrade was finalized have no time, and no window hears of them.
 A window can fail though it lost nothing, if a trimmed chunk was still open at its start and no earlier record is left, or the file was wide.

@@ -24,8 +24,18 @@ In `testing/sim/tests/stories/leaps.rs`, the two named `new_readers_stop_at_…`
 
 `first_number` can name no record. A Kafka consumer that starts at the earliest offset stops there, as it does at any other loss.
 
+## Trims, lost history and directories
+
+The first fix admitted three more cases, and stories then showed each.
+
+- **A trim took the leap and left the loss.** A leap is made where the numbering has got to. That can be far before the lost record, in a wide file and also in a lease whose last chunks were never reported.
+  From level 2 a trim keeps one of the newest leaps for each lease that still has a loss, and the file's first number is no later than those. Nothing new is stored. The test is `a_trim_that_passes_a_leap_but_not_its_loss_leaves_new_readers_stopped`.
+- **A read from a time within a lost history began beyond its leap.** [W600](W600-a-window-passed-a-given-up-record.md) has the fix.
+- **A directory's totals didn't say that a seal was awaited.** They do now. That costs each `stat` or listing of a directory a walk up from every lease that awaits a seal.
+
 ## What is left
 
-Below level 2 only readers from the beginning are mended, since a consumer's first place and a leap are results of log entries.
-A directory's totals don't say that a file beneath it awaits a seal. A trim of one lease of a wide file can take the leap of another lease's loss with it.
-A read by number that starts at a time begins at a stored record, and so passes a leap just before that. [W600](W600-a-window-passed-a-given-up-record.md) mends this for give-ups.
+Below level 2 only readers from the beginning of an untrimmed file, or from a time, are mended, since a consumer's first place and a leap are results of log entries.
+
+A read that starts at a bare number between a leap and its loss isn't told. It can't be told apart from a reader that was stopped at the leap, and goes on as the error says.
+Nor is a read of the last records, or a Kafka consumer that starts at a time. Kafka's earliest offset is never below a trimmed number, so it too can be beyond the leap.

@@ -21,6 +21,11 @@ Once those leases have ended, the leader asks for witnesses by itself, and no re
 
 A wide file that is read by number while it is written takes a round of witnesses for each report of its leases. Files share rounds, and each round is a sync on the panel's disks. Such a reader waits while the panel is short. This wasn't benchmarked.
 
-## What is left
+## After the leases have ended
 
-A reader can get the numbers that a file's last concurrent seal gave in the moment before their round ends.
+The first fix let a reader have the last numbers in the moment before their round ended. A story showed that it was no moment if the leases ran out with their servers down: nothing asked for a round at all.
+
+The leader now notes, for each wide file, the log entry by which its order was last changed. Every answer about its numbers waits until that entry has been witnessed, which for a file at rest it long has been.
+A new leader doesn't know that, so it needs one round before it answers about a file that has concurrent leases' chunks. While the panel is short, such a file can then be read only by offset.
+
+`the_numbers_of_concurrent_leases_that_have_ended_wait_for_witnesses_once` got the numbers without the fix.

@@ -25,7 +25,15 @@ Both stories in `testing/sim/tests/stories/hidden_losses/windows.rs` failed with
 Every window that touches the time between the lost record's neighbours fails, and before it gives any record. For a lease's last record, that time lasts until the seal.
 A read by time lists the amendments once more if the file has any, and reads one frame for each loss at its edge.
 
-## What is left
+## Leaps that lie further back, and losses that begin a chunk
 
-These were found by reading, and have no test. A read by number that has only a start time, or a consumer that is moved to a time, can still pass a loss whose leap lies further back. That takes a wide file, or two give-ups in one lease.
-A read that starts at a time may also pass a loss with no void at the very start of a chunk, since no chunk's end marks it.
+The first fix admitted these two, which were found by reading. The first needs no wide file: a lease whose last chunks were never reported leaps before all of them.
+
+A read by number from a time now looks for a loss at any later offset, and for a lost history that may have gone on past the time. If no leap from its first number on would stop it, it fails with `Lost` as it opens.
+`number_at_time` goes back to the leap instead, so a consumer that allows gaps gets some records from before its time.
+A missing chunk at which the search leaves a lease now counts as undated too.
+
+From level 2 a file records when each loss was accepted, so that no read from a later time fails. For a loss from before then, such reads can fail until the file has a record, or for a give-up a chunk, from between the loss and their time.
+A read by number from before an untrimmed loss lists all the file's runs, which takes a request for each 4,096.
+
+The tests are `a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it`, `a_read_by_number_from_a_time_in_a_lost_history_is_told` and `a_window_fails_for_a_loss_that_began_a_chunk_and_left_no_void`.

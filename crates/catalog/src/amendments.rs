@@ -33,7 +33,10 @@ impl Catalog {
             return;
         }
         let keeps_all = self.has(Feature::ShortSeals);
+        let is_loss = matches!(kind, AmendmentKind::GivenUp | AmendmentKind::LostHistory);
+        let lost_at = (is_loss && self.has(Feature::TimesOfTrims)).then(|| self.uptime());
         let file = self.file_mut(id);
+        file.loss_times.extend(lost_at.map(|time| (file.version, time)));
         let is_routine = |kind| matches!(kind, AmendmentKind::Reopened { was_committed: false, .. });
         file.amendments.retain(|it| keeps_all || !is_routine(it.kind) || file.start < it.offsets.end);
         let retried = if matches!(kind, AmendmentKind::Reopened { .. }) {

@@ -91,7 +91,7 @@ impl Catalog {
             return Ok(());
         }
         let limited = self.ancestors(file).filter(|node| self.byte_rules.on(*node).is_some());
-        limited.filter_map(|node| self.path_and_usage(node)).try_for_each(|(path, usage)| {
+        limited.filter_map(|node| self.path_and_usage(node, false)).try_for_each(|(path, usage)| {
             check(usage.charged_bytes(), usage.quota_bytes, || (path.to_string(), format!("{path} --bytes")))
         })
     }
@@ -122,7 +122,9 @@ impl Catalog {
         let limited =
             self.byte_rules.iter().map(|(node, _)| *node).filter(|node| self.is_within(*node, ROOT));
         let nodes = BTreeSet::from_iter(top.chain(limited));
-        let mut paths = Vec::from_iter(nodes.into_iter().filter_map(|node| self.path_and_usage(node)));
+        let awaiting = self.nodes_awaiting_seals();
+        let usage = |node| self.path_and_usage(node, awaiting.contains(&node));
+        let mut paths = Vec::from_iter(nodes.into_iter().filter_map(usage));
         paths.sort_by_key(|(_, usage)| Reverse((usage.quota_percent(), usage.charged_bytes())));
         paths.truncate(PATHS_REPORTED_MAX);
         ByteReport {
@@ -133,9 +135,9 @@ impl Catalog {
         }
     }
 
-    fn path_and_usage(&self, node: FileId) -> Option<(FilePath, Usage)> {
+    fn path_and_usage(&self, node: FileId, awaits_seal: bool) -> Option<(FilePath, Usage)> {
         let path = self.path_of(node).parse().ok()?;
-        let usage = self.usage(node, PathHash::of(&path));
+        let usage = self.usage(node, PathHash::of(&path), awaits_seal);
         Some((path, usage))
     }
 }

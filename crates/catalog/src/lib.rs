@@ -96,7 +96,7 @@ pub use pins::AwaitedFiles;
 pub use protocol::messages::housekeeping::Mode;
 pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
-pub use tallies::Numbering;
+pub use tallies::{DecidedOrder, Numbering};
 pub use uptime::Uptime;
 pub use width::Succession;
 pub use witness_panel::{PanelMember, WitnessPanel, WitnessPanels, WitnessState};

@@ -2,6 +2,8 @@
 //!
 //! A change in a file's size costs one step for each directory above it. Nothing here is in a snapshot.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdMap;
 use protocol::messages::quotas::{Size, Usage};
 use protocol::{FileId, FilePath};
@@ -73,14 +75,24 @@ impl Sizes {
 }
 
 impl Catalog {
+    /// The files that have an ended lease with no seal, and the directories above them.
+    pub(super) fn nodes_awaiting_seals(&self) -> BTreeSet<FileId> {
+        let mut nodes = BTreeSet::new();
+        for grant in self.unsealed_leases() {
+            self.ancestors(grant.lease.id.file).take_while(|node| nodes.insert(*node)).for_each(drop);
+        }
+        nodes
+    }
+
     /// What the node at this path takes, and may take.
-    pub(super) fn usage(&self, node: FileId, path: PathHash) -> Usage {
+    pub(super) fn usage(&self, node: FileId, path: PathHash, awaits_seal: bool) -> Usage {
         let (size, removed) = (self.sizes.of(node), self.sizes.trash.get(&path).copied().unwrap_or_default());
         Usage {
             // A purged file stays in the trash for as long as a snapshot holds any of it.
             size: Size { held_bytes: size.held_bytes.saturating_add(removed.held_bytes), ..size },
             trash_bytes: removed.stored_bytes,
             quota_bytes: self.byte_quota_on(node),
+            awaits_seal: awaits_seal.into(),
         }
     }
 

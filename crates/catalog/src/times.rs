@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::level::Feature;
-use protocol::messages::places::{FindTime, LaterTrim, TimeCandidates};
-use protocol::{ChunkIndex, FileId, Refusal, TimeOfDay};
+use protocol::messages::places::{FindTime, GoneRecords, LaterTrim, TimeCandidates};
+use protocol::{ChunkIndex, FileId, Offset, Refusal, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Row, Uptime};
+use super::{Catalog, File, Row, Uptime};
 
 /// A smaller change in the difference isn't listed.
 const TOLERANCE_MS: u64 = 1000;
@@ -104,6 +104,10 @@ fn time_at(second: u64, difference_ms: i64) -> TimeOfDay {
     TimeOfDay(0) + Duration::from_millis((second * 1000).saturating_add_signed(difference_ms))
 }
 
+fn may_have_undated_trims(file: &File) -> bool {
+    *file.has_undated_trims || (file.newest_trimmed.is_none() && file.trimmed_to > Offset(0))
+}
+
 impl Catalog {
     pub(super) fn note_time_of_day(&mut self) {
         if self.has(Feature::Times) {
@@ -137,6 +141,7 @@ impl Catalog {
         if self.has(Feature::TimesOfTrims) {
             let was_wide = self.was_wide_at(id, index);
             let file = self.file_mut(id);
+            *file.has_undated_trims = may_have_undated_trims(file);
             *file.newest_trimmed = Some(finished).max(*file.newest_trimmed);
             *file.newest_trimmed_wide = was_wide.then_some(finished).max(*file.newest_trimmed_wide);
         }
@@ -191,11 +196,22 @@ impl Catalog {
         chunks.push(last_earlier.map_or(start, |index| index + 1)..ChunkIndex(u32::MAX));
 
         let first_provisional = self.provisional.first_of(file).map(|seal| seal.first);
-        let later_trim = (!stored.newest_trimmed.is_none_or(was_earlier)).then(|| LaterTrim {
+        // A trim that left no time was made before the upgrade was finalized.
+        let is_undated =
+            may_have_undated_trims(stored) && !self.head.settled.is_some_and(|it| was_earlier(it.since));
+        let later_trim = (is_undated || !stored.newest_trimmed.is_none_or(was_earlier)).then(|| LaterTrim {
             file_created: self.node(self.source_of(file)).map_or(TimeOfDay(0), |node| node.created.into()),
             was_wide: !stored.newest_trimmed_wide.is_none_or(was_earlier),
+            is_undated,
         });
-        Ok(TimeCandidates { now, chunks, first_provisional, later_trim: later_trim.into() })
+        let earlier_loss = stored.loss_times.iter().rfind(|(_, accepted)| was_earlier(*accepted));
+        let gone = GoneRecords { later_trim, lost_earlier: earlier_loss.map(|it| it.0).unwrap_or_default() };
+        Ok(TimeCandidates {
+            now,
+            chunks,
+            first_provisional,
+            gone: self.has(Feature::TimesOfTrims).then_some(gone).into(),
+        })
     }
 }
 

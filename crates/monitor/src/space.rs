@@ -12,6 +12,7 @@ pub fn describe_usage(path: &FilePath, usage: &Usage) -> Value {
     described["trash_bytes"] = json!(usage.trash_bytes);
     described["used_bytes"] = json!(usage.charged_bytes());
     described["quota_bytes"] = json!(usage.quota_bytes);
+    described["awaits_seal"] = json!(*usage.awaits_seal);
     described
 }
 

@@ -207,7 +207,7 @@ pub enum Feature {
     #[error("excusing consumers a trim")]
     PassedTrims,
 
-    /// Each file records how new its trimmed chunks were, so that a window of time knows if it lacks them (T10).
+    /// Each file records how new its trimmed chunks and its losses were, so that a window of time knows if it lacks them (T10).
     #[error("telling a window of its trimmed records")]
     TimesOfTrims,
 

@@ -419,6 +419,7 @@ fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
     } else if let Some(usage) = *entry.usage {
         fields.set_item("records", usage.size.records)?;
         fields.set_item("size", usage.size.payload_bytes)?;
+        fields.set_item("awaits_seal", *usage.awaits_seal)?;
     }
     Ok(fields)
 }

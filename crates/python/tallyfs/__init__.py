@@ -421,7 +421,7 @@ class Entry:
     """The first number that it has yet to give."""
     _trimmed_below: int = field(default=0, repr=False)
     awaits_seal: bool = False
-    """A failed lease has yet to be sealed, so the file may have any number of records beyond its figures."""
+    """A failed lease has yet to be sealed, so it may have any number of records beyond its figures."""
 
     @property
     def stop(self) -> int:

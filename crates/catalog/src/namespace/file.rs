@@ -55,6 +55,10 @@ pub struct File {
     pub newest_trimmed: Since<2, Option<Uptime>>,
     /// The same for those of concurrent leases, which can be newer than chunks that are left.
     pub newest_trimmed_wide: Since<2, Option<Uptime>>,
+    /// It had been trimmed before those times were first kept.
+    pub has_undated_trims: Since<2, bool>,
+    /// When each of its losses was accepted, with the version of that amendment.
+    pub loss_times: Since<2, Vec<(Version, Uptime)>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

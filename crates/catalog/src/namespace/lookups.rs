@@ -1,5 +1,6 @@
 //! Finding, listing and describing files and directories.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles, Page};
@@ -100,7 +101,11 @@ impl Catalog {
     }
 
     pub fn stat(&self, path: &FilePath) -> Result<Entry, Refusal> {
-        Ok(self.entry(self.resolve(path)?, |_| PathHash::of(path)))
+        Ok(self.entry(
+            self.resolve(path)?,
+            |_| PathHash::of(path),
+            |id| self.nodes_awaiting_seals().contains(&id),
+        ))
     }
 
     pub fn list(&self, list: &List, limit: usize) -> Result<Page, Refusal> {
@@ -110,8 +115,9 @@ impl Catalog {
         }
         let mut children = self.children(directory, list.after.as_deref());
         let above = PathHash::of(&list.path);
-        let entries =
-            children.by_ref().take(limit).map(|child| self.entry(child, |name| above.join(name))).collect();
+        let awaiting = LazyCell::new(|| self.nodes_awaiting_seals());
+        let entry = |child| self.entry(child, |name| above.join(name), |id| awaiting.contains(&id));
+        let entries = children.by_ref().take(limit).map(entry).collect();
         Ok(Page { entries, more: children.next().is_some() })
     }
 
@@ -164,19 +170,26 @@ impl Catalog {
         page
     }
 
-    /// `path` is given the node's name.
-    fn entry(&self, id: FileId, path: impl FnOnce(&str) -> PathHash) -> Entry {
+    /// `path` is given the node's name. Only a directory is shown to `awaits_seal`.
+    fn entry(
+        &self,
+        id: FileId,
+        path: impl FnOnce(&str) -> PathHash,
+        awaits_seal: impl FnOnce(FileId) -> bool,
+    ) -> Entry {
         let node = &self.namespace.nodes[&id];
         let name = match &node.location {
             NodeLocation::In { name, .. } => name.to_string(),
             NodeLocation::Root | NodeLocation::Trash { .. } => self.path_of(id),
         };
+        let file = node.file.as_ref().map(|file| self.file_info(id, file));
+        let awaits_seal = file.as_ref().map_or_else(|| awaits_seal(id), |file| *file.awaits_seal);
         Entry {
             id,
-            usage: Some(self.usage(id, path(&name))).into(),
+            usage: Some(self.usage(id, path(&name), awaits_seal)).into(),
             name,
             created: node.created,
-            file: node.file.as_ref().map(|file| self.file_info(id, file)),
+            file,
         }
     }
 

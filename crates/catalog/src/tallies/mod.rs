@@ -11,5 +11,6 @@ mod tally;
 mod view;
 
 pub use events::Numbering;
+pub use queries::DecidedOrder;
 pub(crate) use table::Tallies;
 pub use tally::{CountedChunk, FileView, Standing, Tally, Work};

@@ -41,10 +41,17 @@ impl Catalog {
         let leaps = tally.leaps().iter().take_while(|leap| leap.numbers.start < numbers.first);
         let starts = leaps.filter(|leap| leap.cause.stops_readers()).map(|leap| leap.numbers.start);
         let first = starts.filter(|start| numbers.trimmed_below <= *start).last();
+        let first = first.filter(|_| self.has_untrimmed_loss(file)).unwrap_or(numbers.first);
         FileNumbers {
-            first: first.filter(|_| self.has_untrimmed_loss(file)).unwrap_or(numbers.first),
+            first: self.first_leap_of_a_loss(file).map_or(first, |leap| leap.min(first)),
             ..numbers
         }
+    }
+
+    fn first_leap_of_a_loss(&self, file: FileId) -> Option<RecordNumber> {
+        let tally = Some(self.tallies.get(file)).filter(|tally| !tally.leaps().is_empty())?;
+        let start = self.chunk_size().index_of(self.readable_file(file).ok()?.start);
+        tally.first_leap_of_a_loss(start, &CatalogFile { catalog: self, file })
     }
 
     fn has_untrimmed_loss(&self, id: FileId) -> bool {
@@ -257,17 +264,29 @@ impl Catalog {
     }
 }
 
+/// How far the log has decided in which order a file's concurrent leases are numbered (T3).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DecidedOrder {
+    Below(RecordNumber),
+    /// This is its last concurrent lease, and none of them has any more records to number.
+    ThroughLease(Version),
+}
+
 /// What the leader has to propose.
 impl Catalog {
     pub fn is_followed(&self, file: FileId) -> bool {
         self.tallies.followed().contains(&file)
     }
 
-    /// Whether the file's last number is that of a record in a concurrent lease.
-    pub fn has_numbered_wide_lease_last(&self, file: FileId) -> bool {
-        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
-        let last = tally.runs_from(RecordNumber(tally.next().0.saturating_sub(1)), &view).next();
-        last.is_some_and(|run| self.was_wide_at(file, run.start.chunk))
+    /// `None` if the file has no concurrent lease, open or not, or is a snapshot's, which was witnessed as it was made.
+    pub fn decided_order(&self, file: FileId) -> Option<DecidedOrder> {
+        self.file(file)?;
+        let last = self.concurrent_records(file, ChunkIndex(0)).next_back()?.lease.version;
+        let tally = self.tallies.get(file);
+        Some(match tally.has_settled_through(last, &CatalogFile { catalog: self, file }) {
+            true => DecidedOrder::ThroughLease(last),
+            false => DecidedOrder::Below(tally.next()),
+        })
     }
 
     pub fn followed_files(&self) -> impl Iterator<Item = FileId> {

@@ -30,6 +30,11 @@ pub trait FileView {
     fn overlaps(&self, first: ChunkIndex, earlier: Version) -> bool;
 
     fn standing(&self, lease: Version) -> Standing;
+
+    /// How many leases have had a frame given up on, from a chunk on. `None` if trims keep no leap for a loss.
+    fn leases_with_voids(&self, _from: ChunkIndex) -> Option<usize> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -403,7 +408,8 @@ impl Tally {
         let trimmed = self.runs.cut(ChunkOrdinal::default()..ChunkOrdinal::start_of(until), count_max, file);
         self.trimmed_below = self.trimmed_below.max(trimmed.unwrap_or_default());
         if !self.leaps.is_empty() {
-            let unreachable = self.numbers().first.min(self.trimmed_below);
+            let of_loss = self.first_leap_of_a_loss(until, file).unwrap_or(self.next);
+            let unreachable = self.numbers().first.min(self.trimmed_below).min(of_loss);
             self.leaps.retain(|leap| unreachable < leap.numbers.end);
         }
     }
@@ -444,8 +450,27 @@ impl Tally {
         self.unsettled.iter().any(|it| !it.is_in_turn())
     }
 
+    pub(super) fn has_settled_through(&self, lease: Version, file: &impl FileView) -> bool {
+        self.unsettled().all(|(other, _)| lease < other)
+            && (lease <= self.begun || self.waiting(file).next().is_none_or(|(other, _)| lease < other))
+    }
+
     pub(super) fn has_written_off_a_lease(&self) -> bool {
         self.unsettled.iter().any(|it| it.turn == Turn::WrittenOff)
+    }
+
+    /// Where the leaps begin that tell of the losses from a chunk on. Records at lower offsets may be numbered after such a
+    /// leap, so a trim can pass it and leave the loss. No leap names its lease, so each lease is given one of the newest.
+    pub(super) fn first_leap_of_a_loss(
+        &self,
+        from: ChunkIndex,
+        file: &impl FileView,
+    ) -> Option<RecordNumber> {
+        let written_off = self.unsettled.iter().filter(|it| it.turn == Turn::WrittenOff).count();
+        let newest =
+            |cause, count| self.leaps.iter().rev().filter(move |leap| leap.cause == cause).take(count);
+        let leaps = newest(LeapCause::GivenUp, file.leases_with_voids(from)?);
+        leaps.chain(newest(LeapCause::DestroyedLease, written_off)).map(|leap| leap.numbers.start).min()
     }
 
     pub fn next(&self) -> RecordNumber {

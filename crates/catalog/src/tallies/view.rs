@@ -1,5 +1,9 @@
 //! One file of the catalog, as its tally sees it.
 
+use std::collections::BTreeSet;
+
+use protocol::level::Feature;
+use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{ChunkIndex, FileId, LeaseId, Version};
 
@@ -37,6 +41,16 @@ impl FileView for CatalogFile<'_> {
     fn overlaps(&self, first: ChunkIndex, earlier: Version) -> bool {
         let record = self.catalog.concurrent_record_at(self.file, first);
         record.is_some_and(|record| record.lease.overlaps.contains(&earlier))
+    }
+
+    fn leases_with_voids(&self, from: ChunkIndex) -> Option<usize> {
+        let Self { catalog, file } = *self;
+        let file = catalog.readable_file(file).ok().or(catalog.file(file))?;
+        let given_up = file.amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp);
+        let chunks =
+            given_up.map(|it| catalog.chunk_size().index_of(it.offsets.start)).filter(|it| from <= *it);
+        let leases = chunks.map(|chunk| self.lease_at(chunk).ok_or(chunk));
+        catalog.has(Feature::UnnumberedLosses).then(|| BTreeSet::from_iter(leases).len())
     }
 
     fn standing(&self, version: Version) -> Standing {

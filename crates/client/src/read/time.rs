@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::join_all;
 use protocol::frame::{HEADER_BYTES, Header};
 use protocol::level::Added;
+use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::{Layout, LayoutTail, UnsealedLease};
 use protocol::messages::numbers::{ChunkOrdinal, FindNumber};
@@ -53,6 +54,8 @@ pub struct Cut {
     pub is_amended: bool,
     /// A frame that was given up on at one of these offsets may belong to the read that this bounds, wherever it lies.
     pub undated: OffsetSet,
+    /// The losses whose amendments have this version or a lower one are known to be from before the time.
+    pub lost_earlier: Version,
 }
 
 /// Where a lease's frames from some time on begin.
@@ -71,8 +74,8 @@ struct Candidate {
 
 impl Client {
     /// The lowest number of any record that a read from `time` gives, or the file's next number if there is none. It waits and
-    /// fails as [`Start::Time`](crate::Start::Time) does. If a record that was given up on may be the first, this is the
-    /// start of its leap, so that a read from there reports the loss.
+    /// fails as [`Start::Time`](crate::Start::Time) does. If a lost record may be from that time or later, and its leap has
+    /// lower numbers, this is the start of the leap, so that a read from there reports the loss.
     pub async fn number_at_time(&self, path: &str, time: SystemTime) -> Result<RecordNumber, Error> {
         self.number_at_time_of(self.open(path, false).await?, time).await
     }
@@ -87,10 +90,8 @@ impl SourceFile {
     pub async fn number_at_time(&self, time: SystemTime) -> Result<RecordNumber, Error> {
         let cut = self.cut_at_time(time, Bound::Start).await?;
         let number = self.number_at(&cut).await?;
-        match self.loss_among(&cut.undated).await? {
-            Some(_) => self.before_leap(number).await,
-            None => Ok(number),
-        }
+        let loss = self.loss_behind(&cut, number).await?;
+        Ok(loss.and_then(|loss| loss.leap).unwrap_or(number))
     }
 
     pub async fn number_at(&self, Cut { head, leases, .. }: &Cut) -> Result<RecordNumber, Error> {
@@ -191,6 +192,7 @@ impl SourceFile {
             is_amended: false,
             passed_ends: OffsetSet::default(),
             unstamped: Vec::new(),
+            gaps: Vec::new(),
         };
         let mut head = Later::At(self.chunk_boundary(ChunkIndex(0)));
         for chunks in candidates.chunks {
@@ -199,6 +201,7 @@ impl SourceFile {
         let (leases, places): (Vec<_>, Vec<_>) = walk.leases.into_iter().unzip();
         let searches = places.into_iter().chain([head]).map(|later| self.boundary_of(later, time));
         let mut boundaries = join_all(searches).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let lost_earlier = candidates.gone.map(|gone| gone.lost_earlier).unwrap_or_default();
         let mut undated = OffsetSet::default();
         if walk.is_amended {
             for &Boundary { offset, .. } in &boundaries {
@@ -207,6 +210,11 @@ impl SourceFile {
             }
             if bound == Bound::Start {
                 undated.insert_all(&walk.passed_ends);
+                let later = self.losses_after(lost_earlier, AmendmentKind::GivenUp).await?;
+                later
+                    .into_iter()
+                    .filter(|it| walk.gaps.contains(&it.start))
+                    .for_each(|it| undated.insert(it));
             }
         }
         let head = boundaries.pop().expect("the head's was searched for");
@@ -221,6 +229,7 @@ impl SourceFile {
                 version: walk.version,
                 is_amended: walk.is_amended,
                 undated,
+                lost_earlier,
             }),
         }
     }
@@ -267,6 +276,8 @@ struct Walk<'a> {
     passed_ends: OffsetSet,
     /// The starts of the chunks that count as later only because their pads have no stamp.
     unstamped: Vec<Offset>,
+    /// The starts of the missing chunks at which it has left a lease.
+    gaps: Vec<Offset>,
 }
 
 impl Walk<'_> {
@@ -278,6 +289,9 @@ impl Walk<'_> {
             self.version = self.version.max(layout.version);
             self.is_amended |= *layout.amended > Version(0);
             at = at.max(self.source.chunk_size.index_of(layout.start));
+            if first_lease(&layout).is_none_or(|(_, first)| at < first) {
+                self.gaps.push(self.source.chunk_size.start_of(at));
+            }
             let Some((lease, _)) = first_lease(&layout).filter(|(_, first)| *first < chunks.end) else {
                 match layout.next_page().filter(|next| at < *next) {
                     Some(next) => at = next,

@@ -3,23 +3,42 @@
 use std::ops::Range;
 
 use protocol::messages::amendments::AmendmentKind;
-use protocol::{Offset, RecordNumber};
+use protocol::messages::numbers::LeapCause;
+use protocol::{Offset, RecordNumber, Version};
 
 use super::lease_stream::LeaseStream;
 use super::offset_set::OffsetSet;
 use super::source_file::SourceFile;
+use super::time::Cut;
 use super::visibility::ReadMode;
 use crate::Error;
 
+/// A loss that a read by number would pass, since it begins beyond the loss's leap.
+pub struct LossBehind {
+    pub offsets: Range<Offset>,
+    /// Where that leap starts, if the file has it.
+    pub leap: Option<RecordNumber>,
+}
+
 impl SourceFile {
+    /// The offsets of each amendment of this kind that is newer than `version`.
+    pub async fn losses_after(
+        &self,
+        version: Version,
+        kind: AmendmentKind,
+    ) -> Result<Vec<Range<Offset>>, Error> {
+        let amendments = self.list_amendments().await?.into_iter();
+        Ok(amendments.filter(|it| it.kind == kind && version < it.version).map(|it| it.offsets).collect())
+    }
+
     /// The void or the gap at one of these offsets, if a frame was given up on there and no disk has filled it since.
     pub async fn loss_among(&self, offsets: &OffsetSet) -> Result<Option<Range<Offset>>, Error> {
         if offsets.is_empty() {
             return Ok(None);
         }
-        for amendment in self.list_amendments().await? {
-            let offset = amendment.offsets.start;
-            if amendment.kind != AmendmentKind::GivenUp || !offsets.contains(offset) {
+        let first_stored = self.locate(Default::default(), 1).await?.start;
+        for Range { start: offset, .. } in self.losses_after(Version(0), AmendmentKind::GivenUp).await? {
+            if offset < first_stored || !offsets.contains(offset) {
                 continue;
             }
             let mut stream = Box::new(LeaseStream::new(self, ReadMode::Snapshot, offset, offset + 1));
@@ -36,11 +55,36 @@ impl SourceFile {
             .map_or(Ok(()), |lost| Err(Error::Lost { from: lost.start, to: lost.end }))
     }
 
-    /// Goes back over a leap that ends at `number`, if it stops readers.
-    pub async fn before_leap(&self, number: RecordNumber) -> Result<RecordNumber, Error> {
-        let previous = RecordNumber(number.0.saturating_sub(1));
-        let leaps = self.list_runs(previous..previous).await?.leaps;
-        let leap = leaps.iter().find(|leap| leap.numbers.end == number && leap.cause.stops_readers());
-        Ok(leap.map_or(number, |leap| leap.numbers.start))
+    /// A loss that may be from the time of `cut` or later, and of which no leap from `number` on tells.
+    pub async fn loss_behind(&self, cut: &Cut, number: RecordNumber) -> Result<Option<LossBehind>, Error> {
+        if !cut.is_amended {
+            return Ok(None);
+        }
+        let mut later = OffsetSet::from(Offset(0)..Offset(u64::MAX)).without(&self.position_at(cut).passed());
+        later.insert_all(&cut.undated);
+        let given_up = self.loss_among(&later).await?;
+        let history = self.history_lost_since(cut).await?;
+        if given_up.is_none() && history.is_none() {
+            return Ok(None);
+        }
+        let leaps = self.list_leaps().await?;
+        let behind = |offsets, causes: &[LeapCause]| {
+            let leaps = || leaps.iter().filter(|leap| causes.contains(&leap.cause)).map(|leap| &leap.numbers);
+            let leap = leaps().find(|it| it.end == number).or(leaps().next_back()).map(|it| it.start);
+            (leap < Some(number)).then_some(LossBehind { offsets, leap })
+        };
+        // A seal that has proved short leaps as a destroyed lease does.
+        let given_up = given_up.and_then(|it| behind(it, &[LeapCause::GivenUp, LeapCause::DestroyedLease]));
+        let history =
+            history.and_then(|it| behind(it, &[LeapCause::LostHistory])).filter(|it| it.leap.is_some());
+        Ok(given_up.into_iter().chain(history).min_by_key(|loss| loss.leap.unwrap_or(number)))
+    }
+
+    /// The offsets of a lost history that may have gone on past the time of `cut`.
+    async fn history_lost_since(&self, cut: &Cut) -> Result<Option<Range<Offset>>, Error> {
+        let mut later = self.losses_after(cut.lost_earlier, AmendmentKind::LostHistory).await?;
+        let Some(lost) = later.pop() else { return Ok(None) };
+        let earlier_chunk = self.chunk_before(self.position_at(cut).lowest()).await?;
+        Ok(Some(lost).filter(|lost| earlier_chunk.is_none_or(|(chunk, _)| chunk < lost.end)))
     }
 }

@@ -2,9 +2,9 @@
 
 use std::time::SystemTime;
 
-use protocol::level::{Added, Feature};
-use protocol::messages::places::{FindTime, SETTLING_DELAY};
-use protocol::{ChunkIndex, Offset, TimeOfDay};
+use protocol::level::Added;
+use protocol::messages::places::{FindTime, LaterTrim, SETTLING_DELAY};
+use protocol::{ChunkIndex, Offset, TimeOfDay, Version};
 
 use super::source_file::SourceFile;
 use super::time::{Bound, first_lease};
@@ -34,25 +34,48 @@ impl SourceFile {
     pub async fn is_window_trimmed(&self, from: &Start, to: Option<&Stop>) -> Result<bool, Error> {
         let (&Start::Time(since), Some(&Stop::Time(until))) = (from, to) else { return Ok(false) };
         let candidates = self.call(&FindTime { added: Added, file: self.file, time: since.into() }).await?;
-        let Some(trim) = *candidates.later_trim else { return Ok(false) };
+        let trim = candidates.gone.map_or(Some(LaterTrim::UNDATED), |gone| gone.later_trim);
+        let Some(trim) = trim else { return Ok(false) };
         if since == until || TimeOfDay::from(until) + SETTLING_DELAY < trim.file_created {
             return Ok(false);
         }
-        Ok(trim.was_wide || !self.has_frame_before(since).await?)
+        Ok(trim.was_wide || !self.has_trimmed_only_before(since, trim.is_undated).await?)
     }
 
     /// A chunk can be recorded long after its last append, so a frame that is left can say more than a trimmed chunk's time.
-    async fn has_frame_before(&self, time: SystemTime) -> Result<bool, Error> {
+    async fn has_trimmed_only_before(
+        &self,
+        time: SystemTime,
+        may_have_been_wide: bool,
+    ) -> Result<bool, Error> {
+        if self.locate(ChunkIndex(0), 1).await?.trimmed_to == Offset(0) {
+            return Ok(true);
+        }
         let start = self.position_at_time(time, Bound::Start).await?.lowest();
         let first = first_lease(&self.locate(ChunkIndex(0), 1).await?);
-        Ok(first.is_some_and(|(_, chunk)| self.chunk_size.start_of(chunk) < start))
+        let Some((first, _)) = first.filter(|(_, chunk)| self.chunk_size.start_of(*chunk) < start) else {
+            return Ok(false);
+        };
+        Ok(!may_have_been_wide || self.follows_leases_below(start, first).await?)
     }
 
-    /// How far a trim may go, if the window that starts at `time` is still to know that it is whole.
+    /// Whether every lease before `first` precedes the lease of the last frame before `offset`.
+    async fn follows_leases_below(&self, offset: Offset, first: Version) -> Result<bool, Error> {
+        let Some((chunk, lease)) = self.chunk_before(offset).await? else { return Ok(false) };
+        let concurrent = self.locate(self.chunk_size.index_of(chunk), 1).await?.concurrent;
+        let mut overlaps = concurrent.iter().filter(|it| it.version == lease).flat_map(|it| &it.overlaps);
+        Ok(overlaps.all(|other| first <= *other))
+    }
+
+    /// How far a trim may go, if the window that starts at `time` is still to know that it is whole. Where the catalog keeps
+    /// no times of trims, that takes an earlier frame.
     pub async fn trim_limit_for_window(&self, time: SystemTime) -> Result<Offset, Error> {
         let candidates = self.call(&FindTime { added: Added, file: self.file, time: time.into() }).await?;
+        if candidates.gone.is_none_or(|gone| gone.later_trim.is_some_and(|trim| trim.is_undated)) {
+            let start = self.position_at_time(time, Bound::Start).await?.lowest();
+            return Ok(self.chunk_before(start).await?.map_or(start, |(chunk, _)| chunk));
+        }
         let first = candidates.chunks.iter().find(|chunks| !chunks.is_empty());
-        let first = first.filter(|_| self.client.shared.identity.level().has(Feature::TimesOfTrims));
         Ok(first.map_or(Offset(u64::MAX), |chunks| self.chunk_size.start_of(chunks.start)))
     }
 }

@@ -10,13 +10,13 @@ use protocol::messages::LONG_POLL;
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, AwaitRuns, FindNumber, ListRuns, NumberOf, RunPage,
 };
-use protocol::{FileId, RecordNumber, Refusal};
+use protocol::{FileId, LogIndex, RecordNumber, Refusal};
 use rpc::WeakMap;
 use runtime::Instant;
 
 use super::Leader;
 use super::file_watchers::FileWatchers;
-use crate::catalog::{Catalog, Command, Numbering};
+use crate::catalog::{Catalog, Command, DecidedOrder, Numbering};
 
 /// A file is no longer followed once nobody has waited for its numbers for this long (T3).
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,10 +27,22 @@ const FILES_PER_ENTRY: usize = 1024;
 pub(super) struct NumberWaiters {
     pub watchers: FileWatchers,
     last_waits: Mutex<BTreeMap<FileId, Instant>>,
-    /// For each wide file that has been asked about, the number below which its order has been witnessed.
-    witnessed: Mutex<BTreeMap<FileId, RecordNumber>>,
+    /// The order of each wide file that has been numbered or asked about, and an entry of the log by which that was decided.
+    orders: Mutex<BTreeMap<FileId, (DecidedOrder, LogIndex)>>,
     /// Held while one waiter proposes what all of a file's waiters need.
     proposing: WeakMap<FileId, tokio::sync::Mutex<()>>,
+}
+
+impl NumberWaiters {
+    /// An entry of the log after which nothing has been added to the order of the file's concurrent leases, if it has any.
+    fn index_of_order(&self, catalog: &Catalog, file: FileId) -> Option<LogIndex> {
+        let order = catalog.decided_order(file);
+        let mut orders = self.orders.lock();
+        let known = orders.remove(&file).filter(|(known, _)| Some(*known) == order);
+        let index = known.map_or(catalog.log_position().index, |(_, index)| index);
+        orders.insert(file, (order?, index));
+        Some(index)
+    }
 }
 
 impl Leader {
@@ -75,24 +87,25 @@ impl Leader {
 
     /// Only the log decides how concurrent leases are interleaved, so nobody may hear of that until its loss could be shown (S19).
     async fn await_witnesses_of_order(&self, file: FileId) -> Result<(), Refusal> {
-        let next = self.read(|catalog| is_wide_now(catalog, file).then(|| catalog.file_numbers(file).next));
-        let witnessed = self.number_waiters.witnessed.lock().get(&file).copied().unwrap_or_default();
-        if let Some(next) = next.filter(|next| witnessed < *next) {
-            let index = self.read(Catalog::log_position).index;
-            self.until_witnessed(index).await.map_err(|cause| {
-                Refusal::NotYet(format!("the order of the file's last numbers could yet be undone: {cause}"))
-            })?;
-            self.number_waiters.witnessed.lock().insert(file, next);
-        }
-        Ok(())
+        let Some(index) = self.read(|catalog| self.number_waiters.index_of_order(catalog, file)) else {
+            return Ok(());
+        };
+        self.until_witnessed(index).await.map_err(|cause| {
+            Refusal::NotYet(format!("the order of the file's last numbers could yet be undone: {cause}"))
+        })
+    }
+
+    pub(super) fn handle_numbered(&self, file: FileId) {
+        self.number_waiters.watchers.notify(file);
+        self.call_witnesses_of_order(file);
     }
 
     /// The order of leases that have ended is witnessed unasked, so that their readers need only the servers with their chunks.
-    pub(super) fn handle_numbered(&self, file: FileId) {
-        self.number_waiters.watchers.notify(file);
-        if self.read(|catalog| catalog.has_numbered_wide_lease_last(file) && !is_wide_now(catalog, file)) {
-            self.call_witnesses();
-        }
+    fn call_witnesses_of_order(&self, file: FileId) {
+        let index = self.read(|catalog| {
+            self.number_waiters.index_of_order(catalog, file).filter(|_| !is_wide_now(catalog, file))
+        });
+        index.inspect(|index| self.witnesses.request_round(*index));
     }
 
     /// Waits until `answer` gives something or the long poll times out, and has the file numbered meanwhile.
@@ -131,9 +144,8 @@ impl Leader {
         loop {
             runtime::sleep(self.config.heartbeat_interval).await;
             self.number_waiters.watchers.prune();
-            self.read(|catalog| {
-                self.number_waiters.witnessed.lock().retain(|file, _| is_wide_now(catalog, *file))
-            });
+            let wide_files = Vec::from_iter(self.number_waiters.orders.lock().keys().copied());
+            wide_files.into_iter().for_each(|file| self.call_witnesses_of_order(file));
             if self.require_checked_history().is_err() || !self.read(|it| it.has(Feature::Numbers)) {
                 continue;
             }

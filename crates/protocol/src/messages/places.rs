@@ -45,8 +45,17 @@ pub struct TimeCandidates {
     pub chunks: Vec<Range<ChunkIndex>>,
     /// The file's lowest chunk that a second seal could still shorten (S13).
     pub first_provisional: Option<ChunkIndex>,
-    /// Set if a chunk has been trimmed whose row isn't from before the time.
-    pub later_trim: crate::level::Hint<2, Option<LaterTrim>>,
+    /// `None` if the catalog doesn't keep such times.
+    pub gone: crate::level::Hint<2, Option<GoneRecords>>,
+}
+
+/// How the records that a file no longer has stand to some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GoneRecords {
+    /// Set if a chunk has been trimmed whose row may not be from before the time.
+    pub later_trim: Option<LaterTrim>,
+    /// The losses whose amendments have this version or a lower one were accepted before the time.
+    pub lost_earlier: Version,
 }
 
 /// What is known of the trimmed records that may be from some time or later.
@@ -56,6 +65,12 @@ pub struct LaterTrim {
     pub file_created: TimeOfDay,
     /// Some were in concurrent leases, and so may be newer than the file's first record that is left.
     pub was_wide: bool,
+    /// Some were trimmed before their times were kept, and may have been in concurrent leases too.
+    pub is_undated: bool,
+}
+
+impl LaterTrim {
+    pub const UNDATED: Self = Self { file_created: TimeOfDay(0), was_wide: false, is_undated: true };
 }
 
 /// Asks a holder for a frame of a replica that is at exactly `version` (S14).

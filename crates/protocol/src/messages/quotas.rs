@@ -136,6 +136,8 @@ pub struct Usage {
     pub trash_bytes: u64,
     /// The quota that is set on this very path. Those of the directories above it apply too.
     pub quota_bytes: Option<u64>,
+    /// A file there has a failed lease that has yet to be sealed, so `size` may lack any number of records.
+    pub awaits_seal: crate::level::Hint<2, bool>,
 }
 
 impl Usage {

@@ -52,7 +52,7 @@ fn usage_of(entry: &Entry) -> Result<Usage> {
 fn row((path, usage): &(FilePath, Usage)) -> [String; 6] {
     let quota = usage.quota_bytes.zip(usage.quota_percent());
     [
-        show_bytes(usage.size.stored_bytes),
+        super::stat::show_total(*usage.awaits_seal, show_bytes(usage.size.stored_bytes)),
         show_bytes(usage.size.held_bytes),
         show_bytes(usage.trash_bytes),
         quota.map_or("-".to_owned(), |(bytes, percent)| format!("{percent}% of {}", show_bytes(bytes))),

@@ -35,12 +35,14 @@ impl Ls {
                 Some(file) => {
                     let width = file.width.to_string();
                     let [records, size] = [show_count(file.records), show_bytes(file.payload_bytes)]
-                        .map(|known| super::stat::show_total(file, known));
+                        .map(|known| super::stat::show_total(*file.awaits_seal, known));
                     [records, size, width, created, name.into()]
                 }
                 None => {
-                    let records = entry.usage.map_or("-".into(), |it| show_count(it.size.records));
-                    let size = entry.usage.map_or("-".into(), |it| show_bytes(it.size.payload_bytes));
+                    let [records, size] = entry.usage.map_or(["-", "-"].map(String::from), |usage| {
+                        [show_count(usage.size.records), show_bytes(usage.size.payload_bytes)]
+                            .map(|known| super::stat::show_total(*usage.awaits_seal, known))
+                    });
                     [records, size, "-".into(), created, format!("{name}/")]
                 }
             }

@@ -30,10 +30,10 @@ impl Stat {
         if let Some(file) = entry.file {
             info.extend([
                 ("id", file.id.to_string()),
-                ("records", show_total(&file, show_count(file.records))),
-                ("size", show_total(&file, show_bytes(file.payload_bytes))),
-                ("stored", show_total(&file, show_bytes(file.stored_bytes()))),
-                ("chunks", show_total(&file, show_count(file.chunks))),
+                ("records", show_total(*file.awaits_seal, show_count(file.records))),
+                ("size", show_total(*file.awaits_seal, show_bytes(file.payload_bytes))),
+                ("stored", show_total(*file.awaits_seal, show_bytes(file.stored_bytes()))),
+                ("chunks", show_total(*file.awaits_seal, show_count(file.chunks))),
                 ("offsets", show_offsets(&file)),
                 ("numbers", show_numbers(&file)),
                 ("open", if file.width > 0 { "yes" } else { "no" }.into()),
@@ -42,22 +42,22 @@ impl Stat {
         } else if let Some(usage) = *entry.usage {
             info.extend([
                 ("files", show_count(usage.size.files)),
-                ("records", show_count(usage.size.records)),
-                ("size", show_bytes(usage.size.payload_bytes)),
-                ("stored", show_bytes(usage.size.stored_bytes)),
+                ("records", show_total(*usage.awaits_seal, show_count(usage.size.records))),
+                ("size", show_total(*usage.awaits_seal, show_bytes(usage.size.payload_bytes))),
+                ("stored", show_total(*usage.awaits_seal, show_bytes(usage.size.stored_bytes))),
             ]);
         }
         output::info(info)
     }
 }
 
-pub fn show_total(file: &FileInfo, known: String) -> String {
-    if *file.awaits_seal { format!("{known}+") } else { known }
+pub fn show_total(awaits_seal: bool, known: String) -> String {
+    if awaits_seal { format!("{known}+") } else { known }
 }
 
 fn show_offsets(file @ FileInfo { start, end, .. }: &FileInfo) -> String {
     match end {
-        Some(end) => format!("{start} to {}", show_total(file, end.to_string())),
+        Some(end) => format!("{start} to {}", show_total(*file.awaits_seal, end.to_string())),
         None => format!("from {start}; the file is wide at its end, so resume from a cursor"),
     }
 }
@@ -75,7 +75,10 @@ pub fn kind(entry: &Entry) -> &'static str {
 
 pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
     let mut described = match &entry.file {
-        None => json!({ "beneath": entry.usage.map(|usage| usage.size) }),
+        None => json!({
+            "beneath": entry.usage.map(|usage| usage.size),
+            "awaits_seal": entry.usage.is_some_and(|usage| *usage.awaits_seal),
+        }),
         Some(file) => json!({
             "id": file.id, "records": file.records, "bytes": file.payload_bytes, "chunks": file.chunks,
             "payload_bytes": file.payload_bytes, "stored_bytes": file.stored_bytes(),

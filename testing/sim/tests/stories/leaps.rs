@@ -170,7 +170,7 @@ fn numbers_wait_for_a_skipped_lease_until_it_is_trimmed_or_its_disks_are_destroy
 }
 
 /// Each kind of reader by number that begins with the file stops at once, unless it allows gaps.
-async fn expect_leap_at_the_start(client: &Client, cause: LeapCause, all: &str) {
+pub async fn expect_leap_at_the_start(client: &Client, cause: LeapCause, all: &str) {
     let is_leap = |error: &Error| matches!(error, Error::Leapt { cause: it, .. } if *it == cause);
     let (letters, error) = read_numbered(client, numbered()).await;
     assert!(letters.is_empty() && error.as_ref().is_some_and(is_leap), "{letters}, {error:?}");
@@ -251,7 +251,11 @@ fn a_count_that_lacks_acknowledged_records_says_that_it_awaits_a_seal() {
     tell(async |cluster, client| {
         let count = async || {
             sleep(60 * SECOND).await;
-            client.stat(PATH).await.unwrap().file.map(|it| (it.records, *it.awaits_seal)).unwrap()
+            let of_file = client.stat(PATH).await.unwrap().file.map(|it| (it.records, *it.awaits_seal));
+            for above in [client.stat("/").await.unwrap(), client.list("/").await.unwrap().remove(0)] {
+                assert_eq!(above.usage.map(|it| (it.size.records, *it.awaits_seal)), of_file);
+            }
+            of_file.unwrap()
         };
         let (_, replicas) = append_unreported(cluster, &client).await;
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
@@ -302,6 +306,28 @@ fn images_that_lack_only_the_order_of_a_wide_files_numbers_raise_the_alarm() {
         };
         roll_back(cluster, false, lost).await;
         assert!(has_lost_history(&client).await, "the order {before} has been lost in silence");
+    });
+}
+
+#[test]
+fn the_numbers_of_concurrent_leases_that_have_ended_wait_for_witnesses_once() {
+    usual().tell(async |cluster, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        for bucket in Bucket::all().take(6) {
+            let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
+            let appender = client.appender_with(PATH, options).await.unwrap();
+            appender.append("a").await.unwrap().await.unwrap();
+        }
+        sleep(3 * SECOND).await;
+        for is_witnessed in [false, true] {
+            cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+            sleep(60 * SECOND).await;
+            assert!(cluster.leaders_catalog().leases().all(|it| !it.stage.is_open()));
+            let page = client.call(&runs_from(cluster, 0)).await;
+            assert_eq!(page.is_ok(), is_witnessed, "{page:?}");
+            cluster.servers.iter().for_each(|server| server.restart());
+            leaps_at_rest(cluster).await;
+        }
     });
 }
 

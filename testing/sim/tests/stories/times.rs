@@ -352,6 +352,27 @@ fn a_window_is_told_of_its_trimmed_records() {
 }
 
 #[test]
+fn a_window_is_told_of_records_that_were_trimmed_before_the_upgrade_was_finalized() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level(1).into();
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let steps = [(0, "ab"), (0, "cdef"), (0, "ghijklm"), (0, ""), (0, "no")];
+        let times = append_across_steps(cluster, &client, &steps).await;
+        sleep(700 * SECOND).await;
+        client.trim(PATH, &Stop::Time(times[4])).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(read_every_way(&client, times[1], times[2], false).await, Err(Error::WindowTrimmed));
+            assert_eq!(read_every_way(&client, times[4], times[5], false).await.unwrap(), "no");
+            cluster.finalize().await.unwrap();
+        }
+        client.trim(PATH, &Stop::Seek(protocol::Offset(u64::MAX))).await.unwrap();
+        sleep(10 * SECOND).await;
+        let times = append_across_steps(cluster, &client, &[(0, "p")]).await;
+        assert_eq!(read_every_way(&client, times[0], times[1], false).await.unwrap(), "p");
+    });
+}
+
+#[test]
 fn a_job_that_trims_each_window_after_reading_it_is_never_stopped() {
     for trims_to_a_time in [false, true] {
         usual().tell(async move |cluster, client| {

@@ -82,12 +82,12 @@ impl ReadOptions {
 impl SourceFile {
     pub async fn numbered_reader(self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
         let asked = options.clone();
-        let (cursor, unchecked) = self.resolve_numbers(path, &mut options).await?;
+        let (cursor, loss) = self.resolve_numbers(path, &mut options).await?;
         if !options.allow_repeats && self.is_numbered_window_trimmed(&asked, cursor.known_trim).await? {
             return Err(Error::WindowTrimmed);
         }
-        if !options.allow_repeats {
-            self.check_no_loss_among(&unchecked).await?;
+        if let Some(lost) = loss {
+            return Err(Error::Lost { from: lost.start, to: lost.end });
         }
         Ok(Reader::new(self, cursor, Query::new(options, None, None)))
     }
@@ -102,13 +102,13 @@ impl SourceFile {
             || self.is_window_trimmed(&options.from, options.to.as_ref()).await?)
     }
 
-    /// Turns the read's stop into a number, and returns the cursor at its start. It also returns the offsets at which a
-    /// loss concerns a read by time, though its leap may be outside the read's numbers.
+    /// Turns the read's stop into a number, and returns the cursor at its start. Unless repeats are allowed, it also
+    /// returns any loss that concerns a read by time, though its leap may be outside the read's numbers.
     async fn resolve_numbers(
         &self,
         path: &str,
         options: &mut ReadOptions,
-    ) -> Result<(Cursor, OffsetSet), Error> {
+    ) -> Result<(Cursor, Option<Range<Offset>>), Error> {
         if options.offset_order || options.frames {
             return Err(not_by_number("follow in the order of offsets, or show frames"));
         }
@@ -118,6 +118,7 @@ impl SourceFile {
         };
         let is_window = options.is_window();
         let mut unchecked = OffsetSet::default();
+        let mut loss = None;
         let mut before_stop = OffsetSet::default();
         let to = match &options.to {
             None => RecordNumber(u64::MAX),
@@ -160,6 +161,11 @@ impl SourceFile {
                 unchecked.insert_all(&cut.undated);
                 unchecked.insert_all(&before_stop.without(&self.position_at(&cut).passed()));
                 let number = self.number_at(&cut).await?;
+                if !options.allow_repeats {
+                    let stop = if is_window { before_stop.end() } else { Offset(u64::MAX) };
+                    let behind = Box::pin(self.loss_behind(&cut, number)).await?;
+                    loss = behind.map(|it| it.offsets).filter(|lost| lost.start < stop);
+                }
                 options.skip_trimmed_below = self.file_numbers().await?.trimmed_below;
                 Cursor { origin: is_window.then_some(Origin::at(Offset(0))), ..self.cursor_at_number(number) }
             }
@@ -170,7 +176,10 @@ impl SourceFile {
             cursor.known_trim =
                 Some(KnownTrim { below, start: self.locate(Default::default(), 1).await?.start });
         }
-        Ok((cursor, unchecked))
+        if loss.is_none() && !options.allow_repeats {
+            loss = self.loss_among(&unchecked).await?;
+        }
+        Ok((cursor, loss))
     }
 
     pub fn cursor_at_number(&self, number: RecordNumber) -> Cursor {

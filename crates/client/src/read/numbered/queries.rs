@@ -5,7 +5,9 @@ use std::ops::Range;
 use protocol::level::Added;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::{LayoutTail, ListLeases, UnsealedLease};
-use protocol::messages::numbers::{AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, RunPage};
+use protocol::messages::numbers::{
+    AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, Leap, ListRuns, RUNS_PER_PAGE_MAX, RunPage,
+};
 use protocol::{Offset, RecordNumber, Version};
 
 use crate::Error;
@@ -27,6 +29,22 @@ impl SourceFile {
     pub async fn list_runs(&self, numbers: Range<RecordNumber>) -> Result<RunPage, Error> {
         let page = self.call(&self.runs_request(numbers)).await?;
         self.check_cluster(page.cluster).map(|()| page)
+    }
+
+    /// All the file's leaps. They come only with its runs, so this takes many requests for a long and wide file.
+    pub async fn list_leaps(&self) -> Result<Vec<Leap>, Error> {
+        let mut leaps = Vec::new();
+        let mut from = RecordNumber(0);
+        loop {
+            let page = self
+                .call(&ListRuns { added: Added, file: self.file, from, limit: RUNS_PER_PAGE_MAX })
+                .await?;
+            leaps.extend(page.leaps);
+            from = page.until;
+            if from >= page.numbers.next {
+                return Ok(leaps);
+            }
+        }
     }
 
     pub async fn file_numbers(&self) -> Result<FileNumbers, Error> {

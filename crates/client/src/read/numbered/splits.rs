@@ -33,7 +33,9 @@ impl SourceFile {
         target_bytes: u64,
     ) -> Result<(Vec<(NumberedPart, u64)>, Option<Range<Offset>>), Error> {
         let mut delivered_from = if options.is_window() { Offset(0) } else { Offset(u64::MAX) };
-        let (start, unchecked) = self.resolve_numbers(path, &mut options).await?;
+        // Each split decides for itself whether to allow repeats.
+        options.allow_repeats = false;
+        let (start, loss) = self.resolve_numbers(path, &mut options).await?;
         let first = start.number.expect("the read is numbered");
         let stop = options.to_number();
         // On a wide file, records at those offsets may be numbered after the first that is beyond them.
@@ -77,7 +79,7 @@ impl SourceFile {
             .filter(|((start, _), end)| start < end)
             .map(|(&(start, bytes), end)| (part(start..end), bytes))
             .collect();
-        Ok((parts, self.loss_among(&unchecked).await?))
+        Ok((parts, loss))
     }
 
     /// Only `stat` counts the open chunks. A file that has left `path` is judged by its first finished ones.

@@ -4,10 +4,13 @@ use std::time::SystemTime;
 
 use client::{Client, Error, ReadOptions, Reader, Split, Start, Stop};
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
+use protocol::messages::numbers::LeapCause;
 use runtime::sleep;
+use tallyfs_sim::Cluster;
 
 use super::old_images::{KNOWN_AGE, append_after_images, wipe};
 use super::story::*;
+use crate::rolled_back_coordinators::{accept_loss, roll_back};
 
 async fn quiet_time() -> SystemTime {
     sleep(3 * SECOND).await;
@@ -100,5 +103,114 @@ fn a_window_that_starts_after_the_last_record_of_old_images_fails() {
         let since = quiet_time().await;
         append(cluster, &client, "A").await;
         expect_window(&client, since, quiet_time().await, "A", true).await;
+    });
+}
+
+/// Gives up on "n", whose lease had reported only "ab". So its leap comes before "c". Returns a time just before "j".
+async fn lose_a_record_far_beyond_its_leap(cluster: &Cluster, client: &Client) -> SystemTime {
+    let (lease, replicas) = append(cluster, client, "ab").await;
+    sleep(2 * SECOND).await;
+    stop_reports(cluster, &replicas[0]);
+    append(cluster, client, "cdefghi").await;
+    sleep(SECOND / 5).await;
+    let time = runtime::wall_time();
+    sleep(SECOND / 5).await;
+    append(cluster, client, "jklmno").await;
+    while_down(&replicas, || replicas.iter().for_each(|it| rot(it, lease.id.handle(lease.first + 3), 1)));
+    heal_and_give_up(cluster, client).await;
+    sleep(60 * SECOND).await;
+    time
+}
+
+async fn expect_a_loss_by_number(client: &Client, from: Start, left: &str) {
+    let options = ReadOptions { from: from.clone(), number_order: true, ..ReadOptions::default() };
+    let read = async |options| letters_of(client.reader(PATH, options).await?).await;
+    let splits = client.splits_by_number(PATH, from.clone(), None, 1).await.unwrap();
+    let moved = Start::Number(client.seek_consumer("moved", PATH, from, true).await.unwrap());
+    for outcome in [
+        read(options.clone()).await,
+        letters_of_splits(client, splits, false).await,
+        read(ReadOptions { from: moved, ..options.clone() }).await,
+    ] {
+        assert!(matches!(outcome, Err(Error::Lost { .. } | Error::Leapt { .. })), "{outcome:?}");
+    }
+    assert_eq!(read(ReadOptions { allow_repeats: true, ..options }).await.unwrap(), left);
+}
+
+async fn expect_no_loss_by_number(client: &Client, from: Start, letters: &str) {
+    let options = ReadOptions { from, number_order: true, ..ReadOptions::default() };
+    assert_eq!(read_with(client, options).await, (letters.to_owned(), None));
+}
+
+#[test]
+fn a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it() {
+    usual().tell(async |cluster, client| {
+        let time = lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        expect_a_loss_by_number(&client, Start::Time(time), "jklmo").await;
+        let later = quiet_time().await;
+        append(cluster, &client, "A").await;
+        expect_no_loss_by_number(&client, Start::Time(later), "A").await;
+    });
+}
+
+#[test]
+fn a_trim_that_passes_a_leap_but_not_its_loss_leaves_new_readers_stopped() {
+    usual().tell(async |cluster, client| {
+        lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        let chunks = |count: u32| Stop::Seek(protocol::Offset((count * CHUNK_BYTES).into()));
+        client.trim(PATH, &chunks(2)).await.unwrap();
+        expect_a_loss_by_number(&client, Start::Beginning, "ijklmo").await;
+        crate::leaps::expect_leap_at_the_start(&client, LeapCause::GivenUp, "ijklmo").await;
+        append(cluster, &client, "A").await;
+        client.trim(PATH, &chunks(4)).await.unwrap();
+        expect_no_loss_by_number(&client, Start::Beginning, "A").await;
+    });
+}
+
+#[test]
+fn a_read_by_number_from_a_time_in_a_lost_history_is_told() {
+    usual().tell(async |cluster, client| {
+        append(cluster, &client, "ab").await;
+        let mut time = quiet_time().await;
+        let lost = async {
+            sleep(700 * SECOND).await;
+            time = quiet_time().await;
+            append(cluster, &client, "cd").await;
+        };
+        roll_back(cluster, false, lost).await;
+        sleep(20 * SECOND).await;
+        accept_loss(&client).await;
+        sleep(30 * SECOND).await;
+        let later = quiet_time().await;
+        append(cluster, &client, "AB").await;
+        expect_a_loss_by_number(&client, Start::Time(time), "AB").await;
+        expect_no_loss_by_number(&client, Start::Time(later), "AB").await;
+    });
+}
+
+#[test]
+fn a_window_fails_for_a_loss_that_began_a_chunk_and_left_no_void() {
+    usual().tell(async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "abcde").await;
+        let since = quiet_time().await;
+        append(cluster, &client, "f").await;
+        let until = quiet_time().await;
+        let second = lease.id.handle(lease.first + 1);
+        while_down(&servers, || {
+            for server in &servers {
+                let replica = server.stored_replica(second).unwrap();
+                replica.disk.remove_tree(replica.name.path(&server.disks[0].0));
+            }
+        });
+        for _ in 0..=servers.len() {
+            sleep(60 * SECOND).await;
+            for frame in client.call(&GetRepairInfo).await.unwrap().unreadable_frames {
+                client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+            }
+        }
+        let later = quiet_time().await;
+        append(cluster, &client, "A").await;
+        expect_window(&client, since, until, "", false).await;
+        expect_window(&client, later, quiet_time().await, "A", true).await;
     });
 }
