@@ -2443,3 +2443,8 @@ It now decodes such a batch with the `kafka-protocol` library, which checks its 
 
 Four stories in `kafka_topics.rs` demanded `OFFSET_OUT_OF_RANGE` for an offset of a replaced topic, which is what made clients skip in [W422](bugs/W422-a-group-skipped-a-new-partitions-start.md). Each now demands every record of the new topic from that offset.
 `a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one` also checks the watermarks after that fetch, and so replaces W640's story and W422's marked one.
+
+## Packs that can't be decoded
+
+Since [X32](bugs/X32-a-faulty-pack-stops-consumers.md), primaries refuse such a pack. So the tests of what readers, Kafka's clients and `fsck` do with one have 0.2.0's own binary store it, and then upgrade the cluster. Their checks are the same.
+`a_backup_finds_its_chunks_though_they_have_been_coded_since` had such a pack only by sharing a set-up, and now has none.

@@ -16,3 +16,5 @@ Refusing records over 1 MiB wouldn't have helped: a pack of 15 smaller ones is a
 **Test.** `testing/interop/test_kafka_limits.py`, `a_request_may_name_a_partition_only_once` and `on_a_secured_cluster_no_client_gets_a_faulty_pack_that_claims_to_be_kafkas`. The stalls were timed only by the finder's scripts, at 0.44 s or less.
 
 **A bug in the fix.** An independent review saw that an idle tail stayed charged for its last pack, so a few of them used up their token's memory. A reader now drops that charge before it waits. `test_idle_tails_are_no_longer_charged_for_their_last_record` fails without that.
+
+The review also saw that a read was charged only after its pack had been decompressed, so a refused one did that three times for nothing. A reader now first reserves what the header allows for. Its test is `a_pack_that_there_is_no_memory_for_is_not_decompressed`.

@@ -103,10 +103,12 @@ class Cluster:
 
     @classmethod
     @contextlib.contextmanager
-    def start(cls, servers=4, coordinators=1, chunk_size="1MiB", under=None, flags=()):
-        with tempfile.TemporaryDirectory(prefix="tallyfs-test-", dir=under) as directory:
+    def start(cls, servers=4, coordinators=1, chunk_size="1MiB", under=None, flags=(), binary=BINARY, directory=None):
+        with tempfile.TemporaryDirectory(prefix="tallyfs-test-", dir=under) as temporary:
+            directory = directory or temporary
+            Path(directory, "cluster.json").unlink(missing_ok=True)
             shape = ["--servers", servers, "--coordinators", coordinators, "--chunk-size", chunk_size]
-            with running([BINARY, "dev", "--dir", directory, *shape, *flags]) as dev:
+            with running([binary, "dev", "--dir", directory, *shape, *flags]) as dev:
                 manifest = Path(directory, "cluster.json")
                 eventually("the cluster is ready", lambda: manifest.exists() or dev.poll() is not None)
                 yield cls(json.loads(manifest.read_text()))

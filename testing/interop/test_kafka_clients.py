@@ -9,9 +9,9 @@ from pathlib import Path
 import pyarrow
 import pytest
 import tallyfs
-import wire
 from confluent_kafka import KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
+from faulty_packs import upgraded_with_faulty_pack
 from harness import TIMEOUT, Cluster, eventually, running, tool
 from kafka_clients import JVM_FLAGS, consumer, create_topic, installed, java_tool, output_of, places, produce, take
 
@@ -146,12 +146,15 @@ def test_sparks_kafka_source_reads_a_native_file_to_its_end(cluster, tmp_path, m
     assert [json.loads(line) for line in output.splitlines()] == [expected, expected]
 
 
-def test_each_client_stops_at_a_pack_that_cant_be_decoded_until_it_is_moved_past_it(cluster):
-    cluster.run("append", "/queues/faulty", input=b"before")
-    writer = wire.Tenant(cluster, None)
-    lease = writer.lease(file := writer.create("/queues/faulty"))
-    faulty = wire.frame(1, 0, b"not zstd", wire.crc(b"not zstd"), flags=wire.ZSTD_PACK)
-    writer.connect(lease.primary, file).call(wire.APPEND, lease.id + wire.numbers(1, 0), faulty)
+@pytest.fixture
+def with_faulty_pack():
+    with upgraded_with_faulty_pack(Cluster, "/queues/faulty") as (cluster, _):
+        cluster.settings = {"bootstrap.servers": cluster.kafka}
+        yield cluster
+
+
+def test_each_client_stops_at_a_pack_that_cant_be_decoded_until_it_is_moved_past_it(with_faulty_pack):
+    cluster = with_faulty_pack
     beyond = produce(cluster.settings, "faulty", [{"value": b"after"}])[0].offset()
 
     flags = ["--bootstrap-server", cluster.kafka, "--topic", "faulty", "--group", "faulty-java"]

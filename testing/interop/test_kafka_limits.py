@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import wire
 from confluent_kafka import KafkaError, TopicPartition
+from faulty_packs import append_faulty_pack
 from harness import Cluster, eventually
 from kafka_clients import consumer, produce, take
 
@@ -55,14 +56,11 @@ def test_a_batch_is_not_unpacked_for_a_token_that_may_only_read():
         assert produce(settings, "guarded", [{"value": 2 * VALUE}])[0].error().code() == KafkaError.TOPIC_AUTHORIZATION_FAILED
 
 
-@pytest.mark.known_bug("X32", "one writer has stopped the consumer")
 def test_one_writers_faulty_pack_stops_no_consumer():
     with Cluster.start() as cluster:
         cluster.run("append", "/queues/faulty", input=b"before")
-        writer = wire.Tenant(cluster, None)
-        lease = writer.lease(file := writer.create("/queues/faulty"))
-        faulty = wire.frame(1, 0, b"not zstd", wire.crc(b"not zstd"), flags=wire.ZSTD_PACK)
-        writer.connect(lease.primary, file).call(wire.APPEND, lease.id + wire.numbers(1, 0), faulty)
+        with pytest.raises(wire.Refused, match="writer is faulty"):
+            append_faulty_pack(cluster, None, "/queues/faulty")
         cluster.run("append", "/queues/faulty", input=b"after")
         with consumer({"bootstrap.servers": cluster.kafka}, "faulty", "faulty") as member:
-            assert any(take(member, 1)[0].value() == b"after" for _ in range(3)), "one writer has stopped the consumer"
+            assert [it.value() for it in take(member, 2)] == [b"before", b"after"]

@@ -13,6 +13,7 @@ import pyarrow
 import pytest
 import tallyfs
 import wire
+from faulty_packs import upgraded_with_faulty_pack
 from harness import TIMEOUT, Cluster, eventually
 
 LINES = [
@@ -212,13 +213,7 @@ def test_logs_in_json_give_the_same_records(cluster, path):
 @pytest.fixture(scope="module")
 def with_faulty_pack():
     """A cluster and a token. Its `/file` has a pack that can't be decoded, between two records."""
-    with wire.Secured.start(servers=3) as cluster:
-        token = cluster.token("read,append")["token"]
-        tenant = wire.Tenant(cluster, token)
-        lease = tenant.lease(file := tenant.create("/file"))
-        cluster.run("append", "/file", input=b"before")
-        faulty = wire.frame(1, 0, b"not zstd", wire.crc(b"not zstd"), flags=wire.ZSTD_PACK)
-        tenant.connect(lease.primary, file).call(wire.APPEND, lease.id + wire.numbers(1, 0), faulty)
+    with upgraded_with_faulty_pack(wire.Secured, "/file") as (cluster, token):
         cluster.run("append", "/file", input=b"after")
         yield cluster, token
 

@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use protocol::level::{Feature, Level};
 use protocol::messages::data::Append;
 use protocol::messages::replication::{Confirm, Probe, Replicate};
-use protocol::{DiskId, LeaseId, Refusal};
+use protocol::{DiskId, LeaseId, Principal, Refusal};
 use replication::Instant;
 use replication::frames::{ReceivedBatch, Records};
 use replication::primary::IncomingAppend;
@@ -23,6 +23,10 @@ use crate::server::Server;
 impl InOrder<Append> for Server {
     /// The lease's replica, the append's memory, and when it began to wait for that.
     type Admission = Result<(Arc<Replica>, Credit<LeaseId>, Instant), Refusal>;
+
+    async fn screen(&self, frames: &[u8], sender: Principal) -> Result<(), Refusal> {
+        self.pack_checker.check(frames, sender).await
+    }
 
     async fn admit(&self, &Append { lease, .. }: &Append, payload_bytes: usize) -> Self::Admission {
         let (replica, arrived) = (self.leases.get(lease)?, now());

@@ -67,6 +67,7 @@ pub(crate) struct Server {
     pub batch_credits: Arc<Credits<DiskId>>,
     /// The entries that its primaries' tables of writers can borrow.
     pub writer_table_pool: Arc<MemoryBudget>,
+    pub pack_checker: crate::pack_checker::PackChecker,
     newest_log_position: Mutex<Option<LogPosition>>,
     /// What the disks that opened late had saved, until a leader has found it in its history. It may be of another
     /// history than the newest position, so that one doesn't vouch for it.
@@ -100,6 +101,7 @@ impl Server {
             meter: Mutex::new(AppendMeter::new(runtime::now())),
             append_credits: Credits::for_many(options.config.primary_queue_bytes),
             batch_credits: Credits::new(options.config.secondary_queue_bytes),
+            pack_checker: Default::default(),
             writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
             newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
             unchecked_positions: Mutex::default(),

@@ -17,8 +17,6 @@ use crate::{Shared, json, otlp};
 
 /// A record's place in the list, its offset, and that offset as text.
 const RECORD_OVERHEAD_BYTES: usize = 64;
-/// A larger or compressed body is taken apart on a thread of its own.
-const QUICK_BYTES: usize = 256 << 10;
 /// HTTP allows zstd a window of 8 MiB (RFC 9659).
 const ZSTD_WINDOW_LOG_MAX: u32 = 23;
 
@@ -61,23 +59,14 @@ impl Batch {
                 piece.map_err(|error| Failure::unavailable(format!("the body broke off: {error}")))?;
             extend(&mut claim, &mut sent, &piece, limit)?;
         }
-        let is_quick = coding.is_none() && sent.len() <= QUICK_BYTES;
+        let unpacked_bytes_max = if coding.is_some() { limit } else { sent.len() };
         let unpack = move || {
             let body =
                 if let Some(coding) = coding { decompress(coding, &sent, &mut claim, limit)? } else { sent };
             Self { records: Vec::new(), blank_lines: 0, undecodable: Default::default(), claim }
                 .split(&body.into(), framing)
         };
-        if is_quick {
-            return unpack();
-        }
-        let share = session.unpackers.clone().acquire_owned().await;
-        let turn = shared.unpackers.clone().acquire_owned().await;
-        runtime::on_disk_thread(async {
-            let _turns = (share, turn);
-            unpack()
-        })
-        .await
+        session.unpackers.run(unpacked_bytes_max, unpack).await
     }
 
     fn split(mut self, body: &Bytes, framing: Framing) -> Result<Self, Failure> {

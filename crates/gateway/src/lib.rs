@@ -38,7 +38,7 @@ use monitor::AllowedHosts;
 use parking_lot::Mutex;
 use protocol::Addr;
 use tls::Certificate;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::failure::Failure;
 use crate::quota::Quota;
@@ -104,7 +104,6 @@ struct Shared {
     requests: Arc<Quota>,
     memory: Arc<Quota>,
     reads: Arc<Quota>,
-    unpackers: Arc<Semaphore>,
     leaving: watch::Sender<bool>,
     meter: Mutex<metrics::Meter>,
     more_metrics: Mutex<Vec<metrics::Source>>,
@@ -125,7 +124,6 @@ impl Shared {
             requests: Quota::new(config.connections.clients, "requests at once (--max-connections)"),
             memory,
             reads: Quota::new(config.reads as usize, "reads and tails at once (--max-reads)"),
-            unpackers: Arc::new(Semaphore::new(config.unpackers)),
             leaving: watch::Sender::new(false),
             meter: Mutex::default(),
             more_metrics: Mutex::default(),

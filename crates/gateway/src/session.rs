@@ -11,6 +11,7 @@ use client::{AppendOptions, Appender, Bucket, Client, Error};
 use parking_lot::Mutex;
 use protocol::messages::namespace::Opened;
 use protocol::{Addr, Fingerprint, Token, TokenId};
+use rpc::Unpackers;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -51,8 +52,8 @@ pub struct Session {
     token: Option<TokenId>,
     /// When the cluster was last asked about the token, and found it good.
     checked: Mutex<Option<Instant>>,
-    /// A token's share of [`Config::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
-    pub unpackers: Arc<Semaphore>,
+    /// A token's share of [`Config::unpackers`].
+    pub unpackers: Unpackers,
 }
 
 #[derive(Default)]
@@ -77,7 +78,7 @@ impl Sessions {
         memory: &Arc<Quota>,
     ) -> Self {
         Self {
-            anonymous: Session::new(&coordinators, config, memory, None),
+            anonymous: Session::new(&coordinators, config, memory, None, Unpackers::new(config.unpackers)),
             memory: memory.clone(),
             coordinators,
             authority,
@@ -109,7 +110,8 @@ impl Sessions {
             return Ok(session.check_token().await.map(|()| session)?);
         }
         let _turn = self.new_token_checks.acquire().await.ok();
-        let session = Session::new(&self.coordinators, &self.config, &self.memory, Some(&token));
+        let unpackers = self.anonymous.unpackers.share(self.config.unpackers.div_ceil(2));
+        let session = Session::new(&self.coordinators, &self.config, &self.memory, Some(&token), unpackers);
         session.check_token().await?;
         let mut all = self.by_token.lock();
         let session = all.entry(owner).or_insert(session).clone();
@@ -175,7 +177,13 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
 }
 
 impl Session {
-    fn new(coordinators: &[Addr], config: &Config, memory: &Arc<Quota>, token: Option<&Token>) -> Arc<Self> {
+    fn new(
+        coordinators: &[Addr],
+        config: &Config,
+        memory: &Arc<Quota>,
+        token: Option<&Token>,
+        unpackers: Unpackers,
+    ) -> Arc<Self> {
         let owner = token.map(owner_of);
         let share = Arc::new(ReaderShare { memory: memory.clone(), owner });
         let client = Client::with_credentials(
@@ -187,13 +195,12 @@ impl Session {
             },
             token.map(tls::for_token),
         );
-        let unpackers = if token.is_some() { config.unpackers.div_ceil(2) } else { config.unpackers };
         Arc::new(Self {
             client,
             owner,
             token: token.map(|token| token.key.id),
             checked: Mutex::default(),
-            unpackers: Arc::new(Semaphore::new(unpackers)),
+            unpackers,
         })
     }
 

@@ -18,7 +18,6 @@ mod sasl;
 mod session;
 mod stats;
 mod topics;
-mod unpackers;
 mod wire;
 
 use std::net::IpAddr;

@@ -10,19 +10,20 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use protocol::messages::tokens::GetWriterId;
 use protocol::{FileId, Fingerprint, Principal, Token, TokenId, WriterId};
+use rpc::Unpackers;
 use runtime::Task;
 use tokio::sync::Semaphore;
 
 use crate::StartOptions;
 use crate::fetch::FeedPlaces;
 use crate::topics::Topics;
-use crate::unpackers::Unpackers;
 
 /// How many tokens may be being checked at once. Anyone can make one up, and finding that out takes a connection to a coordinator.
 const TOKEN_CHECKS_MAX: usize = 64;
 /// The cluster judges every request, but fetches read ahead. So a token's connections are closed this soon after it ends.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const APPENDABLE_FILES_MAX: usize = 1 << 16;
+const TOKENS_UNPACKERS_MAX: usize = 8;
 
 pub struct Sessions {
     options: StartOptions,
@@ -48,7 +49,12 @@ impl Sessions {
     pub fn new(options: &StartOptions) -> Self {
         Self {
             options: options.clone(),
-            anonymous: Arc::new(Session::new(client_for(None, options), None, options, Unpackers::default())),
+            anonymous: Arc::new(Session::new(
+                client_for(None, options),
+                None,
+                options,
+                &Unpackers::new(2 * unpackers_per_token()),
+            )),
             by_token: Mutex::default(),
             token_checks: Semaphore::new(TOKEN_CHECKS_MAX),
         }
@@ -71,14 +77,7 @@ impl Sessions {
         let _turn = self.token_checks.acquire().await;
         let client = client_for(Some(token), &self.options);
         check_token(&client).await?;
-        let new = || {
-            Arc::new(Session::new(
-                client,
-                Some(token),
-                &self.options,
-                self.anonymous.unpackers.for_another_token(),
-            ))
-        };
+        let new = || Arc::new(Session::new(client, Some(token), &self.options, &self.anonymous.unpackers));
         let mut all = self.by_token.lock();
         all.retain(|_, session| session.strong_count() > 0);
         let session = all.get(&key).and_then(Weak::upgrade).unwrap_or_else(new);
@@ -88,7 +87,7 @@ impl Sessions {
 }
 
 impl Session {
-    fn new(client: Client, token: Option<&Token>, options: &StartOptions, unpackers: Unpackers) -> Self {
+    fn new(client: Client, token: Option<&Token>, options: &StartOptions, unpackers: &Unpackers) -> Self {
         let (kept_token, kept_options) = (token.cloned(), options.clone());
         Self {
             topics: Arc::new(Topics::new(client.clone(), options.config.root.clone())),
@@ -96,7 +95,7 @@ impl Session {
             feed_places: FeedPlaces::new(client.clone(), move || {
                 client_for(kept_token.as_ref(), &kept_options)
             }),
-            unpackers,
+            unpackers: unpackers.share(unpackers_per_token()),
             appendable: Mutex::default(),
             token_watch: token.map(|_| Task::spawn(watch_token(client.clone())).shared()),
             client,
@@ -127,6 +126,10 @@ impl Session {
             None => std::future::pending().await,
         }
     }
+}
+
+fn unpackers_per_token() -> usize {
+    runtime::worker_count().min(TOKENS_UNPACKERS_MAX)
 }
 
 fn client_for(token: Option<&Token>, options: &StartOptions) -> Client {

@@ -22,6 +22,7 @@ mod router;
 mod scheduler;
 mod server;
 mod socket_writer;
+mod unpackers;
 mod weak_map;
 
 use protocol::{Addr, Refusal};
@@ -43,6 +44,7 @@ pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
 pub use scheduler::{Scheduler, Share, current_principal};
 pub use server::{reject_connections_during, serve};
+pub use unpackers::Unpackers;
 pub use weak_map::WeakMap;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

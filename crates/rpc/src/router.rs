@@ -51,6 +51,15 @@ pub trait InOrder<R: Request>: Send + Sync + 'static {
         true
     }
 
+    /// Refuses a bad payload, by a check that may take too long for [`take`](Self::take). Only its own connection waits.
+    fn screen(
+        &self,
+        _payload: &[u8],
+        _sender: Principal,
+    ) -> impl Future<Output = Result<(), Refusal>> + Send {
+        std::future::ready(Ok(()))
+    }
+
     /// Waits until there is room for the payload, which has all arrived, so that a sender that stalls holds none.
     /// Meanwhile the connection isn't read, which pushes back on the sender.
     fn admit(&self, request: &R, payload_bytes: usize) -> impl Future<Output = Self::Admission> + Send;
@@ -164,6 +173,10 @@ impl Router {
                     let (payload, _reservation) = incoming.payload(envelope, responder.account()).await?;
                     let payload =
                         if service.keeps_short_payloads() { Inbox::to_keep(payload) } else { payload };
+                    if let Err(refusal) = service.screen(&payload, responder.principal()).await {
+                        responder.reply(Err(refusal));
+                        return Ok(());
+                    }
                     let admission = service.admit(&request, payload.len()).await;
                     match recheck.check(request.access()) {
                         Ok(()) => service.take(request, payload, admission, responder),

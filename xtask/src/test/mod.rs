@@ -160,7 +160,7 @@ impl Suite<'_> {
                 .first_builds
                 .push(build("build", cmd!(sh, "cargo test {WORKSPACE...} --no-run --quiet")));
         }
-        if self.includes(E2e) {
+        if self.includes_any(&[E2e, Interop]) {
             schedule.first_builds.push(build("build-releases", cmd!(sh, "{xtask} releases")));
         }
         if self.includes(Mutants) {

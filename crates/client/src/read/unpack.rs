@@ -116,9 +116,13 @@ impl Unpacker {
         }
         if let Some(budget) = self.budget.as_ref().filter(|_| self.pack.is_none()) {
             self.charge = None;
+            // Only the header's bound is known until the work is done.
+            let room =
+                charge_for(frame.stored_pack().map_or(0, |it| it.unpacked_bytes_max()), budget.as_ref())?;
             let opened = open(frame);
+            drop(room);
             if let Ok((unpacked, _)) = &opened {
-                self.charge = charge_for(unpacked, budget.as_ref())?;
+                self.charge = charge_for(unpacked.bytes().len(), budget.as_ref())?;
             }
             self.pack = Some(opened);
         }
@@ -151,8 +155,11 @@ fn time_at(micros: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_micros(micros.min(TIME_MAX_US))
 }
 
-fn charge_for(unpacked: &Unpacked, budget: &dyn ReaderMemory) -> Result<Option<Box<dyn Send + Sync>>, Error> {
-    let excess = unpacked.bytes().len().checked_sub(UNCHARGED_PACK_BYTES);
+fn charge_for(
+    unpacked_bytes: usize,
+    budget: &dyn ReaderMemory,
+) -> Result<Option<Box<dyn Send + Sync>>, Error> {
+    let excess = unpacked_bytes.checked_sub(UNCHARGED_PACK_BYTES);
     let refuse =
         |reason| Error::Unavailable(format!("there is no memory to unpack the next records: {reason}"));
     excess.map(|bytes| budget.reserve(2 * bytes)).transpose().map_err(refuse)
@@ -166,4 +173,23 @@ fn open(frame: &Frame) -> Result<(Unpacked, Bookmark), BadPack> {
         unpacked.next_record(&mut bookmark);
     }
     Ok((unpacked, bookmark))
+}
+
+#[test]
+fn a_pack_that_there_is_no_memory_for_is_not_decompressed() {
+    use protocol::frame::{Codec, Header, Pack};
+
+    #[derive(Debug)]
+    struct Full;
+    impl ReaderMemory for Full {
+        fn reserve(&self, _: usize) -> Result<Box<dyn Send + Sync>, String> {
+            Err("it is full".to_owned())
+        }
+    }
+    // Decompressing it would give `Undecodable`.
+    let pack = Pack { codec: Codec::Zstd, records: 1, appended_bytes: 15 << 20, is_kafka: false };
+    let header = Header::of(protocol::WriterId(1), protocol::Sequence(0), Some(pack), b"no pack");
+    let frame = Frame::new(protocol::Offset(0), header, "no pack".into());
+    let delivery = Delivery { frame, kind: RecordKind::Record, is_resent: false };
+    assert!(matches!(Unpacker::new(vec![delivery], Some(Arc::new(Full))).peek(), Err(Error::Unavailable(_))));
 }

@@ -1,7 +1,7 @@
 //! Packs: several records of one writer in one frame, compressed together. `docs/reference/chunk-format.md` has the layout.
 //!
 //! The records are encoded as in a record batch of Kafka's, so that a batch and a pack convert without being decompressed.
-//! Only writers and readers look inside. A chunkserver goes by the [`Pack`](crate::frame::Pack) in the frame's header.
+//! A primary checks that it can decode a pack. After that, chunkservers go by the [`Pack`](crate::frame::Pack) in the frame's header.
 
 mod build;
 mod compression;

@@ -10,7 +10,7 @@ use protocol::messages::layout::AwaitLease;
 use protocol::{Sequence, Version, WriterId};
 use rpc::{Connection, Identity};
 
-use crate::harness::{Cluster, eventually, tallyfs, uncompressed};
+use crate::harness::{Cluster, eventually, released_binary, tallyfs, uncompressed};
 use crate::recovery::{back_up, lose_coordinators_and_restore};
 use crate::replicas::flip_in;
 
@@ -18,8 +18,10 @@ fn lines() -> Vec<String> {
     (0..25).map(|nth| format!("{nth:04} ").repeat(20_000)).collect()
 }
 
-/// Gives `/q/good` and `/q/bad` two chunks and a half each. The second begins with a pack that isn't one.
-fn fill(cluster: &Cluster) {
+/// A filled and upgraded cluster, whose `/q/bad` begins with a pack that isn't one. Only the primaries of 0.2.0 take such a pack.
+fn with_a_faulty_pack(shape: Shape) -> Option<Cluster> {
+    let mut cluster = Cluster::unstarted();
+    cluster.start_binary(&released_binary("0.2.0")?, shape);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = cluster.client();
         let file = client.open("/q/bad", true).await.unwrap().file;
@@ -33,6 +35,20 @@ fn fill(cluster: &Cluster) {
         let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
         let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
         primary.send(&append, &[[&header.encode()[..], b"no pack"].concat().into()]).await.unwrap();
+    });
+    fill(&cluster);
+    cluster.stop();
+    cluster.start(shape);
+    eventually("the upgrade is finalized", || {
+        cluster.tallyfs("upgrade finalize --yes").run().code.filter(|code| *code == 0)
+    });
+    Some(cluster)
+}
+
+/// Gives `/q/good` and `/q/bad` two chunks and a half each.
+fn fill(cluster: &Cluster) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = cluster.client();
         for path in ["/q/good", "/q/bad"] {
             let appender = client.appender_with(path, uncompressed()).await.unwrap();
             for line in lines() {
@@ -72,17 +88,11 @@ fn damage_a_piece_and_await_its_repair(cluster: &Cluster, piece: &Path) {
 
 #[test]
 fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
-    let mut cluster = Cluster::new(Shape {
-        servers: 12,
-        racks: 4,
-        coordinators: 1,
-        chunk_bytes: 1 << 20,
-        ..Shape::default()
-    });
+    let shape = Shape { servers: 12, racks: 4, coordinators: 1, chunk_bytes: 1 << 20, ..Shape::default() };
+    let Some(mut cluster) = with_a_faulty_pack(shape) else { return };
     let json = |cluster: &Cluster, command: &str| cluster.tallyfs(&format!("{command} --json")).run().json();
     let assert_readable =
         |cluster: &Cluster| assert!(cluster.tallyfs("cat /q/good").run().ok().lines().eq(lines()));
-    fill(&cluster);
     fsck_says(&cluster, "/q/bad", "the pack at position 0");
     assert!(cluster.tallyfs("coding /q").run().ok().starts_with("/q keeps three replicas"));
 

@@ -300,3 +300,13 @@ pub fn is_healthy(addr: &str) -> bool {
 pub fn uncompressed() -> client::AppendOptions {
     client::AppendOptions { compression: client::Compression::None, ..Default::default() }
 }
+
+/// `cargo xtask test` builds it.
+pub fn released_binary(version: &str) -> Option<std::path::PathBuf> {
+    let directory = std::env::var_os("TALLYFS_RELEASES");
+    if directory.is_none() {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "TALLYFS_RELEASES isn't set");
+        eprintln!("SKIPPED: this needs TALLYFS_RELEASES, which `cargo xtask test e2e` sets");
+    }
+    directory.map(|directory| Path::new(&directory).join(format!("tallyfs-{version}")))
+}

@@ -13,23 +13,15 @@ use local::process::Signal;
 use local::{Role, Shape};
 use serde_json::Value;
 
-use crate::harness::{BINARY, Cluster, Invocation, Running, TIMEOUT, eventually, is_healthy, program};
+use crate::harness::{
+    BINARY, Cluster, Invocation, Running, TIMEOUT, eventually, is_healthy, program, released_binary,
+};
 
 const UPGRADE: &str = "upgrade this program";
 const SLOWEST_APPEND_MS: f64 = 1000.0;
 
 /// Stand-ins for the guide's two commands that need a real machine. Each says what it was asked, and waits until that is done.
 const MACHINE: &str = r#"install() { echo install "$@"; read; }; systemctl() { echo systemctl "$@"; read; }"#;
-
-/// `cargo xtask test` builds it.
-fn released_binary(version: &str) -> Option<PathBuf> {
-    let directory = std::env::var_os("TALLYFS_RELEASES");
-    if directory.is_none() {
-        assert!(std::env::var("CI").as_deref() != Ok("true"), "TALLYFS_RELEASES isn't set");
-        eprintln!("SKIPPED: this needs TALLYFS_RELEASES, which `cargo xtask test e2e` sets");
-    }
-    directory.map(|directory| Path::new(&directory).join(format!("tallyfs-{version}")))
-}
 
 /// The guide's scripts: for a coordinator or a chunkserver, for a secured gateway, and for finalizing.
 fn guide() -> [String; 3] {

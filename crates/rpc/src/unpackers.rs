@@ -6,23 +6,21 @@ use tokio::sync::Semaphore;
 
 /// Work on no more than this many unpacked bytes is done in place.
 const QUICK_BYTES: usize = 256 << 10;
-const TOKENS_THREADS_MAX: usize = 8;
 
-/// One token's share of a gateway's threads. Its other work waits for that share, and not ahead of other tokens'.
+/// One token's share of a node's threads. Its other work waits for that share, and not ahead of other tokens'.
 pub struct Unpackers {
     share: Arc<Semaphore>,
     all: Arc<Semaphore>,
 }
 
-impl Default for Unpackers {
-    fn default() -> Self {
-        Self { share: shares(1), all: shares(2) }
-    }
-}
-
 impl Unpackers {
-    pub fn for_another_token(&self) -> Self {
-        Self { share: shares(1), all: self.all.clone() }
+    pub fn new(threads: usize) -> Self {
+        Self { share: Arc::new(Semaphore::new(threads)), all: Arc::new(Semaphore::new(threads)) }
+    }
+
+    /// Another share of the same threads.
+    pub fn share(&self, threads: usize) -> Self {
+        Self { share: Arc::new(Semaphore::new(threads)), all: self.all.clone() }
     }
 
     /// Does `work`, which unpacks at most `bytes`.
@@ -38,8 +36,4 @@ impl Unpackers {
         })
         .await
     }
-}
-
-fn shares(count: usize) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(count * runtime::worker_count().min(TOKENS_THREADS_MAX)))
 }
