@@ -15,7 +15,11 @@ use crate::witnesses::{
 };
 
 fn at_level(level: Level, servers: usize) -> Story {
-    let mut settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
+    with_disks_at_level(level, vec![1; servers])
+}
+
+fn with_disks_at_level(level: Level, disks_by_server: Vec<usize>) -> Story {
+    let mut settings = Settings { disks_by_server, ..Settings::plain(1 << 20) };
     settings.cluster.level = level.into();
     Story::on(settings).after(5 * SECOND)
 }
@@ -38,14 +42,18 @@ async fn drain(client: &Client, servers: &[Rc<Node>]) {
     }
 }
 
+async fn until_drained(client: &Client) {
+    while client.call(&ListServers).await.unwrap().iter().any(|it| !it.drain_waits_for.is_empty()) {
+        sleep(SECOND / 100).await;
+    }
+}
+
 /// Drains half of the servers, and cuts the site's power as soon as that ends. They are neither started nor forgotten.
 fn retire_half_of(servers: usize, level: Level) {
     at_level(level, servers).tell(async move |cluster, client| {
         let retired = &members_first(cluster)[..servers / 2];
         drain(&client, retired).await;
-        while client.call(&ListServers).await.unwrap().iter().any(|it| !it.drain_waits_for.is_empty()) {
-            sleep(SECOND / 100).await;
-        }
+        until_drained(&client).await;
         cut_power(retired);
         cut_power(&cluster.coordinators);
         restart(&cluster.coordinators);
@@ -208,35 +216,94 @@ fn a_witness_without_the_only_disk_that_saved_a_change_does_not_count_as_heard()
     });
 }
 
+fn restart_without_first_disks(servers: &[Rc<Node>]) {
+    cut_power(servers);
+    servers.iter().for_each(|server| server.disks[0].1.hang(Hang::AllCalls));
+    restart(servers);
+}
+
 #[test]
-#[should_panic(expected = "too few chunkservers have been heard from")] // Known bug H610
 fn drained_disks_are_not_waited_for_after_a_restart() {
-    with_two_disks_a_server().after(5 * SECOND).tell(async |cluster, client| {
-        for server in &cluster.servers[..2] {
-            let listed = client.call(&ListServers).await.unwrap();
-            let disk = listed.iter().find(|it| it.addr == server.addr).unwrap().disks[0].disk;
-            let drain = DrainDisk { added: Added, addr: server.addr.clone(), disk, is_draining: true };
-            client.change(&drain).await.unwrap();
-        }
+    for pause in [0, 30] {
+        with_two_disks_a_server().after(5 * SECOND).tell(async move |cluster, client| {
+            for server in &cluster.servers[..2] {
+                let listed = client.call(&ListServers).await.unwrap();
+                let disk = listed.iter().find(|it| it.addr == server.addr).unwrap().disks[0].disk;
+                let drain = DrainDisk { added: Added, addr: server.addr.clone(), disk, is_draining: true };
+                client.change(&drain).await.unwrap();
+            }
+            until_drained(&client).await;
+            sleep(pause * SECOND).await;
+            cut_power(&cluster.coordinators);
+            cut_power(&cluster.servers[2..]);
+            restart_without_first_disks(&cluster.servers[..2]);
+            restart(&cluster.coordinators);
+            restart(&cluster.servers[2..]);
+            sleep(30 * SECOND).await;
+            client.make_directory("/new").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn disks_that_went_earlier_are_not_waited_for_before_the_upgrade_is_finalized() {
+    with_disks_at_level(Level(1), vec![2; 4]).tell(async |cluster, client| {
+        restart_without_first_disks(&cluster.servers[..2]);
         sleep(30 * SECOND).await;
         cut_power(&cluster.coordinators);
-        cut_power(&cluster.servers);
-        cluster.servers[..2].iter().for_each(|server| server.disks[0].1.hang(Hang::AllCalls));
         restart(&cluster.coordinators);
-        restart(&cluster.servers);
         sleep(30 * SECOND).await;
         client.make_directory("/new").await.unwrap();
     });
 }
 
+/// The first leader mustn't leave the second to think that the disks went before the change.
 #[test]
-#[should_panic(expected = "too few chunkservers are up")] // Known bug H611
+fn disks_that_go_with_the_history_are_waited_for_by_each_leader_before_the_upgrade_is_finalized() {
+    for is_forgotten in [false, true] {
+        with_disks_at_level(Level(1), vec![2; 4]).tell(async move |cluster, client| {
+            lose_a_change_beside_late_disks(cluster, &client, false).await;
+            cut_power(&cluster.coordinators);
+            restart(&cluster.coordinators);
+            sleep(30 * SECOND).await;
+            expect_it_waited(client.stat("/confirmed").await);
+            let forgets = tallyfs_sim::all_printed_forgets(&client).await;
+            assert_eq!(forgets.len(), 4, "{forgets:?}");
+            if is_forgotten {
+                for forget in forgets {
+                    let _ = client.change(&forget).await;
+                }
+                client.make_directory("/new").await.unwrap();
+            }
+            cluster.servers[0].disks[0].1.end_hang();
+            sleep(10 * SECOND).await;
+            assert!(has_lost_history(&client).await);
+        });
+    }
+}
+
+#[test]
 fn changes_go_on_with_one_server_down_during_drains_before_the_upgrade_is_finalized() {
-    at_level(Level(1), 5).tell(async |cluster, client| {
-        drain(&client, &cluster.servers[..2]).await;
-        sleep(5 * SECOND).await;
-        cut_power(&cluster.servers[4..]);
+    for servers in [5, 6, 12] {
+        at_level(Level(1), servers).tell(async move |cluster, client| {
+            drain(&client, &cluster.servers[..servers - 3]).await;
+            sleep(5 * SECOND).await;
+            cut_power(&cluster.servers[servers - 1..]);
+            sleep(10 * SECOND).await;
+            client.make_directory("/new").await.unwrap();
+        });
+    }
+}
+
+/// A catalog from after the first drain has a panel of five, and the three of those that are down would pass its check.
+#[test]
+fn one_of_three_draining_servers_does_not_stand_in_for_a_witness() {
+    at_level(Level(1), 6).tell(async |cluster, client| {
+        drain(&client, &cluster.servers[..3]).await;
+        cut_power(&cluster.servers[1..4]);
         sleep(10 * SECOND).await;
+        client.make_directory("/new").await.unwrap_err();
+        cluster.servers[1].restart();
         client.make_directory("/new").await.unwrap();
     });
 }
