@@ -263,6 +263,17 @@ impl Catalog {
             && server.disks.iter().all(|disk| after.disk(*disk).state == DiskState::Destroyed)
     }
 
+    /// Whether `register` would make a disk absent that is present.
+    pub fn would_miss_a_disk(&self, register: &Register, has_unopened_disk: bool) -> bool {
+        let server = self.server_at(&register.addr).and_then(|it| self.server(it));
+        let is_left_out = |disk: &Disk| disk.state == DiskState::Present && !register.disks.contains(&disk.id);
+        server.into_iter().flat_map(|it| &it.disks).filter(|it| is_left_out(self.disk(**it))).any(|disk| {
+            let mut after = self.clone();
+            after.register(register.clone(), has_unopened_disk).is_ok()
+                && after.disk(*disk).state == DiskState::Absent
+        })
+    }
+
     pub(super) fn register(&mut self, register: Register, has_unopened_disk: bool) -> Result<(), Refusal> {
         self.validate_registration(&register)?;
         self.recognise_unknown_server(&register);

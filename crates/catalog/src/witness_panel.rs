@@ -9,7 +9,7 @@ use protocol::level::Feature;
 use protocol::messages::housekeeping::Mode;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, DiskNumber, ServerNumber};
+use super::{Catalog, DiskNumber, DiskState, ServerNumber};
 
 /// As many as a chunk has replicas, so that the evidence of a change survives what a record does.
 const WITNESSES: usize = 3;
@@ -21,6 +21,12 @@ pub struct PanelMember {
     pub server: ServerNumber,
     /// Any one of these may save a position, so the check must hear them all. If it is empty, the server's present disks count.
     pub disks: Vec<DiskNumber>,
+}
+
+impl PanelMember {
+    fn unnamed(server: ServerNumber) -> Self {
+        Self { server, disks: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +63,13 @@ impl WitnessPanel {
             || self.count(WitnessState::Silent, &state) == 0
     }
 
+    /// Of the panels that have these members and any of `former`, the one that is furthest from having witnessed a position.
+    /// A member that has saved it adds a witness, and raises the number that is needed by at most one.
+    pub fn at_its_worst(mut self, former: Vec<PanelMember>, has_saved: impl Fn(&PanelMember) -> bool) -> Self {
+        self.members.extend(former.into_iter().filter(|member| !has_saved(member)));
+        self
+    }
+
     /// Whether the members that have shown their positions include a witness of every confirmed change that still has one.
     pub fn has_checked(&self, state: impl Fn(&PanelMember) -> WitnessState) -> bool {
         self.count(WitnessState::Answered, &state) + witnesses_among(self.members.len()) > self.members.len()
@@ -81,21 +94,32 @@ impl Catalog {
         &self.head.witness_panels
     }
 
+    /// Whether the catalog names a panel of which some member is left.
+    pub fn has_named_witnesses(&self) -> bool {
+        let named = &self.head.witness_panels.current;
+        named.members.iter().any(|member| self.member_servers(member).next().is_some())
+    }
+
     /// Every server that isn't being drained is on the panel until one has been named, and again if all its members are gone.
     pub fn witness_panel(&self) -> WitnessPanel {
-        let named = &self.head.witness_panels.current;
-        if named.members.iter().any(|member| self.member_servers(member).next().is_some()) {
-            return named.clone();
+        if self.has_named_witnesses() {
+            return self.head.witness_panels.current.clone();
         }
         let (staying, draining): (Vec<_>, Vec<_>) =
             self.servers().partition(|(_, it)| it.mode != Mode::Draining);
-        // No previous panel has witnessed these drains, so a change needs as many witnesses as it did before them.
-        let witness_count = witnesses_among(staying.len() + draining.len());
         let size = staying.len().max(WITNESSES);
         let servers = staying.into_iter().chain(draining).take(size);
-        let members =
-            BTreeSet::from_iter(servers.map(|(server, _)| PanelMember { server, disks: Vec::new() }));
-        WitnessPanel { spare_witnesses: witness_count - witnesses_among(members.len()), members }
+        let members = servers.map(|(server, _)| PanelMember::unnamed(server)).collect();
+        WitnessPanel { members, spare_witnesses: 0 }
+    }
+
+    /// The draining servers that have left a panel which isn't named. No previous panel has witnessed that.
+    pub fn former_witnesses(&self) -> Vec<PanelMember> {
+        if self.has_named_witnesses() {
+            return Vec::new();
+        }
+        let draining = self.servers().filter(|(_, it)| it.mode == Mode::Draining);
+        draining.map(|(server, _)| PanelMember::unnamed(server)).collect()
     }
 
     /// Whether a change or the check of the history may wait for this server.
@@ -107,12 +131,20 @@ impl Catalog {
             && (sits(&self.head.witness_panels.previous) || sits(&self.witness_panel()))
     }
 
-    /// The disks on which a member may have saved a position. Some may have been destroyed since.
-    pub fn member_disks<'a>(&'a self, member: &'a PanelMember) -> &'a [DiskNumber] {
-        match self.server(member.server) {
-            Some(server) if member.disks.is_empty() => &server.disks,
-            _ => &member.disks,
-        }
+    /// Whether either of the named panels lists this disk.
+    pub fn is_named_as_witness(&self, disk: DiskNumber) -> bool {
+        let WitnessPanels { current, previous } = self.named_witness_panels();
+        current.members.union(&previous.members).any(|member| member.disks.contains(&disk))
+    }
+
+    /// The disks on which a member may have saved a position that this catalog lacks. Some may have been destroyed since.
+    pub fn member_disks(&self, member: &PanelMember) -> Vec<DiskNumber> {
+        let Some(server) = self.server(member.server).filter(|_| member.disks.is_empty()) else {
+            return member.disks.clone();
+        };
+        let (absent, present): (Vec<_>, Vec<_>) =
+            server.disks.iter().partition(|disk| self.disk(**disk).state == DiskState::Absent);
+        if present.is_empty() { absent } else { present }
     }
 
     /// The servers that can save a position for a member, perhaps with repeats.
@@ -136,7 +168,7 @@ mod tests {
     use super::*;
 
     fn panel(size: u32) -> WitnessPanel {
-        let members = (0..size).map(|nth| PanelMember { server: ServerNumber(nth), disks: Vec::new() });
+        let members = (0..size).map(|nth| PanelMember::unnamed(ServerNumber(nth)));
         WitnessPanel { members: members.collect(), spare_witnesses: 0 }
     }
 
@@ -159,6 +191,19 @@ mod tests {
                     let mut survivors = quorums.iter().map(|saved| saved & !gone);
                     assert!(survivors.all(|it| it == 0 || it & heard != 0), "{size}, {gone:b}, {heard:b}");
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn a_change_after_drains_is_witnessed_by_every_earlier_panel() {
+        for staying in 3..=6 {
+            let former = Vec::from_iter(&panel(9).members - &panel(staying).members);
+            for saved in 0..1 << 9 {
+                let state = states(saved, 0);
+                let worst = panel(staying).at_its_worst(former.clone(), |it| state(it) == Answered);
+                let all_have = (staying..=9).all(|size| panel(size).has_witnessed(&state));
+                assert!(all_have || !worst.has_witnessed(&state), "{staying}, {saved:b}");
             }
         }
     }

@@ -55,15 +55,24 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             drain_waits_for: describe_drain(&catalog, &holdings, &registry, server)
                 .into_iter()
                 .chain(unlisted.remove(&number))
-                .chain((server.mode == Mode::Draining && catalog.is_witness(number)).then(|| {
-                    "three other servers to take over as witnesses of changes; if that lasts, start those that are down"
-                        .to_owned()
-                }))
+                .chain(describe_witnessing(&catalog, number, server).map(str::to_owned))
                 .collect(),
             disks: server.disks.iter().map(disk_info).collect(),
         }
     });
     Ok(info.collect())
+}
+
+/// What a drain waits for while a restarted leader could still need to hear from what is being drained (S19).
+fn describe_witnessing(catalog: &Catalog, number: ServerNumber, server: &Server) -> Option<&'static str> {
+    if server.mode == Mode::Draining {
+        return catalog.is_witness(number).then_some(
+            "three other servers to take over as witnesses of changes; if that lasts, start those that are down",
+        );
+    }
+    let is_needed = |disk: &DiskNumber| catalog.is_draining(*disk) && catalog.is_named_as_witness(*disk);
+    let reason = "other disks to take over as witnesses of changes; if that lasts, start the servers that are down";
+    server.disks.iter().any(is_needed).then_some(reason)
 }
 
 /// For each draining server that may have a chunk's last copy unknown to the table, as after a restore (S19), a sentence that

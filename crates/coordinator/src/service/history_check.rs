@@ -88,7 +88,7 @@ impl HistoryCheck {
     }
 
     fn silent_disks(&self, catalog: &Catalog, member: &PanelMember) -> Vec<DiskNumber> {
-        let disks = catalog.member_disks(member).iter().copied();
+        let disks = catalog.member_disks(member).into_iter();
         disks.filter(|disk| self.state_of_disk(catalog, *disk) == WitnessState::Silent).collect()
     }
 
@@ -205,6 +205,20 @@ impl Leader {
         check.old_images.lock().extend(old);
         check.shown.lock().extend(&register.disks);
         Err(self.read(|catalog| check.refusal(catalog)))
+    }
+
+    /// With no named panel, keeps out a server that has just lost a disk. Once it had registered, that disk would seem to have
+    /// gone before any history that is lost, and wouldn't be waited for.
+    pub(super) fn hold_back_if_short_of_a_disk(&self, register: &Register, is_partial: bool) -> Result<(), Refusal> {
+        let check = &self.history_check;
+        self.read(|catalog| {
+            let is_unnamed = catalog.has(Feature::Witnesses) && !catalog.has_named_witnesses();
+            if check.is_done() || !is_unnamed || !catalog.would_miss_a_disk(register, is_partial) {
+                return Ok(());
+            }
+            check.shown.lock().extend(&register.disks);
+            Err(check.refusal(catalog))
+        })
     }
 
     /// Waits for the alarm, or until so many of the panel have been heard that one has witnessed each confirmed change.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use protocol::level::{Added, Feature};
 
 use super::Leader;
-use crate::catalog::{Catalog, Command, DiskNumber, Mode, PanelMember, ServerNumber, WitnessPanel};
+use crate::catalog::{Catalog, Command, DiskNumber, PanelMember, Server, ServerNumber, WitnessPanel};
 use crate::servers::ServerRegistry;
 
 /// A cluster that is being set up mustn't come to depend on its first server alone. It has no records until it has this many.
@@ -23,14 +23,18 @@ enum Fitness {
 
 /// The best panel. It keeps each member of `current`, unless that has failed or is being drained, or a server in an emptier rack
 /// can take its place.
-pub(super) fn choose_panel(registry: &ServerRegistry, current: &WitnessPanel) -> WitnessPanel {
+pub(super) fn choose_panel(catalog: &Catalog, registry: &ServerRegistry, current: &WitnessPanel) -> WitnessPanel {
     let sitting = |number| current.members.iter().find(|member| member.server == number);
+    let staying = |server: &Server| {
+        Vec::from_iter(server.disks.iter().copied().filter(|disk| !catalog.is_draining(*disk)))
+    };
     let mut servers = Vec::from_iter(registry.states().map(|(number, state)| {
         let is_new = sitting(number).is_none();
-        let works = state.server.disks.iter().any(|disk| registry.is_up(*disk));
+        let disks = staying(&state.server);
+        let works = disks.iter().any(|disk| registry.is_up(*disk));
         let may_work = state.last_heard.is_none() && !state.missing;
-        let fitness = match state.server.mode {
-            Mode::Draining => Fitness::Draining,
+        let fitness = match disks[..] {
+            [] => Fitness::Draining,
             _ if works || (may_work && !is_new) => Fitness::Fit,
             _ => Fitness::Failed,
         };
@@ -49,9 +53,9 @@ pub(super) fn choose_panel(registry: &ServerRegistry, current: &WitnessPanel) ->
     }));
     ranked.sort_by_key(|(rank, ..)| *rank);
     ranked.truncate(WitnessPanel::SIZE_MAX);
-    let members = ranked.iter().map(|&(_, number, server)| PanelMember {
-        server: number,
-        disks: choose_disks(registry, &server.disks, sitting(number)),
+    let members = ranked.iter().map(|&((fitness, ..), number, server)| {
+        let disks = if fitness == Fitness::Draining { server.disks.clone() } else { staying(server) };
+        PanelMember { server: number, disks: choose_disks(registry, &disks, sitting(number)) }
     });
     let mut panel = WitnessPanel { members: members.collect(), spare_witnesses: 0 };
     let racks = ranked.iter().map(|(.., server)| &*server.rack);
@@ -139,7 +143,7 @@ impl Leader {
     fn next_panel(&self) -> Option<WitnessPanel> {
         self.read(|catalog| {
             let named = catalog.has(Feature::WitnessPanels).then(|| catalog.named_witness_panels())?;
-            let best = choose_panel(&self.registry.read(), &named.current);
+            let best = choose_panel(catalog, &self.registry.read(), &named.current);
             let is_too_early = named.current.members.is_empty() && best.members.len() < PANEL_SIZE_MIN;
             (!is_too_early && (best != named.current || best != named.previous)).then_some(best)
         })
