@@ -21,9 +21,11 @@ We considered three simpler rules:
 
 When most clocks step forward together, they settle nothing for ten minutes, so that W391 needs no operator on a cluster of one machine.
 
+A new leader that has heard no majority in two heartbeats is outvoted by most of the machines that it does hear, if those are at least three and their time is later. Appends need three servers, so one slow clock can't make their records seem older. Such a time settles nothing ([W620](W620-a-new-leader-believed-its-fast-clock.md)).
+
 ## Test
 
-`a_window_keeps_its_records_when_every_machines_clock_steps_back` and `only_an_operator_takes_the_time_back_over_a_window_that_has_been_read`.
+`a_window_keeps_its_records_when_every_machines_clock_steps_back`, `a_slow_leader_that_hears_no_majority_stamps_no_record_early` and `only_an_operator_takes_the_time_back_over_a_window_that_has_been_read`.
 
 ## Cost
 
@@ -31,6 +33,6 @@ A busy cluster logs one more entry every 10 s. If most clocks were ahead and are
 
 ## What is left
 
-- Below level 2 there are no votes, and the leader's clock is believed.
-- With no majority, the leader's clock is followed forward, even if it is slow by less than the outage before it. Its first entries always are. Windows still meet and never change, but those records can count as older than they are.
+- Below level 2 there are no votes, and the leader's clock is believed. That level's heartbeats carry no time, and its format is frozen.
+- If most of the running machines are slow by less than the outage before them, their time is followed, since nothing tells that from a shorter outage. Windows still meet and never change, but those records count as older than they are.
 - Clocks that stay wrong until they have caught up with the settled time are believed. The records from that interval, which no window has given, then count as appended at that moment, and a token that expired in it works again.

@@ -3,15 +3,14 @@
 - **Found by** an independent test of the fixes for wrong clocks.
 - **How it showed.** A coordinator that was a day fast won an election. Readers that arrived just then got a window that had yet to end, or settled tomorrow, which stopped reads by time until `repair set-time-back`. For 3 to 5 s, good tokens had "expired", which ended their clients.
 - **Cause.** Until the votes were in, the leader's clock was the cluster's time, and answers that rested on it were final.
-- **Fix.** The leader doubts its clock on any of three signs. It is over 10 s ahead of the time that it saw in the last leader's commands, or failing that of its own clock as it started. One of the first votes is that far behind. Or it had been outvoted, and has lost the votes in a pause. It then resolves no time until there is a majority, for at most four heartbeats. Until its time has gone back, it answers `NotYet` to a token that was good at the settled time.
-- **Rejected.** Making every new leader wait for the votes is simpler, and would close most of what is left, but changes failovers in which every clock is right. The log's time is no sign by itself, since it is as old as any outage.
-- **Tests.** `a_new_leader_settles_no_time_that_only_its_own_clock_has_reached` and `a_new_leader_with_a_fast_clock_ends_no_token`. The case of a pause has none.
-- **Cost.** Reads by time wait a few seconds under a leader that has such a sign.
+- **Fix.** The leader keeps the latest time that is known to have come: the settled time, or one that most machines' clocks have reached, run on by its monotonic clock.
+  While the cluster's time is over 10 s past that, it settles no new time, makes no token if any has a lifetime, and answers `NotYet` to a token that was good at the known time. No timeout ends the doubt.
+  The clocks needn't agree for this, so a cluster of one server, or with scattered clocks, still has a known time. Draining servers count only while they are heard, since they may have been stopped for good.
+- **The first fix** had the leader doubt its clock only on one of three signs, and for at most four heartbeats, so that failovers with right clocks wouldn't change. A coordinator that had started fast had no sign, and one with no majority was believed in the end.
+- **Tests.** In `stories/wrong_clocks.rs`, `coordinators_that_all_restart_with_fast_clocks_end_no_token`, `a_token_that_a_fast_new_leader_makes_ends_on_time` and the two named `a_fast_leader_that_hears_no_majority…` failed with the first fix.
+- **Cost.** After an election, reads of new windows wait for most servers' first heartbeats. If most servers are down, those reads and `token create` fail until enough are started or forgotten, and a token that has only just expired gets an error that says so.
 
 ## What is left
 
-- A coordinator that starts with a fast clock, and is elected before it has followed a leader for a minute or so, may have no sign until the first vote. The same goes for one that follows a leader that was just as fast.
-  Until then it can refuse a good token, as `coordinators_that_all_restart_with_fast_clocks_end_no_token` shows. If it needn't check its history first, it can also close a window early.
-- With no majority after four heartbeats, the leader's clock is believed.
-- The time still steps forward until it is outvoted. So records of those seconds count as up to 10 s late, and a token that is made then may live too long.
-- No alarm says that the cluster's time is ahead of the clocks.
+- Appends can't wait for the votes, so the time still steps forward until it is outvoted. Records of that interval, which is about 10 s if a majority runs, count as appended at its end. Windows still meet, and never change.
+- Below level 2 there are no votes.

@@ -77,10 +77,6 @@ impl StateMachine for Catalog {
         first.first_level()
     }
 
-    fn time_of_day(&self) -> Option<std::time::SystemTime> {
-        Some(self.now())
-    }
-
     fn witness_offset(&self) -> Option<u64> {
         self.has(Feature::Witnesses).then_some(self.head.lost_history.skipped)
     }

@@ -12,7 +12,6 @@ mod config;
 mod error;
 mod forget;
 mod init;
-mod leaders_time;
 mod leadership;
 mod member;
 mod member_revisions;
@@ -77,11 +76,6 @@ impl<M: StateMachine> Consensus<M> {
     /// a snapshot from the leader is being loaded.
     pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
         look(&self.member.state.live.read().machine)
-    }
-
-    /// When this member last saw a leader's [`StateMachine::time_of_day`] while that was current, and what it was.
-    pub fn leaders_time(&self) -> Option<(runtime::Instant, std::time::SystemTime)> {
-        self.member.state.leaders_time.lock().last_seen
     }
 
     /// The index of the last entry that this member has applied.

@@ -51,11 +51,6 @@ pub trait StateMachine: Default + Clone + Send + Sync + 'static {
     fn witness_offset(&self) -> Option<u64> {
         None
     }
-
-    /// The leader's time of day when it proposed the last command, if commands carry one.
-    fn time_of_day(&self) -> Option<std::time::SystemTime> {
-        None
-    }
 }
 
 /// What is left to do to restore a part.

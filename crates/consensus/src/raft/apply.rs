@@ -29,7 +29,6 @@ pub struct LiveState<M> {
     pub relied_on: Arc<()>,
     /// Its level is raised to the machine's before anybody can read the machine.
     identity: Identity,
-    pub(crate) leaders_time: parking_lot::Mutex<crate::leaders_time::LeadersTime>,
 }
 
 impl<M: StateMachine> LiveState<M> {
@@ -40,7 +39,6 @@ impl<M: StateMachine> LiveState<M> {
             unsaved_bytes: 0.into(),
             relied_on: Arc::default(),
             identity: Identity::default(),
-            leaders_time: Default::default(),
         };
         state.publish_applied_index();
         state
@@ -63,9 +61,6 @@ impl<M: StateMachine> LiveState<M> {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))
                 })?;
                 let outcome = live.machine.apply(index, command);
-                if let Some(time) = live.machine.time_of_day() {
-                    self.leaders_time.lock().handle_command(began, time);
-                }
                 Box::new((outcome, began.elapsed()))
             }
             Content::Membership(membership) => {

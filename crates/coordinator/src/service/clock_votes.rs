@@ -46,36 +46,40 @@ pub struct ClockVotes {
     has_majority: bool,
     /// The last majority's time. A leader that it has outvoted goes by it even once the majority is silent.
     agreed: Option<Reading>,
-    began: Instant,
-    /// When there was last a sign that the leader's clock is fast, with no majority to say.
-    doubted: Option<Instant>,
+    /// From when the machines that are heard may outvote a slow leader. It is `None` once there has been a majority.
+    minority_counts_from: Option<Instant>,
+    /// The latest time that is known to have come: one that was settled, or that most machines' clocks have reached.
+    reached: Reading,
 }
 
 impl ClockVotes {
-    pub fn new(interval: Duration, now: Instant) -> Self {
+    pub fn new(interval: Duration, settled: Reading) -> Self {
         Self {
             interval,
             votes: BTreeMap::new(),
             servers: 0,
-            counted: now,
+            counted: settled.now,
             has_majority: false,
             agreed: None,
-            began: now,
-            doubted: None,
+            minority_counts_from: Some(settled.now + (VOTE_INTERVALS - 1) * interval),
+            reached: settled,
         }
     }
 
-    /// Doubts a new leader's clock if it is ahead of both the log and `known`, an earlier reading of the cluster's time.
-    /// The log alone is no sign, since it is as old as any outage.
-    pub fn check_own_clock(&mut self, own: Reading, logged: SystemTime, known: Reading) {
-        let drift_max = (own.now - known.now) / 10;
-        if logged.max(known.at(own.now) + drift_max) + LEAD_MAX < own.wall {
-            self.doubted = Some(own.now);
-        }
+    /// If `time` may only be that of a fast clock, the latest time that is known to have come.
+    pub fn doubt(&self, time: Reading) -> Option<SystemTime> {
+        Some(self.reached.at(time.now)).filter(|reached| *reached + LEAD_MAX < time.wall)
     }
 
-    pub fn was_doubted_within(&self, span: Duration, now: Instant) -> bool {
-        self.doubted.is_some_and(|then| now - then < span)
+    /// Takes `time` to be right, whatever the clocks have shown.
+    pub fn vouch_for(&mut self, time: Reading) {
+        self.reached = time;
+    }
+
+    fn note_reached(&mut self, time: Reading) {
+        if self.reached.at(time.now) < time.wall {
+            self.reached = time;
+        }
     }
 
     pub fn handle_vote(&mut self, server: ServerNumber, wall: SystemTime, own: Reading) {
@@ -83,10 +87,6 @@ impl ClockVotes {
         let reading = Reading { wall, ..own };
         self.votes.insert(server, Vote { first_heard: earlier.unwrap_or(own.now), reading });
         if earlier.is_none() && !self.has_majority {
-            // A later vote may have been held up by a pause of the leader.
-            if own.now - self.began < LEAD_MAX / 2 && wall + LEAD_MAX < own.wall {
-                self.doubted = Some(own.now);
-            }
             self.count(own);
         }
     }
@@ -115,21 +115,31 @@ impl ClockVotes {
         (own.wall + TOLERANCE < agreed || agreed + LEAD_MAX < own.wall).then_some(agreed)
     }
 
-    fn count(&mut self, own: Reading) {
-        let is_fresh = |then: Instant| own.now - then < VOTE_INTERVALS * self.interval;
+    pub fn count(&mut self, own: Reading) {
+        let lifetime = VOTE_INTERVALS * self.interval;
+        let is_fresh = |then: Instant| own.now - then < lifetime;
         let readings = self.votes.values().map(|vote| vote.reading).filter(|it| is_fresh(it.now));
         let mut times = Vec::from_iter(readings.chain([own]).map(|it| it.at(own.now)));
-        let middle = times.len() / 2;
-        let median = *times.select_nth_unstable(middle).1;
-        times.retain(|time| median <= *time + TOLERANCE && *time <= median + TOLERANCE);
+        let heard = times.len();
+        let most = heard.max(self.servers + 1) / 2 + 1;
+        if let Some(slower) = heard.checked_sub(most) {
+            self.note_reached(Reading { wall: *times.select_nth_unstable(slower).1, ..own });
+        }
+        let median = Reading { wall: *times.select_nth_unstable(heard / 2).1, ..own };
+        times.retain(|time| median.wall <= *time + TOLERANCE && *time <= median.wall + TOLERANCE);
 
-        self.has_majority = times.len() >= MAJORITY_MIN.max(self.servers.div_ceil(2) + 1);
+        self.has_majority = times.len() >= MAJORITY_MIN.max(most);
+        // Appends can't wait for a majority, and a slow leader would make their records seem older than they are.
+        let is_slow = self.minority_counts_from.is_some_and(|from| from <= own.now)
+            && times.len() >= MAJORITY_MIN.max(heard / 2 + 1)
+            && own.wall + TOLERANCE < median.wall;
         if self.has_majority {
-            self.agreed = Some(Reading { wall: median, ..own });
+            self.minority_counts_from = None;
+            self.note_reached(median);
+        }
+        if self.has_majority || is_slow {
+            self.agreed = Some(median);
         } else if !is_fresh(self.counted) || self.correction(own).is_none() {
-            if self.correction(own).is_some_and(|agreed| agreed < own.wall) {
-                self.doubted = Some(own.now);
-            }
             self.agreed = None;
         }
         self.counted = own.now;

@@ -24,7 +24,9 @@ const OPERATOR_TOLERANCE: Duration = Duration::from_secs(60);
 
 pub fn time_in_doubt() -> Refusal {
     Refusal::NotYet(
-        "the leader's clock seems fast, and is being checked; try again in a few seconds".to_owned(),
+        "too few machines' clocks bear out the leader's time of day; if that lasts, start the chunkservers that are down, \
+         `tallyfs server forget` those that are destroyed, and put any wrong clocks right"
+            .to_owned(),
     )
 }
 
@@ -48,7 +50,7 @@ impl TimeOfDayClock {
     pub fn resume(logged: Reading, settled: SystemTime, has_voters: bool, interval: Duration) -> Self {
         Self {
             last: logged,
-            votes: ClockVotes::new(interval, logged.now),
+            votes: ClockVotes::new(interval, Reading { wall: settled, ..logged }),
             has_voters,
             settled,
             settles_from: None,
@@ -90,6 +92,7 @@ impl TimeOfDayClock {
 
     fn go_back(&mut self, wall: SystemTime, now: Instant) {
         self.last = Reading { now, wall };
+        self.votes.vouch_for(self.last);
         self.settled = self.settled.min(wall);
         self.ahead_since = None;
         self.has_gone_back = true;
@@ -113,26 +116,17 @@ impl TimeOfDayClock {
         self.settled
     }
 
-    /// The wait is bounded, since a cluster may have no majority.
-    fn awaits_votes(&self, now: Instant) -> bool {
-        self.has_voters
-            && self.votes.majority(now).is_none()
-            && self.votes.was_doubted_within(self.patience, now)
-    }
-
-    /// The time, and how far it may soon go back if it comes from a clock that is in doubt.
+    /// The time, and how far it may go back if only a fast clock may have reached it.
     pub fn read_with_doubt(&mut self, own: Reading) -> (SystemTime, Option<SystemTime>) {
         let time = self.read(own);
-        let is_outvoted =
-            self.ahead_since.is_some() && self.votes.was_doubted_within(3 * self.patience, own.now);
-        (time, (is_outvoted || self.awaits_votes(own.now)).then_some(self.settled))
+        (time, self.votes.doubt(self.last).filter(|_| self.has_voters))
     }
 
     /// The time, for a reader who needs everything up to `needed` to be settled. That is done if it has passed.
     pub fn settle(&mut self, needed: SystemTime, own: Reading) -> Result<SystemTime, Refusal> {
-        let time = self.read(own);
+        let (time, doubt) = self.read_with_doubt(own);
         let Some(since) = self.ahead_since else {
-            if self.awaits_votes(own.now) {
+            if doubt.is_some() && self.settled < needed {
                 return Err(time_in_doubt());
             }
             if needed <= time {

@@ -29,7 +29,7 @@ fn images_of(nodes: &[Rc<Node>]) -> Vec<Vec<Image>> {
 }
 
 /// The servers, with the panel's members first.
-fn members_first(cluster: &Cluster) -> Vec<Rc<Node>> {
+pub(super) fn members_first(cluster: &Cluster) -> Vec<Rc<Node>> {
     let catalog = cluster.leaders_catalog();
     let mut servers = cluster.servers.clone();
     servers.sort_by_key(|it| !catalog.is_witness(catalog.server_at(&it.addr).unwrap()));

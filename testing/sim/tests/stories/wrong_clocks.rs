@@ -12,6 +12,7 @@ use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 use crate::times::{append_across_steps, read_window, step_the_coordinators_clocks, window};
+use crate::witnesses::{cut_power, restart};
 
 pub fn step_every_clock(cluster: &Cluster, seconds: i64) {
     step_the_coordinators_clocks(cluster, seconds);
@@ -213,9 +214,12 @@ fn a_new_leader_settles_no_time_that_only_its_own_clock_has_reached() {
     }
 }
 
+fn secured() -> Story {
+    Story::on(Settings { secured: true, ..Settings::plain(CHUNK_BYTES) }).after(3 * SECOND)
+}
+
 fn a_token_outlasts(fault: impl AsyncFnOnce(&Cluster) + 'static) {
-    let settings = Settings { secured: true, ..Settings::plain(CHUNK_BYTES) };
-    Story::on(settings).after(3 * SECOND).run(async move |cluster| {
+    secured().run(async move |cluster| {
         let key = create_token(&cluster, 3600 * SECOND).await;
         fault(&cluster).await;
         throughout_an_election(async || cluster.client_of(key).stat("/").await.unwrap()).await;
@@ -228,9 +232,68 @@ fn a_new_leader_with_a_fast_clock_ends_no_token() {
 }
 
 #[test]
-#[should_panic(expected = "has expired")] // Known bug W620
 fn coordinators_that_all_restart_with_fast_clocks_end_no_token() {
     a_token_outlasts(async |cluster| {
         while_down(&cluster.coordinators, || step_the_coordinators_clocks(cluster, 86_400));
+    });
+}
+
+#[test]
+fn a_fast_leader_that_hears_no_majority_settles_no_time_however_long_that_lasts() {
+    usual().tell(async |cluster, client| {
+        let [since, until] = append_alone(cluster, &client, "abc").await;
+        cut_power(&cluster.servers[2..]);
+        elect_a_fast_leader(cluster, false).await;
+        sleep(60 * SECOND).await;
+        expect_tomorrow_to_stay_unsettled(cluster, &client).await;
+        restart(&cluster.servers[2..]);
+        sleep(20 * SECOND).await;
+        assert_eq!(read_window(&client, since, until).await, "abc");
+    });
+}
+
+#[test]
+fn a_fast_leader_that_hears_no_majority_calls_no_token_expired() {
+    secured().run(async |cluster| {
+        let key = create_token(&cluster, 3600 * SECOND).await;
+        cut_power(&cluster.servers[2..]);
+        sleep(10 * SECOND).await;
+        step_the_coordinators_clocks(&cluster, 86_400);
+        sleep(60 * SECOND).await;
+        let outcome = cluster.client_of(key).stat("/").await;
+        assert!(!matches!(outcome, Err(Error::Unauthenticated(_))), "{outcome:?}");
+        restart(&cluster.servers[2..]);
+        cluster.client_of(key).stat("/").await.unwrap();
+    });
+}
+
+#[test]
+fn a_token_that_a_fast_new_leader_makes_ends_on_time() {
+    secured().run(async |cluster| {
+        elect_a_fast_leader(&cluster, false).await;
+        let key = create_token(&cluster, 60 * SECOND).await;
+        sleep(80 * SECOND).await;
+        let outcome = cluster.client_of(key).stat("/").await;
+        assert!(matches!(outcome, Err(Error::Unauthenticated(_))), "{outcome:?}");
+    });
+}
+
+/// Only the panel of witnesses starts, which is enough for the check of the history, and no majority of the machines.
+#[test]
+fn a_slow_leader_that_hears_no_majority_stamps_no_record_early() {
+    let settings = Settings { disks_by_server: vec![1; 20], ..Settings::plain(CHUNK_BYTES) };
+    Story::on(settings).after(5 * SECOND).tell(async |cluster, client| {
+        let servers = crate::witness_panel::members_first(cluster);
+        cut_power(&cluster.coordinators);
+        cut_power(&servers);
+        sleep(200 * SECOND).await;
+        step_the_coordinators_clocks(cluster, -150);
+        restart(&cluster.coordinators);
+        restart(&servers[..9]);
+        sleep(30 * SECOND).await;
+        let [since, until] = append_alone(cluster, &client, "abcde").await;
+        restart(&servers[9..]);
+        sleep(10 * SECOND).await;
+        assert_eq!(read_window(&client, since, until).await, "abcde");
     });
 }
