@@ -2448,3 +2448,7 @@ Four stories in `kafka_topics.rs` demanded `OFFSET_OUT_OF_RANGE` for an offset o
 
 Since [X32](bugs/X32-a-faulty-pack-stops-consumers.md), primaries refuse such a pack. So the tests of what readers, Kafka's clients and `fsck` do with one have 0.2.0's own binary store it, and then upgrade the cluster. Their checks are the same.
 `a_backup_finds_its_chunks_though_they_have_been_coded_since` had such a pack only by sharing a set-up, and now has none.
+## Accepting a loss at level 0
+
+`accept-loss` now refuses where level 0 would suspend nothing (L401). The restore in `test_released_data.py` expected it to succeed there. It now demands the refusal, finalizes, and then demands the suspensions in every case.
+The simulator's operator likewise finalizes if the refusal says to, and only then. Neither change has had an independent check.

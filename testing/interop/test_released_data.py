@@ -219,13 +219,17 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
         shutil.rmtree(directory)
     released.run("restore", released.dir / source, "--dir", first, "--advertise", COORDINATORS[0])
     released.start(*released.nodes)
+    if not is_finalized and "features" not in expected:
+        # Level 0 couldn't suspend the old rules and tokens.
+        refused = released.attempt("accept-loss", "--yes")
+        assert refused.returncode == 1 and "was not accepted" in refused.stderr, refused.stderr
+        finalize(released)
+        is_finalized = True
     released.run("accept-loss", "--yes")
     assert released.json("upgrade", "status")["finalized"] == is_finalized
-    is_past_level_0 = is_finalized or "features" in expected
-    if is_past_level_0:
-        assert "--resume tokens" in released.attempt("ls", "--token", expected["tokens"]["admin"]).stderr
-        for suspended in ["tokens", "retention", "trash"]:
-            released.run("accept-loss", "--resume", suspended, "--yes")
+    assert "--resume tokens" in released.attempt("ls", "--token", expected["tokens"]["admin"]).stderr
+    for suspended in ["tokens", "retention", "trash"]:
+        released.run("accept-loss", "--resume", suspended, "--yes")
 
     undelete_trash(released, expected)
     if source == "backup":
@@ -233,7 +237,7 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
         expected["records"] = {path: expected["records"][path] for path in expected["files_at_backup"]}
     check_tokens(released, expected)
     append_to_every_file(released, expected)
-    check_records_and_cursors(released, expected, reports_a_loss=is_past_level_0)
+    check_records_and_cursors(released, expected, reports_a_loss=True)
     check_replicas(released)
 
 

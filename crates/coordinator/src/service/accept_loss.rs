@@ -12,6 +12,10 @@ use super::alarms::describe_first_few;
 use super::history_check::UNREPORTED_SERVERS_MAX;
 use crate::catalog::{Catalog, Command};
 
+const CANNOT_SUSPEND: &str = "the loss was not accepted, since the catalog is at 0.1.0's level, which can't suspend its retention \
+    rules, trash or tokens: a rule that was lifted would delete records, and a token that was revoked would work; run `tallyfs \
+    upgrade finalize`, and then this again";
+
 fn describe_silent(silent: &[Addr]) -> Option<String> {
     (silent.len() > UNREPORTED_SERVERS_MAX).then(|| {
         format!(
@@ -79,6 +83,10 @@ impl Leader {
         }
         let newest_shown = self.newest_shown();
         self.raise_level_to_servers().await?;
+        if self.read(Catalog::has_what_it_cannot_suspend) {
+            self.note_doubts_answered();
+            return Err(Refusal::Invalid(CANNOT_SUSPEND.to_owned()));
+        }
         let command = match newest_shown {
             Some(newest) if self.read(|catalog| catalog.has(Feature::Witnesses)) => {
                 Command::AcceptLossOf(Added, newest)

@@ -69,7 +69,7 @@ impl Leader {
     /// Level 0 can't record what an accepted loss suspends, so an operator may leave it while the leader has stopped.
     async fn finalize_before_accepting_loss(&self, level: Level) -> Result<(), Refusal> {
         // No later level has this doubt, so it would go unsaid.
-        if let Some(doubt) = self.read(describe_unreported) {
+        if let Some(doubt) = self.read(describe_unreported).filter(|_| !self.are_doubts_answered()) {
             return Err(Refusal::Invalid(doubt));
         }
         self.survey_afresh(Finalize::SURVEY_TIMEOUT).await.check_all_support(level)?;

@@ -17,8 +17,8 @@ acknowledged or not.
 If a newer backup or coordinator's directory exists anywhere, restore that instead.";
 
 const NOTHING_WOULD_BE_SUSPENDED: &str = "\
-The catalog is at 0.1.0's level. Unless the lost history finalized the upgrade, nothing can be suspended: a retention rule that \
-was lifted will delete records at once, and a token that was revoked will work. To prevent that, run `tallyfs upgrade finalize` first.";
+The catalog is at 0.1.0's level, which can't suspend old retention rules, trash or tokens. If it has any, run \
+`tallyfs upgrade finalize` first, unless the lost history did.";
 
 /// Carry on after a restore, or after the alarm that history has been lost
 #[derive(clap::Args)]

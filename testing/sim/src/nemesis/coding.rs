@@ -7,7 +7,7 @@ use client::{Client, Error};
 use protocol::Request;
 use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, FetchFooter, FetchPiece, MakePiece, SetCoding, VerifyPieces};
-use protocol::messages::recovery::{AcceptLoss, GetLoss, Resume, Suspended};
+use protocol::messages::recovery::{Resume, Suspended};
 
 use super::Nemesis;
 use super::faults::inflict;
@@ -91,12 +91,7 @@ impl Cluster {
         runtime::cover("a backup is restored while chunks are converted");
         self.may_have_lost_history.set(true);
         self.restore_coordinators(&backup);
-        eventually("the loss to be accepted", async || {
-            let loss =
-                client.call(&GetLoss).await?.ok_or(Error::Unavailable("there is no alarm".to_owned()))?;
-            client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await
-        })
-        .await;
+        self.accept_loss(client).await;
         for what in Suspended::ALL {
             eventually("a suspension to end", async || client.change(&Resume(Added, what)).await).await;
         }

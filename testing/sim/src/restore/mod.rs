@@ -33,6 +33,20 @@ struct Run {
 }
 
 impl Cluster {
+    /// Runs `tallyfs accept-loss` until it succeeds, and finalizes the upgrade if it says to.
+    pub async fn accept_loss(&self, client: &Client) {
+        eventually("the loss to be accepted", async || {
+            let loss =
+                client.call(&GetLoss).await?.ok_or(Error::Unavailable("there is no alarm".to_owned()))?;
+            let outcome = client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await;
+            if outcome.as_ref().is_err_and(|error| error.to_string().contains("`tallyfs upgrade finalize`")) {
+                self.finalize().await?;
+            }
+            outcome
+        })
+        .await;
+    }
+
     pub(crate) async fn run_through_a_restore(self: &Rc<Self>) {
         let run = Rc::new(Run {
             cluster: self.clone(),
@@ -126,12 +140,7 @@ impl Run {
     }
 
     async fn recover(&self, client: &Client) {
-        eventually("the loss to be accepted", async || {
-            let loss =
-                client.call(&GetLoss).await?.ok_or(Error::Unavailable("there is no alarm".to_owned()))?;
-            client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await
-        })
-        .await;
+        self.cluster.accept_loss(client).await;
         tracing::info!("the loss has been accepted");
         self.lost.borrow_mut().end = self.cluster.world.now();
         self.cluster.sleep_between_ms(10, 20_000).await;
