@@ -266,7 +266,8 @@ impl Catalog {
     /// Whether `register` would make a disk absent that is present.
     pub fn would_miss_a_disk(&self, register: &Register, has_unopened_disk: bool) -> bool {
         let server = self.server_at(&register.addr).and_then(|it| self.server(it));
-        let is_left_out = |disk: &Disk| disk.state == DiskState::Present && !register.disks.contains(&disk.id);
+        let is_left_out =
+            |disk: &Disk| disk.state == DiskState::Present && !register.disks.contains(&disk.id);
         server.into_iter().flat_map(|it| &it.disks).filter(|it| is_left_out(self.disk(**it))).any(|disk| {
             let mut after = self.clone();
             after.register(register.clone(), has_unopened_disk).is_ok()

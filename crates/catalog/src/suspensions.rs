@@ -42,8 +42,8 @@ impl Catalog {
     /// Whether accepting a loss would bring back what the lost history may have ended, since this level suspends nothing.
     pub fn has_what_it_cannot_suspend(&self) -> bool {
         let has_any = self.retentions.iter().any(|(_, rule)| rule.has_limit())
-                || self.recoverable().next().is_some()
-                || self.tokens().any(|token| self.check_not_ended(token.id).is_ok());
+            || self.recoverable().next().is_some()
+            || self.tokens().any(|token| self.check_not_ended(token.id).is_ok());
         has_any && !self.has(Feature::Witnesses)
     }
 

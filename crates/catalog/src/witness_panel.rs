@@ -65,7 +65,11 @@ impl WitnessPanel {
 
     /// Of the panels that have these members and any of `former`, the one that is furthest from having witnessed a position.
     /// A member that has saved it adds a witness, and raises the number that is needed by at most one.
-    pub fn at_its_worst(mut self, former: Vec<PanelMember>, has_saved: impl Fn(&PanelMember) -> bool) -> Self {
+    pub fn at_its_worst(
+        mut self,
+        former: Vec<PanelMember>,
+        has_saved: impl Fn(&PanelMember) -> bool,
+    ) -> Self {
         self.members.extend(former.into_iter().filter(|member| !has_saved(member)));
         self
     }

@@ -71,7 +71,8 @@ fn describe_witnessing(catalog: &Catalog, number: ServerNumber, server: &Server)
         );
     }
     let is_needed = |disk: &DiskNumber| catalog.is_draining(*disk) && catalog.is_named_as_witness(*disk);
-    let reason = "other disks to take over as witnesses of changes; if that lasts, start the servers that are down";
+    let reason =
+        "other disks to take over as witnesses of changes; if that lasts, start the servers that are down";
     server.disks.iter().any(is_needed).then_some(reason)
 }
 

@@ -209,7 +209,11 @@ impl Leader {
 
     /// With no named panel, keeps out a server that has just lost a disk. Once it had registered, that disk would seem to have
     /// gone before any history that is lost, and wouldn't be waited for.
-    pub(super) fn hold_back_if_short_of_a_disk(&self, register: &Register, is_partial: bool) -> Result<(), Refusal> {
+    pub(super) fn hold_back_if_short_of_a_disk(
+        &self,
+        register: &Register,
+        is_partial: bool,
+    ) -> Result<(), Refusal> {
         let check = &self.history_check;
         self.read(|catalog| {
             let is_unnamed = catalog.has(Feature::Witnesses) && !catalog.has_named_witnesses();

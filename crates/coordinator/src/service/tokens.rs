@@ -24,7 +24,8 @@ impl Leader {
     pub async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<(), Refusal> {
         self.check_secured()?;
         // The time gives this token's end, and tells which others expired so long ago that they are now dropped.
-        if request.lifetime.is_some() || self.read(|catalog| catalog.tokens().any(|it| it.expires.is_some())) {
+        if request.lifetime.is_some() || self.read(|catalog| catalog.tokens().any(|it| it.expires.is_some()))
+        {
             self.clock.require_known_time()?;
         }
         self.propose_change(Command::CreateToken(request)).await.map(drop)

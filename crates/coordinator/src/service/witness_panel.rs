@@ -23,7 +23,11 @@ enum Fitness {
 
 /// The best panel. It keeps each member of `current`, unless that has failed or is being drained, or a server in an emptier rack
 /// can take its place.
-pub(super) fn choose_panel(catalog: &Catalog, registry: &ServerRegistry, current: &WitnessPanel) -> WitnessPanel {
+pub(super) fn choose_panel(
+    catalog: &Catalog,
+    registry: &ServerRegistry,
+    current: &WitnessPanel,
+) -> WitnessPanel {
     let sitting = |number| current.members.iter().find(|member| member.server == number);
     let staying = |server: &Server| {
         Vec::from_iter(server.disks.iter().copied().filter(|disk| !catalog.is_draining(*disk)))
