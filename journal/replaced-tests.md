@@ -2323,7 +2323,7 @@ Somebody who wrote none of them read the changes to existing tests, checkers, pr
 | `every_promise_is_kept_to_kafkas_groups_and_administrators`, removed by b0c17c37 | Not shown. Seed 3000000004 failed with an untraced `MayRepeat` | Everything: the suite runs no seed of that kind, and the failure has no marked test. The stop fits W272's fix, for which the checker has no rule, but that is a guess | Run the other seven seeds, and mark that one as expected to fail until it is traced |
 | `scan_from`, b5e902e9 | Yes: it forbade the stop that W545's fix needs | Any `MayRepeat` after any cut below the start, even in a file at rest, and even at a record that is no resend. The seek still finds a loss or a repeat, so this hides only needless stops | Keep each cut's range. Demand that the named record is a resend whose bound is below the end of such a cut, or a Kafka batch |
 | The errors of the scan by windows, b943bccf | Yes: `WindowTrimmed` is needed. Its check of records is stricter, since it used to skip every trimmed file | Once a trim has merely been asked for, any `WindowTrimmed` or `OutOfOrder`, even at rest. No seed would notice if every window of such a file failed, though two stories of `times.rs` would | At rest, pass every other error to `cause_of`. Accept `WindowTrimmed` only between two times and after a layout has shown a trim, and then read the later windows |
-| `test_a_removed_coordinator_that_knows_no_running_member…`, ab96bd80 | Partly. The first address is asked first, so the second order added little. But a stale list is the product's answer: `find_members` gives it with exit 0 if the leader takes over 1 s | Any number of stale lists before one right one. It still fails without W392's fix | Have `member list` search for its whole timeout, and say when no leader confirmed its list. Then assert on the first answer |
+| `test_a_removed_coordinator_that_knows_no_running_member…`, ab96bd80 | Partly. The first address is asked first, so the second order added little. But a stale list is the product's answer: `find_members` gives it with exit 0 if the leader takes over 1 s | Any number of stale lists before one right one. It still fails without W392's fix | Have `member list` search for its whole timeout, and say when no leader confirmed its list. Then assert on the first answer. This has been done |
 | `test_short_replies_hold_no_more…[unread]`, 16da14d5 | Yes: the server closes that connection after 30 s | A close frees what the connection held. So where 30 s fit fewer than about 256 appends, the leak passes. Elsewhere it is stricter, since it judges the peak | Limit the growth for each unread reply of a connection too |
 | `run_without_some_coordinators` | No, but it spared some minorities | It kills more, but heals rot first. So a group of five no longer meets one death and one member's rot in that power cut | Heal only if the dead and the rotten together would be a majority |
 | `three_of_five_elect_a_leader…` and `a_retry_is_not_stored_again_after_a_trim…` | No: they showed H373 and W271 | Each is as strict at the newest level. But H373 remains at level 0 and W271 at level 1, and neither is now marked or in the known issues | Keep each old form as a marked test at its level, and list both |

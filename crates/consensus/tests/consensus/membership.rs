@@ -1,12 +1,15 @@
 //! What an operator does to the membership, on purpose or by mistake.
 
 use protocol::Refusal;
-use protocol::messages::members::{AddMember, GetMembersRevision, ListMembers, OverMembers, RemoveMember};
+use protocol::messages::members::{
+    AddMember, Condition, GetMembersRevision, ListMembers, OverMembers, RemoveMember, Role,
+};
 use rpc::CallError;
-use sim_runtime::Hang;
+use sim_runtime::{DiskLatency, Hang};
 use tallyfs_consensus::{Config, StartError};
 
-use crate::cluster::{Cluster, Node, seconds};
+use crate::cluster::{Cluster, Node, millis, seconds};
+use crate::test_machine::TURN_ON_WITNESSES;
 
 #[test]
 fn a_cluster_grows_from_one_member_and_sheds_its_leader() {
@@ -223,11 +226,49 @@ fn a_member_is_not_reported_as_a_voter_until_its_promotion_is_committed() {
         slow.machine.disk().hang(Hang::Syncs);
         for _ in 0..100 {
             runtime::sleep(seconds(1) / 20).await;
-            assert_eq!(cluster.member(&node).await.unwrap().role, protocol::messages::members::Role::Learner);
+            assert_eq!(cluster.member(&node).await.unwrap().role, Role::Learner);
             let consensus = node.consensus().unwrap();
             node.machine.run(async move { consensus.health() }).await.unwrap_err();
         }
         slow.machine.disk().end_hang();
         cluster.converge().await;
     });
+}
+
+#[test]
+fn three_of_five_elect_a_leader_as_soon_as_two_that_have_rejoined_are_listed_as_voters() {
+    for seed in 0..40 {
+        sim_runtime::run(seed, |world| async move {
+            let cluster = Cluster::blank(&world, "m", 5, Config::default());
+            tallyfs_consensus::init::<crate::test_machine::TestMachine>(
+                &cluster.addrs(),
+                TURN_ON_WITNESSES,
+                None,
+            )
+            .await
+            .unwrap();
+            cluster.converge().await;
+            let mut nodes = cluster.nodes.clone();
+            world.random().shuffle(&mut nodes);
+            for node in &nodes {
+                node.machine.crash();
+                let sync = millis(1)..=millis(*world.random().pick(&[2, 50, 400]));
+                node.machine.disk().set_latency(DiskLatency { sync, ..DiskLatency::default() });
+            }
+            nodes[..2].iter().for_each(|node| node.machine.disk().wipe());
+            cluster.start_all();
+            cluster
+                .until("five voters", async || {
+                    let listed = cluster.call(&ListMembers).await.unwrap_or_default();
+                    listed
+                        .iter()
+                        .filter(|it| it.role != Role::Learner && it.condition == Condition::Up)
+                        .count()
+                        == 5
+                })
+                .await;
+            nodes[3..].iter().for_each(|node| node.machine.crash());
+            cluster.commit(1).await;
+        });
+    }
 }

@@ -60,7 +60,7 @@ impl Member {
         match self.action {
             Action::List => {
                 let has_token = global.cluster.login.credentials().is_some_and(|it| it.token.is_some());
-                let listed = find_members(&client).await.inspect_err(|error| {
+                let listed = find_members(&client, timeout).await.inspect_err(|error| {
                     if has_token && error.is_transient() {
                         say!("Only a leader can check a token. If there is none, give `--credentials operator.pem`, and no token.");
                     }
@@ -111,15 +111,27 @@ impl Member {
 }
 
 /// The members, by the leader if one can be found. A list with no leader may be from a member that was removed long ago.
-async fn find_members(client: &Client) -> Result<Vec<members::Member>, client::Error> {
+async fn find_members(client: &Client, timeout: Duration) -> Result<Vec<members::Member>, client::Error> {
     let listed = client.call(&ListMembers).await?;
-    let has_leader = listed.iter().any(|member| member.role == Role::Leader);
-    let search = runtime::timeout(LEADER_SEARCH_TIMEOUT, client.call(&GetMembersRevision));
-    if !has_leader && matches!(search.await, Ok(Ok(_))) {
-        client.call(&ListMembers).await
-    } else {
-        Ok(listed)
+    if listed.iter().any(|member| member.role == Role::Leader) {
+        return Ok(listed);
     }
+    // Most of these voters would have logged any later change of members.
+    let is_current =
+        are_most_voters(&listed, |it| !matches!(it, Condition::Unreachable | Condition::DiskGone));
+    let timeout = if is_current { LEADER_SEARCH_TIMEOUT } else { timeout };
+    if let Ok(Ok(_)) = runtime::timeout(timeout, client.call(&GetMembersRevision)).await {
+        return client.call(&ListMembers).await;
+    }
+    if !is_current {
+        say!("Neither a leader nor most voters answered, so this list may be out of date.");
+    }
+    Ok(listed)
+}
+
+fn are_most_voters(listed: &[members::Member], test: impl Fn(Condition) -> bool) -> bool {
+    let voters = || listed.iter().filter(|member| member.role != Role::Learner);
+    voters().filter(|member| test(member.condition)).count() * 2 > voters().count()
 }
 
 fn list(listed: &[members::Member], as_json: bool) -> Result<()> {
@@ -144,8 +156,7 @@ fn list(listed: &[members::Member], as_json: bool) -> Result<()> {
             say!("Start {addr}, or if it can't be started run `tallyfs member forget {addr}`.");
         }
     }
-    let voters = || listed.iter().filter(|member| member.role != Role::Learner);
-    if voters().filter(|member| member.condition == Condition::DiskGone).count() * 2 > voters().count() {
+    if are_most_voters(listed, |it| it == Condition::DiskGone) {
         say!(
             "Most voters have lost their data. Restore their directories, or go on from the survivors' copy with \
              `tallyfs member forget --accept-loss`."
