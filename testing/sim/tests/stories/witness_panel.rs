@@ -266,7 +266,8 @@ fn disks_that_go_with_the_history_are_waited_for_by_each_leader_before_the_upgra
             cut_power(&cluster.coordinators);
             restart(&cluster.coordinators);
             sleep(30 * SECOND).await;
-            expect_it_waited(client.stat("/confirmed").await);
+            let error = client.stat("/confirmed").await.unwrap_err().to_string();
+            assert!(error.contains("too few chunkservers have been heard"), "{error}");
             let forgets = tallyfs_sim::all_printed_forgets(&client).await;
             assert_eq!(forgets.len(), 4, "{forgets:?}");
             if is_forgotten {
