@@ -13,7 +13,7 @@ rows each failed there before.
 | Missing a server, the 15 s for finding a new leader, and the grace period | A server that is silent for two heartbeat intervals is recorded, all in one entry, and cleared when it is heard. The next leader goes on from there |
 | Uptime, and so retention and the trash | An idle log got an entry every 30 s, so shorter terms added nothing. Now it gets one when a quarter of the term so far is unrecorded, and every second during a grace period |
 | Rotating a lease | An inherited lease is as old as its first chunk, and moves by twice the usual time |
-| Waiting for a lease to run out, before skipping it or finishing a removal | **Still starts again.** S3 has a new leader treat every lease as just renewed. It needs one term of 11 s, and matters only when none of the three servers answers |
+| Waiting for a lease to run out, before skipping it or finishing a removal | **Starts again only below level 2** ([BH3](bugs/BH3-each-election-restarted-a-leases-wait.md)). There S3 has a new leader treat every lease as just renewed. It needs one term of 11 s, and matters only when none of the three servers answers |
 | The 5 s for a hand-over, and demoting an absent coordinator | Still start again. A primary that is dead is fenced for that, and a member that isn't demoted only lowers the margin |
 | Back-offs and exclusions | Forgotten, which errs towards trying again |
 | Scrubbing, audits, maintenance | Never affected: the server keeps the scrubber's place, each election begins an audit, and maintenance ends at a time of day |
