@@ -15,6 +15,8 @@ ENDINGS = {
     **{f"a {method} worker": f"run_worker('{method}')" for method in ["fork", "forkserver", "spawn"]},
     "a worker's thread that outlives its target": "run_worker('fork', write_in_thread)",
     "such a thread, with an earlier appender": "run_worker('fork', lambda: write_in_thread(open_appender()))",
+    "a worker forked while Ctrl-C is handled": "try: raise KeyboardInterrupt\n    except KeyboardInterrupt: run_worker('fork')",
+    "after a Ctrl-C that a console caught": "import code; code.InteractiveInterpreter().runsource('raise KeyboardInterrupt'); write()",
 }
 
 
@@ -72,3 +74,9 @@ def test_a_failure_that_the_program_has_dealt_with_does_not_fail_its_exit(doomed
     ending = "try: write().flush()\n    except tallyfs.Error: print('seen')"
     ended = run_without_servers(doomed, path, tmp_path, ending)
     assert (ended.returncode, ended.stdout, ended.stderr) == (0, "queued\nseen\n", "")
+
+
+def test_a_program_that_ctrl_c_ends_does_not_wait_for_its_records(doomed, path, tmp_path):
+    ended = run_without_servers(doomed, path, tmp_path, "write(); raise KeyboardInterrupt")
+    assert ended.returncode != 0
+    assert ended.stderr.endswith("KeyboardInterrupt\n")

@@ -14,8 +14,10 @@ _FLUSHER_NAME = "tallyfs-exit"
 @atexit.register
 def _skip_flush_after_ctrl_c() -> None:
     """A program that Ctrl-C has ended fails anyway, and an unresponsive cluster may be why the user pressed it."""
-    is_interactive = hasattr(sys, "ps1")
-    if isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) and not is_interactive:
+    # Consoles and GUI toolkits also note the exceptions that they catch, but those never reach the outermost frame.
+    traceback = getattr(sys, "last_traceback", None)
+    has_ended_program = traceback is not None and traceback.tb_frame.f_back is None and not hasattr(sys, "ps1")
+    if has_ended_program and isinstance(sys.last_value, KeyboardInterrupt):
         _native.skip_flush_at_exit()
 
 
@@ -35,8 +37,8 @@ def watch_worker() -> None:
 
 
 def _flush_worker() -> None:
-    is_worker = sys.modules["multiprocessing"].parent_process() is not None
-    if not is_worker or isinstance(sys.exc_info()[1], KeyboardInterrupt):
+    """It flushes after Ctrl-C too, since a forked worker also sees the exception that its parent was handling."""
+    if sys.modules["multiprocessing"].parent_process() is None:
         return
     # A worker runs its finalizers before it waits for its threads, and those may go on appending.
     if set(_awaited_threads()) - {threading.main_thread()}:
