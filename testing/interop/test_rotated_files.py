@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow
 import pytest
 import tallyfs
+from operating import Operator
 from pyspark.sql.streaming.datasource import ReadAllAvailable
 from tallyfs.spark import TallyfsDataSource
 
@@ -200,6 +201,29 @@ def test_a_stream_has_files_that_came_and_went_between_two_triggers(cluster, fs,
     second = plan(reader, first)
     assert batch(stream(cluster, loaded), first, second) == [1, 2]
     assert plan(reader, second) == second
+
+
+@pytest.mark.parametrize("earlier_moves", [0, 1])
+def test_a_stream_has_the_files_that_came_and_went_after_a_restore(earlier_moves):
+    with Operator.of_new_cluster() as operator:
+        cluster = operator.cluster
+
+        def archive(numbers):
+            fs = tallyfs.connect(cluster.addrs)
+            fs.mkdir("/in")
+            for number in numbers:
+                fill(fs, "/in/app", [number])
+                fs.mv("/in/app", f"/archive.{number}")
+
+        archive(range(earlier_moves))
+        backup = operator.back_up()
+        archive([1])
+        first = plan(stream(cluster, "/in"))
+        operator.lose_coordinators_and_restore(backup)
+        assert plan(stream(cluster, "/in"), first)
+        archive([2, 3])
+        reader = stream(cluster, "/in")
+        assert batch(reader, first, plan(reader, first)) == [2, 3]
 
 
 def test_a_directory_that_has_left_a_stream_counts_with_the_files_that_it_had_then(cluster, fs, path):

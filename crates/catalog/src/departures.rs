@@ -30,6 +30,8 @@ struct PastMove {
     directories: Vec<FileId>,
     /// No node with a higher id existed yet, so none of those left with it.
     newest_node: FileId,
+    /// The number after the previous move's. It is this move's own, unless a loss of history was accepted between them.
+    follows: u64,
 }
 
 impl PastMove {
@@ -53,7 +55,7 @@ pub(super) struct Moves {
 impl Moves {
     fn remembered(&self) -> std::ops::Range<u64> {
         let ends = self.by_number.get_min().zip(self.by_number.get_max());
-        ends.map_or(0..0, |((first, _), (last, _))| first.0..last.0.saturating_add(1))
+        ends.map_or(0..0, |((_, first), (last, _))| first.follows..last.0.saturating_add(1))
     }
 
     fn insert(&mut self, number: MoveNumber, past: PastMove) {
@@ -61,11 +63,12 @@ impl Moves {
         self.bytes -= self.by_number.insert(number, past).map_or(0, |old| old.bytes());
     }
 
-    fn push(&mut self, past: PastMove) {
-        self.insert(MoveNumber(self.remembered().end), past);
+    fn push(&mut self, number: MoveNumber, past: PastMove) {
+        self.insert(number, past);
         while self.bytes > MOVES_BYTES_MAX {
-            let oldest = self.by_number.remove(&MoveNumber(self.remembered().start));
-            self.bytes -= oldest.expect("those bytes are of some move").bytes();
+            let &(number, ref oldest) = self.by_number.get_min().expect("those bytes are of some move");
+            self.bytes -= oldest.bytes();
+            self.by_number.remove(&number);
         }
     }
 }
@@ -86,13 +89,22 @@ impl Catalog {
     pub(super) fn remember_move(&mut self, node: FileId, from: &FilePath, new_directory: FileId) {
         let directories = Vec::from_iter(self.ancestors(node).skip(1));
         if self.has(Feature::Departures) && (self.file(node).is_none() || directories[0] != new_directory) {
-            self.moves.push(PastMove {
-                node,
-                from: from.clone(),
-                directories,
-                newest_node: self.namespace.newest_node(),
-            });
+            self.moves.push(
+                self.next_move(),
+                PastMove {
+                    node,
+                    from: from.clone(),
+                    directories,
+                    newest_node: self.namespace.newest_node(),
+                    follows: self.moves.remembered().end,
+                },
+            );
         }
+    }
+
+    /// An entry makes at most one move, so a lost history's numbers are all below the index that the log skipped to.
+    fn next_move(&self) -> MoveNumber {
+        MoveNumber(self.moves.remembered().end.max(self.history_mark()))
     }
 
     /// It may pass over many nodes, so it belongs on a clone. A file that has come back since is listed too.
@@ -106,7 +118,7 @@ impl Catalog {
             cluster,
             departures: Vec::new(),
             next: None,
-            remembered: self.moves.remembered(),
+            remembered: self.moves.remembered().start..self.next_move().0,
         };
         let Some(from) = list.from else { return Ok(page) };
         let mut visits = 0;
@@ -187,13 +199,17 @@ impl<'a> EarlierTree<'a> {
 fn the_oldest_moves_are_forgotten_and_their_numbers_are_not_used_again() {
     let mut moves = Moves::default();
     let from: FilePath = format!("/{}", "x".repeat(191)).parse().unwrap();
-    for _ in 0..70_000 {
-        moves.push(PastMove {
-            node: FileId(1),
-            from: from.clone(),
-            directories: vec![FileId(0)],
-            newest_node: FileId(1),
-        });
+    for number in 0..70_000 {
+        moves.push(
+            MoveNumber(number),
+            PastMove {
+                node: FileId(1),
+                from: from.clone(),
+                directories: vec![FileId(0)],
+                newest_node: FileId(1),
+                follows: number,
+            },
+        );
     }
     assert_eq!(moves.remembered(), 70_000 - 65_536..70_000);
 }
