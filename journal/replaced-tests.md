@@ -2452,3 +2452,8 @@ Since [X32](bugs/X32-a-faulty-pack-stops-consumers.md), primaries refuse such a 
 
 `accept-loss` now refuses where level 0 would suspend nothing (L401). The restore in `test_released_data.py` expected it to succeed there. It now demands the refusal, finalizes, and then demands the suspensions in every case.
 The simulator's operator likewise finalizes if the refusal says to, and only then. Neither change has had an independent check.
+
+## Unread replies, with no clock
+
+`test_short_replies_hold_no_more…[unread]` opened another connection whenever the server had closed one after 30 s. Since a close frees what the connection held, the later ones showed nothing that the first didn't. The test now ends at that close, with the same limit.
+How much it can show still depends on the machine's speed. So `unread_replies_keep_nothing_of_the_appends_that_they_were_cut_from` runs a whole chunkserver in the simulator, and counts the bytes that closing such a connection frees. It allows under 1 MiB beyond the replies themselves, and fails if the store's copy is taken out.
