@@ -113,6 +113,7 @@ impl Catalog {
             / u128::from(records.max(1));
         let Retention { age, bytes, .. } = backlog.retention;
         let by_age = age.map(|age| percent(lag.as_millis(), age.as_millis()));
+        let is_overtaken = place < numbers.trimmed_below && consumer.known_trim.start < start;
         ConsumerInfo {
             name: consumer.name.to_string(),
             path: backlog.path.clone(),
@@ -120,10 +121,11 @@ impl Catalog {
             is_shared: consumer.place.is_shared(),
             place,
             unfinished_batches: claims.len() as u32,
-            lag_records,
+            // Trimmed records can't be counted, but 0 would say that all were committed.
+            lag_records: lag_records.max(is_overtaken.into()),
             lag,
             retention_percent: by_age.max(bytes.map(|bytes| percent(bytes_behind, bytes.into()))),
-            is_overtaken: place < numbers.trimmed_below && consumer.known_trim.start < start,
+            is_overtaken,
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coordinator_client::Purpose;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use protocol::frame::{self, BadFrame, Header};
 use protocol::level::Added;
 use protocol::messages::data::{Ping, Read, ReportDamage};
 use protocol::messages::places::{FindFrame, FoundFrame, Target};
-use protocol::{Addr, Coding, Handle, Holder, Incarnation, Offset, Version};
+use protocol::{Access, Addr, Coding, FileId, Handle, Holder, Incarnation, Offset, Rights, Version};
 use rpc::{CallError, Connection};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -115,6 +116,13 @@ enum FetchFailure {
     Call(CallError),
     /// The bytes came, and didn't verify.
     Damaged,
+}
+
+impl FetchFailure {
+    fn wants_file_token(&self) -> bool {
+        use protocol::Refusal::{BadFileToken, Unauthenticated};
+        matches!(self, Self::Call(CallError::Refused(BadFileToken(_) | Unauthenticated(_))))
+    }
 }
 
 impl Client {
@@ -232,7 +240,12 @@ impl Client {
                 }
             };
             match outcome {
-                None => return Err(all_replicas_failed(replicas, position, failures)),
+                None => {
+                    if failures.iter().any(|(_, failure)| FetchFailure::wants_file_token(failure)) {
+                        Box::pin(self.check_may_read(replicas.handle.lease.file)).await?;
+                    }
+                    return Err(all_replicas_failed(replicas, position, failures));
+                }
                 Some((rank, Err(failure))) => failures.push((rank, failure)),
                 Some((winner, Ok(found))) => {
                     self.penalize_replicas(replicas.handle, &holders, winner, &failures);
@@ -247,6 +260,11 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// A snapshot's chunks take their source's file token, and only the coordinator can say why it grants none.
+    async fn check_may_read(&self, file: FileId) -> Result<(), Error> {
+        self.prepare(Purpose::Query, Access::File(Rights::READ, file), self.config().read_timeout).await
     }
 
     /// Waits until a read that begins now is to be hedged. The average may rise meanwhile. If it does, the disks are busy, and a

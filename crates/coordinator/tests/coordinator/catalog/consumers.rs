@@ -253,6 +253,7 @@ fn a_wide_files_lag_counts_unnumbered_records_and_a_trim_overtakes_only_those_th
     assert_eq!(overtaken(&log), [true, true]);
     log.change_consumer(file, "early", Seek(None)).unwrap();
     assert_eq!(overtaken(&log), [false, true]);
+    assert_eq!(Vec::from_iter(log.consumers("/").iter().map(|it| it.lag_records)), [0, 1]);
 }
 
 #[test]
