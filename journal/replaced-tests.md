@@ -2457,3 +2457,6 @@ The simulator's operator likewise finalizes if the refusal says to, and only the
 
 `test_short_replies_hold_no_more…[unread]` opened another connection whenever the server had closed one after 30 s. Since a close frees what the connection held, the later ones showed nothing that the first didn't. The test now ends at that close, with the same limit.
 How much it can show still depends on the machine's speed. So `unread_replies_keep_nothing_of_the_appends_that_they_were_cut_from` runs a whole chunkserver in the simulator, and counts the bytes that closing such a connection frees. It allows under 1 MiB beyond the replies themselves, and fails if the store's copy is taken out.
+## Tests that expected a consumer to go to the first token that ran it
+
+Two tests of the catalog's consumers, two in `test_consumer_owners.py` and the test of tokens in `test_kafka_groups.py` demanded [X40](bugs/X40-an-ownerless-consumer.md). Each now demands the refusal, and then the same place as before once the consumer has been given.

@@ -23,6 +23,10 @@ class Reader:
         batch.commit()
         return [record.data for record in batch]
 
+    def given(self, path):
+        self.cluster.run("consumer", "give", "job", path, "--to", self.token["id"])
+        return self
+
     def commit_by_hand(self, path, end):
         leader = wire.Tenant(self.cluster, self.token["token"]).leader
         opened = leader.call(wire.OPEN, wire.text(path) + wire.numbers(0))
@@ -33,7 +37,7 @@ class Reader:
 
 
 @pytest.mark.parametrize("shared", [False, True])
-def test_only_its_own_token_runs_a_consumer_until_that_is_revoked(secured, path, shared):
+def test_only_its_own_token_runs_a_consumer_until_it_is_given_to_another(secured, path, shared):
     secured.run("append", path, input=b"a\nb\nc\n")
     owner, other = Reader(secured), Reader(secured)
     assert owner.take_one(path, shared) == [b"a"]
@@ -46,15 +50,20 @@ def test_only_its_own_token_runs_a_consumer_until_that_is_revoked(secured, path,
         bearer = {"Authorization": f"Bearer {other.token['token']}"}
         assert gateway.request("POST", f"/v1/consumers{path}?name=job", headers=bearer).status == 403
     assert owner.take_one(path, shared) == [b"b"]
-    secured.run("token", "revoke", owner.token["id"])
-    assert Reader(secured).take_one(path, shared) == [b"c"]
+    heir = Reader(secured).given(path)
+    with pytest.raises(tallyfs.Denied, match="another token"):
+        owner.take_one(path, shared)
+    assert heir.take_one(path, shared) == [b"c"]
 
 
-def test_a_consumer_that_no_token_has_run_goes_to_the_first(secured, path):
+@pytest.mark.parametrize("command", ["consume job {} -- cat", "consumer seek job {} --to-end --create"])
+def test_a_consumer_that_an_administrator_made_goes_only_to_the_token_that_it_is_given_to(secured, path, command):
     secured.run("append", path, input=b"a\n")
-    secured.run("consume", "job", path, "--", "cat")
+    secured.run(*(word.format(path) for word in command.split()))
     secured.run("append", path, input=b"b\n")
-    assert Reader(secured).take_one(path) == [b"b"]
+    with pytest.raises(tallyfs.Denied, match="consumer give"):
+        Reader(secured).take_one(path)
+    assert Reader(secured).given(path).take_one(path) == [b"b"]
 
 
 def test_a_receipt_is_no_use_to_another_token(secured, path):
@@ -78,7 +87,6 @@ def test_no_commit_passes_records_that_have_yet_to_be_appended(secured, path):
     assert owner.take_one(path) == [b"c"]
 
 
-@pytest.mark.known_bug("X40", "DID NOT RAISE")
 def test_a_stranger_cant_take_a_consumer_whose_token_has_ended(secured, path):
     secured.run("append", path, input=b"a\nb\n")
     stranger, owner = Reader(secured), Reader(secured)
@@ -86,3 +94,4 @@ def test_a_stranger_cant_take_a_consumer_whose_token_has_ended(secured, path):
     secured.run("token", "revoke", owner.token["id"])
     with pytest.raises(tallyfs.Denied):
         stranger.take_one(path)
+    assert Reader(secured).given(path).take_one(path) == [b"b"]

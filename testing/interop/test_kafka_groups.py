@@ -131,6 +131,9 @@ def test_tokens_go_by_sasl_over_tls_keep_to_their_scopes_and_cannot_disturb_each
         assert [it.group_id for it in admin.list_consumer_groups().result(TIMEOUT).valid] == ["etl"]
 
         cluster.run(*as_operator, "token", "revoke", ours["sasl.username"])
+        with consumer(rival, "etl", "orders") as intruder:
+            assert take(intruder, 1)[0].error().code() == KafkaError.GROUP_AUTHORIZATION_FAILED
+        cluster.run(*as_operator, "consumer", "give", "etl", "/", "--to", rival["sasl.username"])
         with consumer(rival, "etl", "orders") as heir:
             assert take(heir, 1)[0].offset() == 1
 

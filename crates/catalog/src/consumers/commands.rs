@@ -77,13 +77,8 @@ impl Catalog {
                 self.create_for_group(file, name, place, has_members)?
             }
             (None, _) => return Err(Refusal::Invalid("the file has no consumer of that name".to_owned())),
-            (Some(key), ConsumerChange::Open { is_shared }) => {
-                // An opening that is refused must leave the owner as it was.
-                if is_shared || self.consumers.get(key).is_some_and(|it| it.place.claims().is_empty()) {
-                    self.adopt_consumer(key)?;
-                }
-                self.open_consumer(key, is_shared)?
-            }
+            (Some(key), ConsumerChange::Open { is_shared }) => self.open_consumer(key, is_shared)?,
+            (Some(key), ConsumerChange::Give(_, heir)) => self.give_consumer(key, heir)?,
             (Some(key), ConsumerChange::Seek(number)) => self.seek_consumer(key, number)?,
             (Some(key), ConsumerChange::OpenForGroup { place, has_members }) => {
                 self.open_for_group(key, place, has_members)?

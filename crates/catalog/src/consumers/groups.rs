@@ -37,7 +37,7 @@ impl Catalog {
             return Err(Refusal::Invalid("that consumer is a pool with unfinished batches".to_owned()));
         }
         match self.is_unowned(key) && self.caller_runs_group(file, has_members) {
-            true => self.give_to_caller(key)?,
+            true => self.set_consumer_owner(key, self.caller)?,
             false => self.check_may_manage(key)?,
         }
         self.open_consumer(key, false)?;
@@ -64,7 +64,7 @@ impl Catalog {
         if is_anothers && !self.administers(token, key.0) {
             let reason = match self.has(Feature::OwnedConsumers) {
                 true => {
-                    "that consumer belongs to another token, so running it needs admin; use another name, or have that token revoked"
+                    "that consumer belongs to another token, so running it needs admin; use another name, or have an administrator run `tallyfs consumer give`"
                 }
                 false => {
                     "that consumer is the offset of another token's Kafka group, so running it needs admin"
@@ -75,30 +75,36 @@ impl Catalog {
         Ok(())
     }
 
-    /// Gives a consumer that nobody owns to the token that opens it, unless that is an administrator's, which needn't own it.
-    pub(super) fn adopt_consumer(&mut self, key: Key) -> Result<(), Refusal> {
-        if self.has(Feature::OwnedConsumers) && self.is_unowned(key) && !self.administers(self.caller, key.0)
-        {
-            self.give_to_caller(key)?;
+    /// Only an administrator can tell a token's replacement from a stranger with the same rights.
+    pub(super) fn give_consumer(&mut self, key @ (file, _): Key, heir: TokenId) -> Result<(), Refusal> {
+        if !self.administers(self.caller, file) {
+            return Err(Refusal::Forbidden("giving a consumer to a token needs admin".to_owned()));
         }
-        Ok(())
+        self.authorise_id(heir, Access::File(Rights::READ, file), self.now())
+            .map_err(|why| Refusal::Invalid(format!("that token couldn't run the consumer: {why}")))?;
+        if self.consumers.get(key).is_some_and(|it| it.owner == Some(heir)) {
+            return Ok(());
+        }
+        self.set_consumer_owner(key, Some(heir))?;
+        let epoch = self.new_consumer_epoch();
+        self.update_consumer(key, |it| it.place.fence(epoch))
     }
 
     fn runners(&self, consumer: &Consumer) -> Runners {
         match consumer.runners {
-            Runners::Any if self.has(Feature::OwnedConsumers) => Runners::Owner,
+            _ if self.has(Feature::OwnedConsumers) => Runners::Owner,
             runners => runners,
         }
     }
 
+    /// Whether the first token to run a group becomes its owner, which is level 1's rule.
     fn is_unowned(&self, key: Key) -> bool {
-        self.consumers.get(key).is_some_and(|consumer| match self.runners(consumer) {
-            Runners::Any => false,
-            Runners::Owner => consumer
-                .owner
-                .map_or(self.has(Feature::OwnedConsumers), |owner| self.check_not_ended(owner).is_err()),
-            Runners::FirstComer => true,
-        })
+        !self.has(Feature::OwnedConsumers)
+            && self.consumers.get(key).is_some_and(|consumer| match consumer.runners {
+                Runners::Any => false,
+                Runners::Owner => consumer.owner.is_some_and(|owner| self.check_not_ended(owner).is_err()),
+                Runners::FirstComer => true,
+            })
     }
 
     /// Whether the caller consumes, and isn't an administrator who is setting the offsets of a group without members.
@@ -112,13 +118,13 @@ impl Catalog {
         })
     }
 
-    fn give_to_caller(&mut self, key: Key) -> Result<(), Refusal> {
+    fn set_consumer_owner(&mut self, key: Key, owner: Option<TokenId>) -> Result<(), Refusal> {
         let units = self.consumers.get(key).ok_or(Superseded::Fenced)?.quota_units();
-        self.check_name_quota(units)?;
+        self.check_names_of(owner, units)?;
         let consumer = self.consumers.get_mut(key).expect("it was just found");
         self.ledgers.names.resize(consumer.owner, units, 0);
-        self.ledgers.names.resize(self.caller, 0, units);
-        consumer.owner = self.caller;
+        self.ledgers.names.resize(owner, 0, units);
+        consumer.owner = owner;
         consumer.runners = Runners::Owner;
         Ok(())
     }

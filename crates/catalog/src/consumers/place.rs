@@ -96,6 +96,14 @@ impl ConsumerPlace {
         true
     }
 
+    /// Fences everyone who has opened the consumer. A pool keeps its unfinished ranges, whose claims will lapse.
+    pub fn fence(&mut self, new_epoch: ConsumerEpoch) {
+        match self.is_shared {
+            true => self.epoch = new_epoch,
+            false => assert!(self.open(new_epoch, false), "a lone consumer can always be opened"),
+        }
+    }
+
     /// How many claims it keeps, whether they are unfinished or only remembered.
     pub fn kept_claims(&self) -> usize {
         self.claims.len() + self.takeovers.len()

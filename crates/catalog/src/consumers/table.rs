@@ -22,7 +22,7 @@ pub(super) type Key = (FileId, ConsumerId);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Consumer {
     pub name: ConsumerName,
-    /// The token that made it, against whose quota on names it counts.
+    /// The token that made it or was given it, against whose quota on names it counts.
     pub owner: Owner,
     pub known_trim: KnownTrim,
     pub place: ConsumerPlace,
@@ -33,9 +33,9 @@ pub(super) struct Consumer {
 }
 
 /// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.
+/// From level 2 on, only the owner may, whatever this says.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Runners {
-    /// From level 2 on, this means the same as `Owner`.
     Any,
     /// Once that token has ended, the next to run the consumer becomes its owner.
     Owner,

@@ -33,7 +33,10 @@ impl Client {
         self.list_confirmed(request).await?.pop().ok_or(Error::NoConsumer { name: name.to_string(), path })
     }
 
-    async fn list_as_reported(&self, mut request: ListConsumers) -> Result<Vec<ConsumerInfo>, Error> {
+    pub(super) async fn list_as_reported(
+        &self,
+        mut request: ListConsumers,
+    ) -> Result<Vec<ConsumerInfo>, Error> {
         let mut consumers = Vec::new();
         loop {
             let page = self.call(&request).await?;

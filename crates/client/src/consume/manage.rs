@@ -2,9 +2,9 @@
 
 use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
-    ChangeConsumer, ConsumerChange, ConsumerName, ConsumerState, GetConsumer,
+    ChangeConsumer, ConsumerChange, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
 };
-use protocol::{FilePath, Nonce, RecordNumber};
+use protocol::{FilePath, Nonce, RecordNumber, TokenId};
 
 use crate::{Client, Error, Opened, ReadOptions, Reader, Start};
 
@@ -52,7 +52,7 @@ impl NamedConsumer {
                 change,
             };
             let outcome = match (change, &state) {
-                // Only the catalog can say whether a token may join the pool, or is to inherit it.
+                // Only the catalog can say whether a token may join the pool.
                 (ConsumerChange::Open { is_shared: true }, Some(ConsumerState { is_shared: true, .. }))
                     if !self.client.has_token() =>
                 {
@@ -127,14 +127,33 @@ impl Client {
             }
         };
         if create && named.state().await?.is_none() {
-            // As with a Kafka group's offset, one that an administrator prepares goes to the first token that runs it.
-            let creation = match self.shared.identity.level().has(Feature::OwnedConsumers) {
-                true => ConsumerChange::OpenForGroup { place: Some(RecordNumber(0)), has_members: false },
-                false => ConsumerChange::Open { is_shared: false },
-            };
-            named.change(creation).await?;
+            named.change(ConsumerChange::Open { is_shared: false }).await?;
         }
         Ok(named.change(ConsumerChange::Seek(number)).await?.ok_or(Error::Fenced)?.place)
+    }
+
+    /// Gives a token the consumers of this name on a file, or on the files beneath a directory, and returns those files' paths.
+    /// Their places stay, and whoever ran them can commit nothing more. It takes `admin`, and is safe to repeat.
+    pub async fn give_consumer(&self, name: &str, path: &str, to: TokenId) -> Result<Vec<String>, Error> {
+        let parsed: FilePath = path.parse()?;
+        let request =
+            ListConsumers { added: Added, path: parsed.clone(), name: Some(parse_name(name)?), from: None };
+        let paths = Vec::from_iter(self.list_as_reported(request).await?.into_iter().map(|it| it.path));
+        if paths.is_empty() {
+            return Err(Error::NoConsumer { name: name.to_owned(), path: parsed });
+        }
+        self.shared.identity.level().require(Feature::OwnedConsumers)?;
+        for (given, path) in paths.iter().enumerate() {
+            let giving = async {
+                NamedConsumer::new(self, name, path).await?.change(ConsumerChange::Give(Added, to)).await
+            };
+            giving.await.inspect_err(|_| {
+                if given > 0 {
+                    tracing::warn!("{given} consumers were given before that of {path} failed; repeat this to give the rest");
+                }
+            })?;
+        }
+        Ok(paths)
     }
 
     /// Removes a consumer, and forgets its place.

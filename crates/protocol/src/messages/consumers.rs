@@ -140,6 +140,8 @@ pub enum ConsumerChange {
         place: Option<RecordNumber>,
         has_members: bool,
     },
+    /// Makes a token its owner, which raises the epoch unless it was so already. It takes `admin`.
+    Give(Added<2>, TokenId),
 }
 
 /// Asks for a pool's lowest lapsed range, or else for a new one.

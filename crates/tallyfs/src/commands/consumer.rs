@@ -10,7 +10,7 @@ use crate::output::say;
 use crate::units::show_count;
 use crate::{Global, output};
 
-/// See how far behind consumers are, or move or remove one
+/// See how far behind consumers are, or move, give or remove one
 #[derive(clap::Subcommand)]
 pub enum Consumer {
     /// Show each consumer's place, and its lag in records and in time
@@ -30,6 +30,16 @@ pub enum Consumer {
         /// Make the consumer if it doesn't exist
         #[arg(long)]
         create: bool,
+    },
+    /// Give a consumer or a Kafka group to another token. It keeps its place, and whatever was running it stops
+    ///
+    /// If the path is a directory, this gives every consumer of that name beneath it. It is safe to repeat.
+    Give {
+        #[command(flatten)]
+        named: Named,
+        /// The token's id, as shown by `token list`
+        #[arg(long, value_name = "ID")]
+        to: String,
     },
     /// Remove a consumer, and forget its place
     Rm(Named),
@@ -82,6 +92,17 @@ impl Consumer {
                     return output::json(&json!({ "name": name, "path": path, "place": place }));
                 }
                 say!("{name} goes on from number {place} of {path}.");
+                Ok(())
+            }
+            Self::Give { named: Named { name, path }, to } => {
+                let token = super::token::parse_id(&to)?;
+                let paths = client.give_consumer(name.as_str(), path.as_str(), token).await?;
+                if global.json {
+                    return output::json(
+                        &json!({ "name": name, "paths": paths, "token": token.to_string() }),
+                    );
+                }
+                paths.iter().for_each(|path| say!("{name} of {path} belongs to token {token}."));
                 Ok(())
             }
             Self::Rm(Named { name, path }) => {

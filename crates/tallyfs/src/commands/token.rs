@@ -63,13 +63,7 @@ impl Token {
                     show!("{token}")
                 }
             }
-            Self::Revoke { id } => {
-                // The text isn't quoted back, in case it is the token itself.
-                let bad = |_| Exit::Usage.because("give the token's id, which `tallyfs token list` shows");
-                Ok(client
-                    .change(&RevokeToken { id: TokenId(u64::from_str_radix(&id, 16).map_err(bad)?) })
-                    .await?)
-            }
+            Self::Revoke { id } => Ok(client.change(&RevokeToken { id: parse_id(&id)? }).await?),
             Self::List => list(client.call(&ListTokens).await?, global.json),
             Self::RotateKey => {
                 client.change(&RotateSigningKey).await?;
@@ -78,6 +72,12 @@ impl Token {
             }
         }
     }
+}
+
+pub fn parse_id(text: &str) -> Result<TokenId> {
+    // The text isn't quoted back, in case it is the token itself.
+    let bad = |_| Exit::Usage.because("give the token's id, which `tallyfs token list` shows");
+    Ok(TokenId(u64::from_str_radix(text, 16).map_err(bad)?))
 }
 
 fn list(mut tokens: Vec<TokenInfo>, as_json: bool) -> Result<()> {

@@ -309,7 +309,7 @@ fn only_its_maker_or_an_admin_moves_or_removes_a_consumer_and_a_revoked_token_co
 }
 
 #[test]
-fn a_consumer_is_run_only_by_its_own_token_until_that_ends() {
+fn a_consumer_is_run_only_by_its_own_token_until_an_admin_gives_it_to_another() {
     for (opening, claim) in [(ALONE, None), (SHARED, Some(1))] {
         let (mut log, file) = file_of(10);
         let [owner, heir, other] = [Rights::READ; 3].map(|rights| log.token_with(rights));
@@ -325,6 +325,16 @@ fn a_consumer_is_run_only_by_its_own_token_until_that_ends() {
         log.step(owner, commit(handle, 0..4, claim)).unwrap();
 
         log.apply(Command::RevokeToken(owner.unwrap())).unwrap();
+        assert!(matches!(open(&mut log, heir), Err(Refusal::Forbidden(_))));
+        let give = |log: &mut Log, to: Option<TokenId>, by| {
+            log.apply(log.consumer_change(file, "a", ConsumerChange::Give(Added, to.unwrap())).by(by))
+        };
+        assert!(matches!(give(&mut log, heir, heir), Err(Refusal::Forbidden(_))));
+        assert!(matches!(give(&mut log, owner, None), Err(Refusal::Invalid(_))));
+        let late = log.consumer_change(file, "a", ConsumerChange::Give(Added, other.unwrap()));
+        let admin = log.token_with(Rights::ADMIN);
+        give(&mut log, heir, admin).unwrap();
+        assert_eq!(log.apply(late), Err(Fenced.into()));
         open(&mut log, heir).unwrap();
         assert!(matches!(open(&mut log, other), Err(Refusal::Forbidden(_))));
         assert_eq!(log.places_and_lags(), [(4, 6)]);
@@ -336,12 +346,18 @@ fn for_group(place: Option<u64>, has_members: bool) -> ConsumerChange {
 }
 
 #[test]
-fn a_groups_offset_belongs_to_the_first_token_that_runs_it_until_that_token_ends() {
+fn a_groups_offset_belongs_to_the_token_that_it_was_given_to() {
     let (mut log, file) = file_of(10);
+    let inherit = |log: &mut Log, heir: Option<TokenId>| {
+        let run = |log: &mut Log| log.apply(log.consumer_change(file, "a", for_group(None, true)).by(heir));
+        assert!(matches!(run(log), Err(Refusal::Forbidden(_))));
+        log.change_consumer(file, "a", ConsumerChange::Give(Added, heir.unwrap())).unwrap();
+        run(log).unwrap();
+    };
     let [first, other, admin] =
         [Rights::READ, Rights::READ, Rights::ADMIN].map(|rights| log.token_with(rights));
     log.apply(log.consumer_change(file, "a", for_group(Some(4), false)).by(admin)).unwrap();
-    log.apply(log.consumer_change(file, "a", for_group(None, true)).by(first)).unwrap();
+    inherit(&mut log, first);
     log.apply(log.consumer_change(file, "a", for_group(Some(3), false)).by(admin)).unwrap();
     for change in [for_group(None, true), for_group(Some(9), false), ALONE, SHARED, Seek(None)] {
         let outcome = log.apply(log.consumer_change(file, "a", change).by(other));
@@ -353,9 +369,23 @@ fn a_groups_offset_belongs_to_the_first_token_that_runs_it_until_that_token_ends
 
     log.step(first, commit(handle, 0..5, None)).unwrap();
     log.apply(Command::RevokeToken(first.unwrap())).unwrap();
-    log.apply(log.consumer_change(file, "a", for_group(None, true)).by(other)).unwrap();
+    inherit(&mut log, other);
     assert_eq!(log.commit_range(handle, 0..9, None), Err(Fenced.into()));
     assert_eq!(log.places_and_lags(), [(5, 5)]);
+}
+
+#[test]
+fn at_level_1_a_groups_offset_goes_to_the_first_token_that_runs_it_until_that_token_ends() {
+    let mut log = Log::with(Settings { level: Level(1).into(), ..Settings::default() }, 3, 3);
+    let file = log.create("/file");
+    let [first, other] = [Rights::READ; 2].map(|rights| log.token_with(rights));
+    let run =
+        |log: &mut Log, token| log.apply(log.consumer_change(file, "a", for_group(None, true)).by(token));
+    log.change_consumer(file, "a", for_group(Some(0), false)).unwrap();
+    run(&mut log, first).unwrap();
+    assert!(matches!(run(&mut log, other), Err(Refusal::Forbidden(_))));
+    log.apply(Command::RevokeToken(first.unwrap())).unwrap();
+    run(&mut log, other).unwrap();
 }
 
 #[test]
