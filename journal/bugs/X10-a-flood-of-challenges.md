@@ -39,17 +39,32 @@ cargo test --workspace --test strangers
 cargo test --workspace --lib a_proof_is_accepted
 ```
 
-`strangers_that_connect_faster…` first checks that a node gets in beside a flood that is accepted in time. It then shows what is left, and is expected to fail. It [replaces](../replaced-tests.md#a-flood-of-new-connections) a test of real processes.
+`strangers_that_connect_faster…` first checks that a node gets in beside a flood that is accepted in time. It then demands the same beside one that isn't, and failed until [the gate](#the-gate). It [replaces](../replaced-tests.md#a-flood-of-new-connections) a test of real processes.
 
 ## Cost
 
 [The wire format](../../docs/reference/wire-format.md#hello) changed, and a node's connection takes one round trip fewer. A node whose clock is an hour out has no priority over strangers.
 Someone who can read the network can use each proof that it sees once at each other node, and again after a restart. That gains it one handshake out of turn, and no right.
 
+## The gate
+
+The kernel's accept queue is first come, first served, so strangers that connected faster than a node accepted still kept other nodes out. Only a filter ahead of the queue can help, and a socket filter on the listener is one.
+A secured node attaches it while its queue is three quarters full, or has over 256 connections after a second in which it never emptied (`rpc/src/gate.rs`). It drops every SYN that lacks a pass, which is 8 bytes derived from the node key.
+Every other retry of a node carries its usual proof in the SYN, by TCP Fast Open, with the pass as the proof's random part. An older node sees an ordinary proof, so this needs no level. Nothing needs a privilege.
+
+| Option, by reasoning | Why it lost |
+|---|---|
+| A second port | Strangers can flood that too |
+| Admit known addresses | A server doesn't know a peer's address before their first lease, and a stranger may share it |
+| A secret set of source ports | It is found by trying, and NAT changes it |
+| A second queue by `SO_REUSEPORT` | Seals rely on only one process listening at an address |
+
+`only_a_caller_with_the_pass…` in the runtime's tests checks the filter on a real socket. It costs a secured node one more system call for each connection. A crowd of honest clients that outruns a node for over a second now waits in TCP's retries, and not in the queue.
+
 ## What is left
 
-The kernel's accept queue is first come, first served, and a node has to accept a connection and read from it to learn whose it is. So strangers that connect faster than it can do that still keep others waiting.
-A second port wouldn't help by itself, since strangers could flood that too. Only a filter ahead of the queue would, which is a firewall's job. Connections that are open carry on, and nothing is lost.
+A client has no pass, so its new connection competes with the strangers'. A writer that can't connect reports its primary, which fails its lease over, within its token's limit. `strangers_that_connect_faster_than_a_node_accepts_keep_no_client_out` is expected to fail.
+Nodes are no better off than before if the network drops a SYN with data, if a stranger reads the pass off the network, or if it completes handshakes that it began while the gate was open. Connections that are open carry on, and nothing is lost.
 
 [SECURITY.md](../../SECURITY.md) counts denying service with no credential as a vulnerability, and makes no exception for this. [The security guide](../../docs/security.md) lists it as not covered.
 
@@ -58,6 +73,6 @@ A second port wouldn't help by itself, since strangers could flood that too. Onl
 An independent review ran all 16 tests of `test_hostile_clients.py` on a release build, and they passed. It only read the proof's code. A proof that is replayed, or that wins a race with its original, gains one handshake that takes no turn
 and isn't counted, for 5 s at most. The connection is then closed unless it has a node's certificate, and the original loses only its priority. A secured node gives an open cluster's preamble no priority.
 
-One weakness is left. If a caller whose clock is less than an hour ahead makes over 16,384 connections, a node refuses the proofs of correct clocks until they have caught up. That too costs only priority.
+One weakness is left. If a caller whose clock is less than an hour ahead makes over 16,384 connections, a node refuses the proofs of correct clocks until they have caught up. That too costs only priority. `a_busy_caller_whose_clock_is_ahead…` shows it, and is expected to fail.
 
 What is left of this bug breaks promise 89 of [the frozen list](../../testing/promises/PROMISES.md).

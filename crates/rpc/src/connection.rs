@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::callee::Callee;
+use crate::gate::opening_with_pass;
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::inbox::Inbox;
 use crate::levels::KnownLevel;
@@ -315,9 +316,9 @@ impl Connection {
 impl Shared {
     async fn drive(&self) -> io::Result<Infallible> {
         let opening = runtime::timeout(HANDSHAKE_TIMEOUT, async {
-            let stream = self.connect().await?;
+            let (stream, has_sent_proof) = self.connect().await?;
             self.calls.lock().accepted_at = Some(runtime::now());
-            self.identity.handshake_as_caller(stream).await
+            self.identity.handshake_as_caller(stream, has_sent_proof).await
         });
         let stream = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
         self.calls.lock().established = true;
@@ -337,21 +338,27 @@ impl Shared {
 
     /// A kernel whose accept queue is full of strangers drops further attempts, and TCP waits a second before it repeats
     /// one. Nodes and operators can't afford that. Clients are too many to be so eager.
-    async fn connect(&self) -> io::Result<Stream> {
+    ///
+    /// Every other retry shows the pass, which not all networks carry. This gives whether that one got in, and so sent the proof.
+    async fn connect(&self) -> io::Result<(Stream, bool)> {
+        let plainly = async || Ok((runtime::net::connect(&self.addr).await?, false));
+        let Some(key) = self.identity.node_key() else { return plainly().await };
         let retrying = async {
             runtime::sleep(CONNECT_RETRY_INTERVAL).await;
             loop {
-                if let Ok(outcome) =
-                    runtime::timeout(CONNECT_RETRY_INTERVAL, runtime::net::connect(&self.addr)).await
-                {
+                let passing = runtime::net::connect_sending(&self.addr, opening_with_pass(key));
+                if let Ok(Ok(stream)) = runtime::timeout(CONNECT_RETRY_INTERVAL, passing).await {
+                    return Ok((stream, true));
+                }
+                if let Ok(outcome) = runtime::timeout(CONNECT_RETRY_INTERVAL, plainly()).await {
                     return outcome;
                 }
             }
         };
         tokio::select! {
             biased;
-            outcome = runtime::net::connect(&self.addr) => outcome,
-            Ok(stream) = retrying, if self.identity.has_node_key() => Ok(stream),
+            outcome = plainly() => outcome,
+            Ok(connected) = retrying => Ok(connected),
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use protocol::level::Level;
 use protocol::messages::reach::Identify;
 use protocol::wire::{Hello, MAGIC};
-use protocol::{Addr, Authorization, ClusterId, Refusal, Request, Role};
+use protocol::{Addr, Authorization, ClusterId, NodeKey, Refusal, Request, Role};
 use runtime::net::{ReadHalf, Stream};
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
@@ -125,8 +125,8 @@ impl Identity {
         self.credentials.clone()
     }
 
-    pub(crate) fn has_node_key(&self) -> bool {
-        self.credentials.as_ref().is_some_and(|credentials| credentials.transport.node_key().is_some())
+    pub(crate) fn node_key(&self) -> Option<NodeKey> {
+        self.credentials.as_ref()?.transport.node_key()
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -141,12 +141,15 @@ impl Identity {
         }
     }
 
-    pub(crate) async fn handshake_as_caller(&self, mut stream: Stream) -> io::Result<Stream> {
+    pub(crate) async fn handshake_as_caller(
+        &self,
+        mut stream: Stream,
+        has_sent_proof: bool,
+    ) -> io::Result<Stream> {
         if let Some(credentials) = &self.credentials {
             let callee = if self.calls_coordinators { Role::Coordinator } else { Role::Chunkserver };
-            if let Some(key) = credentials.transport.node_key() {
-                let proof = NodeProof::new(key, runtime::wall_time(), runtime::random());
-                send(&mut stream, &[&HAS_NODE_KEY[..], &proof.encode()].concat()).await?;
+            if let Some(key) = self.node_key().filter(|_| !has_sent_proof) {
+                send(&mut stream, &opening_with_proof(key, runtime::random())).await?;
             }
             stream = credentials.transport.connect(stream, callee).await?;
         }
@@ -264,6 +267,11 @@ impl<R: Serialize> Serialize for AuthorizedRequest<'_, R> {
             None => self.0.serialize(serializer),
         }
     }
+}
+
+/// The first bytes of a caller that has the node key. The first twelve depend only on `number`.
+pub(crate) fn opening_with_proof(key: NodeKey, number: u64) -> Vec<u8> {
+    [&HAS_NODE_KEY[..], &NodeProof::new(key, runtime::wall_time(), number).encode()].concat()
 }
 
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {

@@ -4,6 +4,7 @@ mod callee;
 mod connection;
 mod credentials;
 mod fair_queue;
+mod gate;
 mod handshake;
 mod inbox;
 mod incoming;

@@ -82,3 +82,13 @@ fn a_proof_is_accepted_only_once_and_only_if_it_is_recent_and_of_the_right_key()
     assert!(!proofs().any(accepts));
     assert_eq!(seen.0.lock().remembered.len(), REMEMBERED_MAX);
 }
+
+#[test]
+#[should_panic(expected = "a right clock lost its priority")] // Known bug X10
+fn a_busy_caller_whose_clock_is_ahead_costs_the_others_no_priority() {
+    let (key, seen, now) = (NodeKey::derive(b"ours"), SeenProofs::default(), SystemTime::UNIX_EPOCH);
+    for nth in 0..=REMEMBERED_MAX as u64 {
+        seen.accept(&NodeProof::new(key, now + CLOCK_SKEW_MAX / 2, nth), key, now);
+    }
+    assert!(seen.accept(&NodeProof::new(key, now, 0), key, now), "a right clock lost its priority");
+}

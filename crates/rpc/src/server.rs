@@ -10,6 +10,7 @@ use std::time::Duration;
 use protocol::wire::BadWire;
 use runtime::net::{Listener, Stream};
 
+use crate::gate::Gate;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Protocol};
 use crate::incoming::IncomingConnection;
 use crate::limiter::{ConnectionLimiter, ConnectionPermit};
@@ -41,6 +42,7 @@ struct Server {
 /// nothing more.
 pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, mut router: Router) {
     crate::levels::add_routes(&mut router, &identity);
+    let mut gate = identity.node_key().map(Gate::new);
     let limiter = ConnectionLimiter::new(router.limits);
     let server = Arc::new(Server {
         payloads: MemoryBudget::new(router.limits.payload_bytes),
@@ -57,6 +59,9 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, mut rout
     for count in 1u64.. {
         if count % ACCEPTS_PER_YIELD == 0 {
             runtime::yield_now().await;
+        }
+        if let Some(gate) = &mut gate {
+            gate.adjust(&*listener);
         }
         match listener.accept().await {
             Ok((stream, ip)) => {

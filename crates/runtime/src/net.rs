@@ -10,6 +10,7 @@ use crate::host;
 
 pub trait Net {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>>;
+    fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>>;
     fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>>;
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>>;
 }
@@ -28,7 +29,22 @@ pub trait Listener: Send {
     /// Leaves each [`probe`] to the kernel, so that it takes no place in the accept queue. Any other connection is then
     /// accepted with its first bytes, or after a second without any.
     fn ignore_probes(&self) -> io::Result<()>;
+
+    fn accept_queue(&self) -> io::Result<AcceptQueue>;
+
+    /// Has the kernel drop every attempt to connect, as it does when the accept queue is full, unless that comes from
+    /// [`connect_sending`] and begins with `pass`. With `None`, everybody may connect again.
+    fn admit_only(&self, pass: Option<Pass>) -> io::Result<()>;
 }
+
+/// How many connections are waiting to be accepted, and how many may.
+#[derive(Clone, Copy, Debug)]
+pub struct AcceptQueue {
+    pub len: usize,
+    pub capacity: usize,
+}
+
+pub type Pass = [u8; 12];
 
 pub type ReadHalf = Box<dyn AsyncRead + Send + Unpin>;
 pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
@@ -41,6 +57,11 @@ pub struct Stream {
 
 pub fn connect(addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
     host::with(|host| host.connect(addr))
+}
+
+/// Connects and sends `first`, in the very first packet. Some hosts and networks refuse or drop such a packet.
+pub fn connect_sending(addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>> {
+    host::with(|host| host.connect_sending(addr, first))
 }
 
 /// Opens a TCP connection and resets it at once, to see whether a machine is within reach however busy its process is.

@@ -143,8 +143,12 @@ impl Clock for Process {
 
 impl Net for Process {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+        self.connect_sending(addr, Vec::new())
+    }
+
+    fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>> {
         let network = self.world.network().clone();
-        Box::pin(network.connect(self.hardware.id, self.hardware.clock.clone(), addr.to_owned()))
+        Box::pin(network.connect(self.hardware.id, self.hardware.clock.clone(), addr.to_owned(), first))
     }
 
     fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>> {

@@ -30,6 +30,7 @@ const NODE: [u8; 4] = [22, 1, 0, 0];
 #[derive(Default)]
 struct Costly {
     done: AtomicUsize,
+    lacks_node_key: bool,
 }
 
 impl Costly {
@@ -56,7 +57,7 @@ impl TransportSecurity for Costly {
     }
 
     fn node_key(&self) -> Option<NodeKey> {
-        Some(NodeKey::derive(b"the authority's key"))
+        (!self.lacks_node_key).then(|| NodeKey::derive(b"the authority's key"))
     }
 }
 
@@ -210,6 +211,10 @@ fn a_node_whose_attempt_to_connect_is_dropped_gets_in_soon_after_there_is_room()
 /// Has strangers from a node's own machine each send `opening`, so many a second, to a callee that takes 2,000 steps in
 /// a second. Gives whether the node can then connect and be answered within a second.
 fn a_node_gets_in_beside(opening: &'static [u8], per_second: u32) -> bool {
+    gets_in_beside(opening, per_second, |node| node)
+}
+
+fn gets_in_beside(opening: &'static [u8], per_second: u32, who: fn(Identity) -> Identity) -> bool {
     sim_runtime::run(0, async move |world| {
         let ((callee, identity), caller) = (start_simulated(&world).await, world.machine("caller"));
         callee.set_cpu_quota(Some(CpuQuota { steps: 20, period: Duration::from_millis(10) }));
@@ -224,13 +229,26 @@ fn a_node_gets_in_beside(opening: &'static [u8], per_second: u32) -> bool {
             }
         }));
         runtime::sleep(Duration::from_secs(4)).await;
-        caller.run(can_call_within(identity, Duration::from_secs(1))).await
+        caller.run(can_call_within(who(identity), Duration::from_secs(1))).await
     })
 }
 
 #[test]
-#[should_panic(expected = "the flood kept a node out")] // Known bug X10
 fn strangers_that_connect_faster_than_a_node_accepts_keep_no_node_out() {
     assert!(a_node_gets_in_beside(b"\x16KEY", 500), "even a flood that is accepted in time is too much");
     assert!(a_node_gets_in_beside(b"\x16KEY", 4000), "the flood kept a node out");
+}
+
+#[test]
+#[should_panic(expected = "the flood kept a client out")] // Known bug X10
+fn strangers_that_connect_faster_than_a_node_accepts_keep_no_client_out() {
+    let client = |node: Identity| {
+        let transport = Arc::new(Costly { lacks_node_key: true, ..Costly::default() });
+        node.with(Some(Credentials { transport, token: None }))
+    };
+    assert!(gets_in_beside(b"\x16KEY", 500, client), "even a flood that is accepted in time is too much");
+    assert!(
+        [4000, 5000, 6000].into_iter().all(|rate| gets_in_beside(b"\x16KEY", rate, client)),
+        "the flood kept a client out"
+    );
 }

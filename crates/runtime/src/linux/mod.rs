@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod admission;
 mod direct;
 mod disk;
 mod held_dirs;

@@ -16,8 +16,8 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 use super::movable_socket::MovableSocket;
-use super::{Linux, names, overflow};
-use crate::net::{Listener, Net, ReadHalf, Stream};
+use super::{Linux, admission, names, overflow};
+use crate::net::{AcceptQueue, Listener, Net, Pass, ReadHalf, Stream};
 
 /// The length of the accept queue. Thousands of writers connect to a new primary in the same millisecond.
 const BACKLOG: u32 = 8192;
@@ -34,18 +34,11 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 
 impl Net for Linux {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
-        let name = addr.to_owned();
-        Box::pin(async move {
-            let addrs = names::resolve(&name).await?;
-            let (stream, addr) = first_to_connect(&addrs, TcpStream::connect).await?;
-            SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-            let mut stream = split(stream)?;
-            if addrs.len() > 1 {
-                stream.reader =
-                    Box::new(SilenceWatcher { reader: stream.reader, unheard: Some((name, addr)) });
-            }
-            Ok(stream)
-        })
+        Box::pin(connect_by(addr.to_owned(), TcpStream::connect))
+    }
+
+    fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>> {
+        Box::pin(connect_by(addr.to_owned(), move |addr| admission::connect_sending(addr, first.clone())))
     }
 
     fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>> {
@@ -87,21 +80,48 @@ impl Listener for TcpListener {
         Some(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, namespace, self.addr())))
     }
 
-    #[allow(unsafe_code)]
     fn ignore_probes(&self) -> io::Result<()> {
-        let seconds: libc::c_int = 1;
-        // SAFETY: the socket is open, and the pointer is to an integer of the size that is given.
-        let outcome = unsafe {
-            libc::setsockopt(
-                self.as_raw_fd(),
-                libc::IPPROTO_TCP,
-                libc::TCP_DEFER_ACCEPT,
-                (&raw const seconds).cast(),
-                size_of_val(&seconds) as _,
-            )
-        };
-        if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        set_tcp_option(self, libc::TCP_DEFER_ACCEPT, 1)
     }
+
+    fn accept_queue(&self) -> io::Result<AcceptQueue> {
+        admission::accept_queue(self)
+    }
+
+    fn admit_only(&self, pass: Option<Pass>) -> io::Result<()> {
+        match pass {
+            Some(pass) => SockRef::from(self).attach_filter(&admission::filter(pass)),
+            None => SockRef::from(self).detach_filter(),
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+pub(super) fn set_tcp_option(
+    socket: &impl AsRawFd,
+    option: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let bytes = size_of_val(&value) as _;
+    // SAFETY: the socket is open, and the pointer is to an integer of the size that is given.
+    let outcome = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), bytes)
+    };
+    if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+async fn connect_by<F: Future<Output = io::Result<TcpStream>>>(
+    name: String,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<Stream> {
+    let addrs = names::resolve(&name).await?;
+    let (stream, addr) = first_to_connect(&addrs, connect).await?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    let mut stream = split(stream)?;
+    if addrs.len() > 1 {
+        stream.reader = Box::new(SilenceWatcher { reader: stream.reader, unheard: Some((name, addr)) });
+    }
+    Ok(stream)
 }
 
 /// Tries the addresses in order, without waiting long for any, since a machine that is off says nothing.
@@ -151,7 +171,7 @@ impl Drop for SilenceWatcher {
     }
 }
 
-fn socket_for(addr: SocketAddr) -> io::Result<TcpSocket> {
+pub(super) fn socket_for(addr: SocketAddr) -> io::Result<TcpSocket> {
     if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 

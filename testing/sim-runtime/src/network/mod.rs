@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use runtime::net::{Listener, Stream};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
 use self::socket::{Port, stream};
@@ -194,12 +195,15 @@ impl Network {
         caller: MachineId,
         clock: Arc<Clock>,
         addr: String,
+        first: Vec<u8>,
     ) -> io::Result<Stream> {
         let open = |callee, port| {
-            let answer = self.tcp().open(caller, callee, port)?;
+            let answer = self.tcp().open(caller, callee, port, &first)?;
             Some(answer.map(|end| stream(&self, end)))
         };
-        self.ask_until_answered(caller, &clock, &addr, open).await
+        let mut stream = self.ask_until_answered(caller, &clock, &addr, open).await?;
+        stream.writer.write_all(&first).await?;
+        Ok(stream)
     }
 
     pub(crate) async fn probe(self, caller: MachineId, clock: Arc<Clock>, addr: String) -> io::Result<()> {

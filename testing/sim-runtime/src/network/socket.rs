@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
-use runtime::net::{Listener, Stream};
+use runtime::net::{AcceptQueue, Listener, Pass, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::Network;
@@ -94,6 +94,15 @@ impl Listener for Port {
 
     fn id(&self) -> Option<u64> {
         Some(self.id)
+    }
+
+    fn accept_queue(&self) -> io::Result<AcceptQueue> {
+        self.network.tcp().accept_queue(self.binding)
+    }
+
+    fn admit_only(&self, pass: Option<Pass>) -> io::Result<()> {
+        self.network.tcp().admit_only(self.binding, pass);
+        Ok(())
     }
 
     fn ignore_probes(&self) -> io::Result<()> {

@@ -15,6 +15,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::io::ReadBuf;
 use tokio::sync::mpsc;
 
+use runtime::net::{AcceptQueue, Pass};
+
 use super::{Conditions, MachineId, TappedBytes};
 use crate::Random;
 use crate::timeline::Timeline;
@@ -61,6 +63,7 @@ struct Binding {
     backlog: VecDeque<(EndId, IpAddr)>,
     acceptor: Option<Waker>,
     ignores_probes: bool,
+    pass: Option<Pass>,
 }
 
 #[derive(Clone, Copy)]
@@ -172,7 +175,14 @@ impl TcpState {
         let id = BindingId(self.issued);
         self.bindings.insert(
             id,
-            Binding { machine, port, backlog: VecDeque::new(), acceptor: None, ignores_probes: false },
+            Binding {
+                machine,
+                port,
+                backlog: VecDeque::new(),
+                acceptor: None,
+                ignores_probes: false,
+                pass: None,
+            },
         );
         Ok((id, format!("{}:{port}", self.interfaces[machine.0].name)))
     }
@@ -188,8 +198,14 @@ impl TcpState {
     }
 
     /// The caller's end of a new connection, or `None` if the callee doesn't answer.
-    pub fn open(&mut self, caller: MachineId, callee: MachineId, port: u16) -> Option<io::Result<EndId>> {
-        if !self.can_connect(caller, callee, port) {
+    pub fn open(
+        &mut self,
+        caller: MachineId,
+        callee: MachineId,
+        port: u16,
+        first: &[u8],
+    ) -> Option<io::Result<EndId>> {
+        if !self.can_connect(caller, callee, port, first) {
             return None;
         }
         self.issued += 1;
@@ -208,9 +224,9 @@ impl TcpState {
     /// Like [`open`](Self::open), for a connection that is reset at once.
     pub fn probe(&mut self, caller: MachineId, callee: MachineId, port: u16) -> Option<io::Result<()>> {
         if self.binding_at(callee, port).is_some_and(|binding| binding.ignores_probes) {
-            return self.can_connect(caller, callee, port).then_some(Ok(()));
+            return self.can_connect(caller, callee, port, &[]).then_some(Ok(()));
         }
-        Some(self.open(caller, callee, port)?.map(|end| self.abort(end)))
+        Some(self.open(caller, callee, port, &[])?.map(|end| self.abort(end)))
     }
 
     pub fn ignore_probes(&mut self, id: BindingId) {
@@ -219,9 +235,25 @@ impl TcpState {
         }
     }
 
-    fn can_connect(&mut self, caller: MachineId, callee: MachineId, port: u16) -> bool {
-        let queued = self.binding_at(callee, port).map_or(0, |binding| binding.backlog.len());
+    pub fn admit_only(&mut self, id: BindingId, pass: Option<Pass>) {
+        if let Some(binding) = self.bindings.get_mut(&id) {
+            binding.pass = pass;
+        }
+    }
+
+    pub fn accept_queue(&self, id: BindingId) -> io::Result<AcceptQueue> {
+        let binding = self.bindings.get(&id).ok_or(ErrorKind::NotConnected)?;
+        Ok(AcceptQueue {
+            len: binding.backlog.len(),
+            capacity: self.interfaces[binding.machine.0].accept_queue_max,
+        })
+    }
+
+    fn can_connect(&mut self, caller: MachineId, callee: MachineId, port: u16, first: &[u8]) -> bool {
+        let (queued, pass) =
+            self.binding_at(callee, port).map_or((0, None), |it| (it.backlog.len(), it.pass));
         queued < self.interfaces[callee.0].accept_queue_max
+            && pass.is_none_or(|pass| first.starts_with(&pass))
             && self.can_deliver([caller, callee], 0)
             && self.can_deliver([caller, callee], 1)
     }

@@ -15,7 +15,7 @@ use protocol::messages::layout::{AwaitFence, AwaitLease, CannotReach, DeclareRet
 use protocol::messages::namespace::Open;
 use protocol::{ChunkIndex, DiskId, Incarnation, Lease, LeaseId, Refusal, ReplicaSlot, Version};
 use rpc::{Identity, Router};
-use runtime::net::{Listener, Stream};
+use runtime::net::{AcceptQueue, Listener, Pass, Stream};
 use sim_runtime::{Machine, Network, World};
 use tallyfs_client::*;
 
@@ -59,6 +59,14 @@ impl Listener for PrimaryListener {
 
     fn id(&self) -> Option<u64> {
         self.0.id()
+    }
+
+    fn accept_queue(&self) -> io::Result<AcceptQueue> {
+        self.0.accept_queue()
+    }
+
+    fn admit_only(&self, pass: Option<Pass>) -> io::Result<()> {
+        self.0.admit_only(pass)
     }
 
     fn ignore_probes(&self) -> io::Result<()> {
