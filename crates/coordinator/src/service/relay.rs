@@ -8,9 +8,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{Addr, Principal, Refusal, Request};
-use rpc::{CallError, Identity, Pool};
+use rpc::{CallError, Connection, Identity, Pool};
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// How long the leader may take, beyond a long poll's own wait. The client gives up sooner, and tries again.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -18,18 +18,42 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The most that one principal's calls may take of the connections that all relayed calls share.
 const BYTES_PER_PRINCIPAL_MAX: usize = 4 << 20;
+/// The most that is out on one connection. That is within the leader's window for it, so no call waits there for another's answer.
+const LANE_BYTES: usize = 2 * BYTES_PER_PRINCIPAL_MAX;
 /// What a call counts for beyond its request and its reply, so that the number of long polls is bounded too.
 const CALL_BYTES: usize = 2 << 10;
 
 /// Makes calls on clients' behalf.
 pub(crate) struct Relay {
-    pool: Pool,
+    identity: Identity,
+    /// Each but the first was added when the others were full, so the limits on clients' calls bound their number.
+    lanes: Mutex<Vec<Lane>>,
     shares: Mutex<FxHashMap<Principal, Arc<Semaphore>>>,
+}
+
+struct Lane {
+    pool: Pool,
+    room: Arc<Semaphore>,
 }
 
 impl Relay {
     pub fn new(identity: Identity) -> Self {
-        Self { pool: Pool::new(identity), shares: Mutex::default() }
+        Self { identity, lanes: Mutex::default(), shares: Mutex::default() }
+    }
+
+    fn connection_with_room(&self, addr: &Addr, bytes: u32) -> (Connection, OwnedSemaphorePermit) {
+        let mut lanes = self.lanes.lock();
+        loop {
+            for lane in lanes.iter() {
+                if let Ok(room) = lane.room.clone().try_acquire_many_owned(bytes) {
+                    return (lane.pool.get(addr), room);
+                }
+            }
+            lanes.push(Lane {
+                pool: Pool::new(self.identity.clone()),
+                room: Arc::new(Semaphore::new(LANE_BYTES)),
+            });
+        }
     }
 
     /// Waits for room in the principal's share. A call that has been sent keeps that room until it is over, even if its
@@ -52,10 +76,11 @@ impl Relay {
         let request_bytes = postcard::experimental::serialized_size(&request).expect("it can be encoded");
         let bytes = (request_bytes + request.reply_bytes() + CALL_BYTES).min(BYTES_PER_PRINCIPAL_MAX);
         let permit = share.acquire_many_owned(bytes as u32).await.expect("it is never closed");
-        let (connection, (reply, outcome)) = (self.pool.get(addr), oneshot::channel());
+        let (connection, room) = self.connection_with_room(addr, bytes as u32);
+        let (reply, outcome) = oneshot::channel();
         runtime::spawn(async move {
             let _ = reply.send(connection.call(&request, timeout).await);
-            drop(permit);
+            drop((permit, room));
         });
         outcome.await.unwrap_or(Err(Refusal::InDoubt.into()))
     }
@@ -101,7 +126,16 @@ mod tests {
 
     #[test]
     fn a_flood_of_abandoned_calls_takes_one_share_and_holds_nobody_else_up() {
-        sim_runtime::run(0, |world| async move {
+        call_beside_floods_of(&[1]);
+    }
+
+    #[test]
+    fn the_floods_of_several_tokens_hold_nobody_else_up() {
+        call_beside_floods_of(&[1, 3, 4, 5, 6, 7, 8, 9]);
+    }
+
+    fn call_beside_floods_of(flooders: &'static [u64]) {
+        sim_runtime::run(0, move |world| async move {
             let (arrived, mut router) = (Arc::new(Mutex::new(Vec::new())), Router::default());
             router.call(&arrived, |arrived, Watch { file, .. }| async move {
                 arrived.lock().push(file);
@@ -114,7 +148,7 @@ mod tests {
             let flooding = async move {
                 runtime::sleep(Duration::from_secs(1)).await;
                 let (relay, leader) = (Relay::new(Identity::default()), Addr::from("leader:1"));
-                for (caller, call_count) in [(1, 5000), (2, 10)] {
+                for (caller, call_count) in flooders.iter().map(|it| (*it, 5000)).chain([(2, 10)]) {
                     let (file, principal) = (FileId(caller), Principal::Token(TokenId(caller)));
                     for _ in 0..call_count {
                         let watch = Watch { file, past: Version(0) };
