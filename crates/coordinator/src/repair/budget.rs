@@ -49,6 +49,8 @@ impl Transfer {
 struct Bucket {
     credit_bytes: f64,
     as_of: Instant,
+    /// The rate under which it was last spent from.
+    rate: f64,
 }
 
 pub struct Budget {
@@ -76,7 +78,7 @@ impl Budget {
                 // Under a limit of zero, a debt would never be paid.
                 if let Some(rate) = self.rate(scope, urgent).filter(|rate| *rate > 0.0) {
                     let credit_bytes = self.credit((scope, urgent), rate, now) - bytes as f64;
-                    self.buckets.insert((scope, urgent), Bucket { credit_bytes, as_of: now });
+                    self.buckets.insert((scope, urgent), Bucket { credit_bytes, as_of: now, rate });
                 }
             }
         }
@@ -99,7 +101,11 @@ impl Budget {
 
     fn credit(&self, key: (Scope, bool), rate: f64, now: Instant) -> f64 {
         let full = rate * BURST.as_secs_f64();
-        let refilled = |bucket: &Bucket| bucket.credit_bytes + rate * (now - bucket.as_of).as_secs_f64();
+        let refilled = |bucket: &Bucket| {
+            // Work that a higher limit allowed is done at that pace, so its debt ends when it would have.
+            let scale = if bucket.credit_bytes < 0.0 { (rate / bucket.rate).min(1.0) } else { 1.0 };
+            bucket.credit_bytes * scale + rate * (now - bucket.as_of).as_secs_f64()
+        };
         self.buckets.get(&key).map_or(full, refilled).min(full)
     }
 

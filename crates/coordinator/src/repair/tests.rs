@@ -179,3 +179,14 @@ fn a_limit_of_zero_stops_all_but_a_last_copy() {
     assert_eq!(harness.run_for(&[transfer(1, 2)], 3), 0);
     assert!(harness.run_for(&[Transfer { urgent: true, ..transfer(1, 2) }], 3) > 0);
 }
+
+#[test]
+fn work_that_was_allowed_just_before_the_limit_fell_holds_nothing_up_once_it_has_risen() {
+    let limit = |bytes| Limits { cluster: Some(bytes), ..Limits::NONE };
+    let mut harness = BudgetHarness::new(limit(100 * MB));
+    harness.budget.spend(&Transfer { to: None, ..transfer(1, 2) }, 32 * MB, harness.now);
+    harness.budget.limits = limit(1);
+    harness.run_for(&[], 5);
+    harness.budget.limits = limit(MB);
+    assert!((1..=2).contains(&harness.second(&[transfer(1, 2)])));
+}
