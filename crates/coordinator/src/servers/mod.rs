@@ -38,7 +38,7 @@ use self::number_map::NumberMap;
 use self::penalties::FailureHistory;
 pub use self::placement::{Placement, PlacementRequest};
 use self::reach::Reach;
-pub use self::reach::{REACH_TICK_INTERVAL, ReachOutcome, ReachTrouble};
+pub use self::reach::{CHECKS_PER_TICK, REACH_TICK_INTERVAL, ReachOutcome, ReachTrouble};
 use crate::Config;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
 

@@ -10,14 +10,15 @@ use runtime::Instant;
 use super::{ServerRegistry, ServerState};
 use crate::catalog::ServerNumber;
 
-/// How often a server is checked while nothing speaks against it, if the cluster is small enough for that.
+/// How often a server is checked while nothing speaks against it.
 const ROUTINE_INTERVAL: Duration = Duration::from_secs(10);
 /// How often any other server is checked.
 const URGENT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often [`ServerRegistry::begin_reach_checks`] is to be called.
 pub const REACH_TICK_INTERVAL: Duration = Duration::from_millis(500);
-/// The most checks of each kind that one tick begins, so that a large cluster costs the leader no more than a small one.
-const CHECKS_PER_TICK: usize = 10;
+/// The most checks of each kind that one tick begins, since each costs the leader new connections. A larger cluster's other
+/// servers are screened.
+pub const CHECKS_PER_TICK: usize = 10;
 /// A server's checks must have failed for this long, which takes at least two, before that has any effect.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -30,6 +31,10 @@ pub enum ReachOutcome {
         witnesses: usize,
         cause: String,
     },
+    /// The one peer that screened the server didn't reach it.
+    Doubted,
+    /// The peer that was to screen it didn't answer.
+    NoVerdict,
 }
 
 #[derive(Default)]
@@ -91,7 +96,9 @@ impl ServerRegistry {
             };
             let mut due: Vec<_> = self.states.iter_mut().filter(|(_, state)| is_due(state)).collect();
             due.sort_by_key(|(_, it)| {
-                (!it.reach.is_doubted, it.reach.checked_at, it.inherited_silence.is_zero())
+                let is_suspect =
+                    it.reach.is_doubted || (it.reach.failing_since.is_some() && it.reach.trouble.is_none());
+                (!is_suspect, it.reach.checked_at, it.inherited_silence.is_zero())
             });
             for (number, state) in due.into_iter().take(CHECKS_PER_TICK) {
                 state.reach.is_being_checked = true;
@@ -100,6 +107,28 @@ impl ServerRegistry {
             }
         }
         begun
+    }
+
+    /// The further servers that must be tried now, if each is to be tried in every interval. One peer screens many of them, on one
+    /// connection from the leader, and only those that it misses are checked. Each screening ends as a check does.
+    pub fn begin_reach_screenings(&mut self, now: Instant) -> Vec<ServerNumber> {
+        let ticks = ROUTINE_INTERVAL.div_duration_f64(REACH_TICK_INTERVAL) as usize;
+        let count = self.states.keys().count().div_ceil(ticks);
+        let is_behind = self.lateness_allowance(now) >= self.config.heartbeat_interval;
+        if count <= CHECKS_PER_TICK || is_behind {
+            return Vec::new();
+        }
+        let tried_at = |state: &ServerState| state.reach.checked_at.unwrap_or(state.known_since);
+        let is_due = |state: &ServerState| {
+            let Reach { is_being_checked, is_doubted, failing_since, .. } = state.reach;
+            let is_sound = state.is_running() && !is_doubted && failing_since.is_none();
+            is_sound && !is_being_checked && now >= tried_at(state) + ROUTINE_INTERVAL
+        };
+        let mut due: Vec<_> = self.states.iter_mut().filter(|(_, state)| is_due(state)).collect();
+        due.sort_by_key(|(_, state)| tried_at(state));
+        due.truncate(count);
+        due.iter_mut().for_each(|(_, state)| state.reach.is_being_checked = true);
+        due.into_iter().map(|(number, _)| *number).collect()
     }
 
     /// Takes the outcome of a check that `began` then.
@@ -115,8 +144,12 @@ impl ServerRegistry {
         };
         let (was_unreachable, is_running) = (state.is_unreachable(), state.is_running());
         state.reach.is_being_checked = false;
-        state.reach.checked_at = Some(began);
+        if outcome != ReachOutcome::NoVerdict {
+            state.reach.checked_at = Some(began);
+        }
         match outcome {
+            ReachOutcome::NoVerdict => {}
+            ReachOutcome::Doubted => state.reach.is_doubted = true,
             ReachOutcome::Reached => {
                 state.reach.failing_since = None;
                 state.reach.trouble = None;

@@ -8,9 +8,11 @@ use futures::stream::FuturesUnordered;
 use protocol::Addr;
 use protocol::messages::reach::{CheckReach, Padding};
 use rpc::{Connection, Identity};
+use runtime::Instant;
 
 use super::Leader;
-use crate::servers::{REACH_TICK_INTERVAL, ReachOutcome};
+use crate::catalog::ServerNumber;
+use crate::servers::{CHECKS_PER_TICK, REACH_TICK_INTERVAL, ReachOutcome};
 
 /// How many of its peers must fail to reach a server, if the cluster has so many.
 const PEERS_ASKED_MAX: usize = 5;
@@ -24,6 +26,7 @@ pub async fn run(leader: Arc<Leader>) {
         runtime::sleep(REACH_TICK_INTERVAL).await;
         let (began, mut registry) = (runtime::now(), leader.registry.write());
         let due = registry.begin_reach_checks(began);
+        let screened = registry.begin_reach_screenings(began);
         // If the servers can't reach each other, all count as down, and the coordinators' word alone would bring them back.
         let are_few_up = registry.states().filter(|(_, it)| it.is_up()).nth(2).is_none();
         let up: Vec<_> = registry
@@ -31,8 +34,18 @@ pub async fn run(leader: Arc<Leader>) {
             .filter(|(_, it)| it.is_up() || (are_few_up && it.is_running()))
             .map(|(_, it)| &it.server.addr)
             .collect();
+        let addr_of = |number| registry.state_of(number).expect("it was just listed").server.addr.clone();
+        for group in screened.chunks(screened.len().div_ceil(CHECKS_PER_TICK).max(CHECKS_PER_TICK)) {
+            let witness = up[runtime::random_below(up.len() as u64) as usize];
+            let connection = Connection::open(witness.clone(), leader.identity.clone());
+            for &number in group {
+                let server = addr_of(number);
+                let peer = (server != *witness).then(|| connection.clone());
+                leader.spawn(screen(leader.clone(), peer, number, server, began));
+            }
+        }
         for number in due {
-            let server = registry.state_of(number).expect("it was just listed").server.addr.clone();
+            let server = addr_of(number);
             let (checker, peers) = (leader.clone(), draw_peers(&up, &server));
             leader.spawn(async move {
                 let outcome = check(&checker, server, peers).await;
@@ -40,6 +53,23 @@ pub async fn run(leader: Arc<Leader>) {
             });
         }
     }
+}
+
+/// There is no `peer` if the server itself was drawn.
+async fn screen(
+    leader: Arc<Leader>,
+    peer: Option<Connection>,
+    number: ServerNumber,
+    server: Addr,
+    began: Instant,
+) {
+    let request = CheckReach { server, padding: Padding::default() };
+    let outcome = match async { peer?.call(&request, WITNESS_TIMEOUT).await.ok() }.await {
+        Some((Ok(()), _)) => ReachOutcome::Reached,
+        Some((Err(_), _)) => ReachOutcome::Doubted,
+        None => ReachOutcome::NoVerdict,
+    };
+    leader.registry.write().finish_reach_check(number, began, outcome, runtime::now());
 }
 
 /// Draws peers that are far apart in `up`, since servers that joined together tend to share a rack, and so its faults.

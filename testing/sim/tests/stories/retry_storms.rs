@@ -12,7 +12,7 @@ use chunkserver::Chunkserver;
 use client::{Appender, Client};
 use coordinator::Coordinator;
 use futures::future::join_all;
-use protocol::messages::admin::Status;
+use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::housekeeping::ListServers;
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::{Creation, Open};
@@ -44,7 +44,12 @@ fn machines(world: &World, prefix: &str, numbers: Range<usize>) -> Vec<Machine> 
 
 impl Crowd {
     async fn without_clients(world: &World) -> Self {
-        let (coordinators, servers) = (machines(world, "coordinator", 0..3), machines(world, "server", 0..6));
+        Self::of_servers(world, 6).await
+    }
+
+    async fn of_servers(world: &World, count: usize) -> Self {
+        let (coordinators, servers) =
+            (machines(world, "coordinator", 0..3), machines(world, "server", 0..count));
         let crowd = Self { coordinators, servers, clients: Vec::new() };
         crowd.start_coordinators();
         runtime::sleep(SECOND).await;
@@ -78,6 +83,11 @@ impl Crowd {
 
     fn members(&self) -> Vec<Addr> {
         self.coordinators.iter().map(addr).collect()
+    }
+
+    async fn status(&self, world: &World) -> ClusterStatus {
+        let connecting = Client::connect(self.members());
+        world.machine("observer").run(async { connecting.await.unwrap().call(&Status).await.unwrap() }).await
     }
 
     fn start_coordinators(&self) {
@@ -295,6 +305,39 @@ fn a_crowd_that_starts_at_once_causes_no_failover_on_a_server_that_can_only_just
             "a server that was only busy lost leases"
         );
     }
+}
+
+/// The leader's own checks would take 25 s to go round.
+#[test]
+fn an_idle_server_behind_a_firewall_is_soon_found_among_hundreds() {
+    sim_runtime::run(0, move |world| async move {
+        let crowd = Crowd::of_servers(&world, 500).await;
+        let hidden = Vec::from_iter(crowd.servers.iter().step_by(25));
+        for caller in crowd.servers.iter().chain(&crowd.coordinators) {
+            hidden.iter().for_each(|server| world.network().raise_firewall(caller, server));
+        }
+        runtime::sleep(23 * SECOND).await;
+        assert_eq!(crowd.status(&world).await.servers_up as usize, 500 - hidden.len());
+    });
+}
+
+/// A hundred writers ask the leader for each new lease, where one answer could serve them all.
+#[test]
+#[should_panic(expected = "appends stalled with no fault")] // Known bug H316
+fn a_slow_leader_keeps_a_crowd_waiting_for_forty_leases_no_longer_than_a_round() {
+    sim_runtime::run(0, move |world| async move {
+        let crowd = Crowd::start(&world).await;
+        // The idle leases are given back.
+        runtime::sleep(70 * SECOND).await;
+        crowd
+            .coordinators
+            .iter()
+            .for_each(|it| it.set_cpu_quota(Some(CpuQuota { steps: 60, ..COORDINATOR_CPU })));
+        assert!(
+            runtime::timeout(2 * ROUND, crowd.append_once_each()).await.is_ok(),
+            "appends stalled with no fault"
+        );
+    });
 }
 
 /// How many connections the machine `client` opens to coordinators in the course of `work`.
