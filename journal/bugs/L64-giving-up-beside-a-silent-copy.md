@@ -22,9 +22,9 @@ It failed before the fix.
 
 An operator who wants to give the frame up has to start or forget that server first, and to wait for the seal's next try.
 
-## What is left
+## The alarm
 
-Only the refusal names the server. The alarm still suggests `repair give-up`.
+At first only the refusal named the server, and the alarm suggested nothing but `repair give-up`. It now says to start or forget that server first, which the same tests demand.
 
 ## Review
 

@@ -129,6 +129,11 @@ impl UnreadableFrames {
         frames.chain(late).take(LISTED_MAX).collect()
     }
 
+    /// A copy that may have the frame which a seal is waiting for, and has yet to say.
+    pub fn silent_copy(&self, catalog: &Catalog, handle: Handle) -> Option<Holder> {
+        self.awaited.get(&handle)?.silent_copies.iter().find_map(|disk| catalog.holder(*disk))
+    }
+
     pub fn judge_giving_up(&self, catalog: &Catalog, request: &GiveUp) -> Result<Expendable, Objection> {
         let late = || self.late.get(&(request.handle, catalog.disk_number(request.disk)?));
         let awaited = self.awaited.get(&request.handle).or_else(late).ok_or(Objection::NotAwaited)?;
@@ -136,7 +141,7 @@ impl UnreadableFrames {
         let disk = disk.ok_or(Objection::NotAwaited)?;
         let frame = describe(catalog, request.handle, awaited, disk).filter(|it| it.offset == request.offset);
         let frame = frame.ok_or(Objection::NotAwaited)?;
-        if let Some(copy) = awaited.silent_copies.iter().find_map(|disk| catalog.holder(*disk)) {
+        if let Some(copy) = self.silent_copy(catalog, request.handle) {
             return Err(Objection::SilentCopy(copy));
         }
         if frame.is_committed && !request.even_if_acknowledged {

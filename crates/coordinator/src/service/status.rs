@@ -113,7 +113,9 @@ impl Leader {
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         let mut frames = self.repair.unreadable_frames.lock().list(catalog);
         alarms.add_missing_starts(catalog, &self.repair.strays.lock(), &mut frames);
-        alarms.add_unreadable_frames(&frames);
+        alarms.add_unreadable_frames(&frames, |it| {
+            self.repair.unreadable_frames.lock().silent_copy(catalog, it)
+        });
         alarms.add_seals_on_failed_disks(catalog, registry);
         alarms.add_search_for_strays(catalog, || self.repair.strays.lock().awaited_disks(catalog, registry));
         let awaited = super::awaited_disks::alarms(catalog, registry, self.config.trusts_restarts());

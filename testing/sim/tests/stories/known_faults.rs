@@ -378,6 +378,8 @@ async fn be_refused_a_give_up<'a>(
         GiveUp { handle: frame.handle, disk: frame.disk, offset: frame.offset, even_if_acknowledged: true };
     let error = client.change(&give_up).await.expect_err("a copy has the frame").to_string();
     let named = others.iter().position(|server| error.contains(&server.addr.to_string())).expect(&error);
+    let alarms = client.call(&Status).await.unwrap().alarms;
+    assert!(alarms.iter().any(|it| it.contains("has a copy")), "no alarm names the silent copy: {alarms:?}");
     others.swap(0, named);
     (give_up, others)
 }
