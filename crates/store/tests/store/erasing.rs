@@ -170,3 +170,25 @@ fn a_restart_erases_the_records_that_are_left_in_the_reserve() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "a long segment keeps its purged records")] // Known bug H190
+fn a_disk_that_stays_full_erases_a_long_segment_after_a_short_one() {
+    in_a_process(async |disk| {
+        let store = open_with(Config { segment_bytes: 4 << 20, ..busy() }).await;
+        let secret = Sample::of(Sample::in_file(9, 0, []).handle, vec![SECRET.repeat(3)]);
+        let (large, in_short_segment) = (Sample::new(3, [200_000; 22]), Sample::new(2, [10]));
+        for sample in [&secret, &large, &in_short_segment] {
+            for frame in 0..sample.frames.len() {
+                sample.append(&store, frame).await.unwrap();
+            }
+        }
+        runtime::disk::replace("/disk/ballast".as_ref(), vec![1; 40 << 20].into()).await.unwrap();
+        fill(&disk, &store).await;
+        for sample in [in_short_segment, secret] {
+            store.delete(sample.handle).await.unwrap();
+            stay_full(&disk, &store).await;
+        }
+        assert!(files_with_the_secret(&disk).is_empty(), "a long segment keeps its purged records");
+    });
+}

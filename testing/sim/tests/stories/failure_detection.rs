@@ -127,6 +127,21 @@ fn a_server_whose_freezes_grow_from_80_to_300_ms_loses_no_lease_to_a_failover() 
 }
 
 #[test]
+#[should_panic(expected = "a short freeze cost a lease")] // Known bug BP4
+fn a_first_freeze_of_300_ms_loses_no_lease_to_a_failover() {
+    tell(async |scene| {
+        let primary = scene.replica(0).machine.clone();
+        let freezing = async {
+            primary.pause();
+            sleep(300 * MILLISECOND).await;
+            primary.resume();
+        };
+        futures::join!(scene.append_for(SECOND), freezing);
+        assert_eq!(scene.status().await.failover_count, 0, "a short freeze cost a lease");
+    });
+}
+
+#[test]
 fn syncs_of_half_a_second_cause_no_failover() {
     for slot in 0..2 {
         tell(async move |scene| {

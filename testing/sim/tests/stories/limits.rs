@@ -117,3 +117,21 @@ fn one_token_cannot_take_the_entries_that_another_needs_in_its_table_of_writers(
         operator.run(telling).await;
     });
 }
+
+/// The table is small, so that few requests fill it.
+#[test]
+#[should_panic(expected = "hand-overs have no limit")] // Known bug BX4
+fn a_token_that_fills_tables_of_writers_ends_leases_at_a_limited_rate() {
+    let mut settings = Settings { secured: true, ..Settings::plain(1 << 20) };
+    settings.chunkserver.replication.writer_table_entries = 2;
+    tallyfs_sim::Story::on(settings).run(async |cluster| {
+        let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/greedy").await);
+        let (began, mut chunks) = (runtime::now(), BTreeSet::new());
+        for _ in 0..200 {
+            let appended = client.appender("/greedy/file").await.unwrap().append("r").await.unwrap();
+            chunks.insert(cluster.chunk_size().index_of(appended.await.unwrap()));
+        }
+        // This is the limit on the leases that a token may end by reporting their primaries.
+        assert!(chunks.len() as u64 <= 102 + 2 * began.elapsed().as_secs(), "hand-overs have no limit");
+    });
+}

@@ -83,11 +83,21 @@ fn a_refused_twin_stays_out_while_the_original_and_the_coordinators_restart() {
 /// The old process outlives its volumes, and still answers when the new machine starts.
 #[test]
 fn volumes_that_have_moved_with_their_address_join_once_the_old_process_has_stopped() {
-    usual().tell(async |cluster, client| {
+    move_volumes_with_their_address_after(120 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "taken for a clone")] // Known bug H191
+fn volumes_that_move_with_their_address_before_they_are_missed_join_too() {
+    move_volumes_with_their_address_after(SECOND / 10);
+}
+
+fn move_volumes_with_their_address_after(detached: Duration) {
+    usual().tell(async move |cluster, client| {
         let (_, [old, ..]) = append(cluster, &client, "a").await;
         let disks = disks_at(&client, &old.addr).await;
         old.volumes().for_each(|disk| disk.hang(sim_runtime::Hang::AllCalls));
-        sleep(120 * SECOND).await;
+        sleep(detached).await;
         let new = cluster.start_twin("new", &old, true);
         sleep(3 * SECOND).await;
         let alarms = client.call(&Status).await.unwrap().alarms;
@@ -95,8 +105,11 @@ fn volumes_that_have_moved_with_their_address_join_once_the_old_process_has_stop
         old.stop(Stop::PowerCut);
         cluster.world.network().set_stale_name(&old.machine, Some(&new.machine));
         sleep(20 * SECOND).await;
+        assert!(
+            !alarms.iter().any(|alarm| alarm.contains("in place of its copy")),
+            "taken for a clone: {alarms:?}"
+        );
         assert_eq!(disks_at(&client, &old.addr).await, disks);
-        assert!(!alarms.iter().any(|alarm| alarm.contains("in place of its copy")), "{alarms:?}");
     });
 }
 

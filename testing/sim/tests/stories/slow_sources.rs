@@ -388,10 +388,7 @@ fn expire_from_a_slow_disk(chunks_per_entry: Option<u32>) {
         let (slow, other) = (cluster.node(&holders[0].addr).unwrap(), &holders[1]);
         let time = SECOND / 2..=SECOND / 2;
         slow.disks[0].1.set_latency(DiskLatency { call: time.clone(), sync: time });
-        let retention = Some(Retention::new(None, Some(1)));
-        let path = file.path.parse().unwrap();
-        let seen = client.revision(Some(&path)).await.unwrap();
-        client.change_over(seen, SetRetention { path, node: file.id, retention }).await.unwrap();
+        keep_nothing_of(&client, &file).await;
         while client.call(&locate).await.unwrap().chunks.iter().any(|it| it.handle.index == ChunkIndex(0)) {
             sleep(SECOND).await;
         }
@@ -441,4 +438,39 @@ fn a_slow_copy_of_one_unsealed_lease_does_not_hold_up_that_of_another() {
         sleep(120 * SECOND).await;
         assert_eq!([first, second].map(copies), [0, 1]);
     });
+}
+
+#[test]
+#[should_panic(expected = "retention waited for another file")] // Known bug H86
+fn a_slow_disk_does_not_hold_up_another_files_retention() {
+    let mut settings = Settings { disks_by_server: vec![1; 5], racks: 1, files: 2, ..Settings::plain(872) };
+    settings.coordinator.repair.scrub_bytes_per_second = 1;
+    settings.coordinator.repair.chunks_per_entry = 40;
+    tell_with_records(settings, (300, 700), async |cluster, client| {
+        let files = cluster.files();
+        cluster.release(&files[1], Offset(u64::MAX));
+        crate::space::append(cluster, &client, &files[1].path, 40).await;
+        let first_chunk = async |file: &QueueFile| {
+            let mut located =
+                client.call(&Locate { file: file.id, from: ChunkIndex(0), limit: 1 }).await.unwrap();
+            located.chunks.pop().filter(|it| it.handle.index == ChunkIndex(0))
+        };
+        let slow = cluster.node(&first_chunk(&files[0]).await.unwrap().holders[0].addr).unwrap();
+        let time = SECOND / 2..=SECOND / 2;
+        slow.disks[0].1.set_latency(DiskLatency { call: time.clone(), sync: time });
+        for (file, complaint) in
+            files.iter().zip(["retention never began", "retention waited for another file"])
+        {
+            keep_nothing_of(&client, file).await;
+            sleep(30 * SECOND).await;
+            assert!(first_chunk(file).await.is_none(), "{complaint}");
+        }
+    });
+}
+
+async fn keep_nothing_of(client: &Client, file: &QueueFile) {
+    let retention = Some(Retention::new(None, Some(1)));
+    let path = file.path.parse().unwrap();
+    let seen = client.revision(Some(&path)).await.unwrap();
+    client.change_over(seen, SetRetention { path, node: file.id, retention }).await.unwrap();
 }

@@ -147,19 +147,31 @@ fn a_new_server_that_is_out_of_service_at_first_is_filled_afterwards() {
 
 #[test]
 fn repair_leaves_room_for_appends() {
+    repair_fifty_chunks_into(40, |info| {
+        assert!(info.totals.copies >= 25 && info.stuck[0].0.contains("room"), "{info:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "repair stopped though all would fit")] // Known bug BP1
+fn repair_ends_in_a_cluster_that_only_just_has_room() {
+    repair_fifty_chunks_into(70, |info| assert!(is_settled(info), "{info:?}"));
+    repair_fifty_chunks_into(56, |info| assert!(is_settled(info), "repair stopped though all would fit"));
+}
+
+fn repair_fifty_chunks_into(free_chunks: u64, check: fn(&RepairInfo)) {
     let mut settings = with_small_logs(settings(4, LARGE_CHUNK_BYTES));
     (settings.racks, settings.files) = (4, 2);
-    tell(settings, async |cluster, client| {
+    tell(settings, async move |cluster, client| {
         append(cluster, client, PATH, 201).await;
         let holders = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
         let spare = cluster.servers.iter().min_by_key(|server| server.disks[0].1.used_bytes()).unwrap();
         let disk = &spare.disks[0].1;
-        disk.set_capacity(Some(disk.used_bytes() + 40 * u64::from(LARGE_CHUNK_BYTES)));
+        disk.set_capacity(Some(disk.used_bytes() + free_chunks * u64::from(LARGE_CHUNK_BYTES)));
         holders[0].stop(Stop::PowerCut);
         sleep(30 * SECOND).await;
 
-        let info = await_repair(client, |info| !info.stuck.is_empty()).await;
-        assert!(info.totals.copies >= 25 && info.stuck[0].0.contains("room"), "{info:?}");
+        check(&await_repair(client, |info| !info.stuck.is_empty() || is_settled(info)).await);
         append(cluster, client, "/queues/1", 4).await;
     });
 }

@@ -67,6 +67,23 @@ fn a_lease_with_no_live_replica_runs_out_however_often_the_leader_changes() {
 }
 
 #[test]
+#[should_panic(expected = "the grace period never ends")] // Known bug BP3
+fn grace_periods_run_on_through_elections_though_most_servers_are_dead() {
+    scripted_with_repair_delay(9, 8 * SECOND, |cluster| async move {
+        let holders = cluster.holders().await;
+        let others =
+            cluster.servers.iter().filter(|it| holders.iter().all(|holder| holder.name() != it.name()));
+        others.take(4).chain([&holders[1]]).for_each(Machine::crash);
+        let crashed = cluster.world.now();
+        let is_repaired = |catalog: &Catalog| {
+            assert!(cluster.world.now() - crashed < 60 * SECOND, "the grace period never ends");
+            replicas_on(catalog, &holders[1]) == 0
+        };
+        cluster.hold_elections_until(is_repaired).await;
+    });
+}
+
+#[test]
 fn an_election_does_not_lengthen_a_short_grace_period() {
     scripted_with_repair_delay(4, 8 * SECOND, |cluster| async move {
         let [_, dead, _] = cluster.holders().await;

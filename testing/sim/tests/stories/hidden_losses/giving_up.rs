@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use client::{Error, ReadOptions, Start};
+use client::{Client, Error, ReadOptions, Start};
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::GetRepairInfo;
+use protocol::messages::housekeeping::{GetRepairInfo, UnreadableFrame};
 use protocol::{Handle, Offset};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Story};
@@ -176,15 +176,7 @@ fn a_cursor_between_two_frames_that_one_void_has_replaced_stops_there_or_goes_on
 #[test]
 fn a_seal_names_every_chunk_of_its_lease_that_it_will_wait_for() {
     usual().tell_twins(async |cluster, client| {
-        let (first, replicas) = append_unreported(cluster, &client).await;
-        let chunks = [0, 1, 3, 5].map(|nth| first.lease.handle(first.index + nth));
-        while_down(&replicas, || {
-            chunks.into_iter().zip([2, 0, 3, 1]).for_each(|(chunk, frame)| rot(&replicas[0], chunk, frame));
-            replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
-        });
-        heal_and_lose_heartbeats(cluster);
-        sleep(60 * SECOND).await;
-        let frames = client.call(&GetRepairInfo).await.unwrap().unreadable_frames;
+        let (chunks, frames) = await_lost_frames(cluster, &client, &[(0, 2), (1, 0), (3, 3), (5, 1)]).await;
         assert_eq!(Vec::from_iter(frames.iter().map(|frame| frame.handle)), chunks);
         for frame in frames.iter().rev() {
             client.change(&frame.give_up()).await.unwrap();
@@ -331,4 +323,32 @@ fn a_second_seal_does_not_take_later_chunks_in_silence() {
         give_up_as_the_alarm_says(&client).await;
         expect_what_is_left(&client, &ALPHABET.replace('c', "")).await;
     });
+}
+
+#[test]
+#[should_panic(expected = "named one at a time")] // Known bug H107
+fn a_seal_names_both_lost_frames_of_one_chunk() {
+    usual().tell(async |cluster, client| {
+        let (_, frames) =
+            await_lost_frames(cluster, &client, &[(0, 2), (1, 0), (1, 2), (3, 3), (5, 1)]).await;
+        assert!(frames.len() >= 4, "{frames:?}");
+        assert_eq!(frames.len(), 5, "they are named one at a time");
+    });
+}
+
+/// Rots these frames of these chunks on a lease's only remaining disk. Gives their chunks, and the frames that the seal names.
+async fn await_lost_frames(
+    cluster: &Cluster,
+    client: &Client,
+    lost: &[(u32, usize)],
+) -> (Vec<Handle>, Vec<UnreadableFrame>) {
+    let (first, replicas) = append_unreported(cluster, client).await;
+    let chunks = Vec::from_iter(lost.iter().map(|(nth, _)| first.lease.handle(first.index + *nth)));
+    while_down(&replicas, || {
+        chunks.iter().zip(lost).for_each(|(chunk, (_, frame))| rot(&replicas[0], *chunk, *frame));
+        replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
+    });
+    heal_and_lose_heartbeats(cluster);
+    sleep(60 * SECOND).await;
+    (chunks, client.call(&GetRepairInfo).await.unwrap().unreadable_frames)
 }

@@ -47,7 +47,21 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
 
 #[test]
 fn a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder() {
-    set_trap(async |cluster| {
+    lose_a_copys_reply_and_then_its_source(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "for three good copies of each chunk")] // Known bug H210
+fn a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too() {
+    lose_a_copys_reply_and_then_its_source(|cluster| {
+        let leader = cluster.leader();
+        leader.stop(Stop::Crash);
+        leader.restart();
+    });
+}
+
+fn lose_a_copys_reply_and_then_its_source(meanwhile: fn(&Cluster)) {
+    set_trap(async move |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
         let (replicas, handle) = (cluster.replicas(&old), old.id.handle(old.first));
@@ -64,6 +78,7 @@ fn a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder() {
         let network = cluster.world.network();
         cluster.coordinators.iter().for_each(|member| network.cut(&target.machine, &member.machine));
         replicas[1].stop(Stop::PowerCut);
+        meanwhile(cluster);
         sleep(10 * SECOND).await;
         for replica in &replicas {
             replica.disks[0].1.wipe();
