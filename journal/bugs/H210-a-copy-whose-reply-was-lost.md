@@ -18,3 +18,4 @@ That list is only in the leader's memory. After an election the chunk waits with
 but it would have audits and finalizing change the same rows.
 
 The test is `a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder`.
+`a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too` has the election, and is expected to fail.

@@ -17,4 +17,9 @@ Load stays uneven while the leader is behind. A client can take 200 ms longer to
 
 ## What is left
 
+Each writer asks the leader for each new lease, so the leader's work grows with writers and not with files. In the simulator, 4,000 writers that needed 40 leases waited up to 20 s under a leader with an eighth of a core, and 46 s with a sixteenth.
+That is in proportion to the work, with no failover. With a thirty-second, 2,789 of them timed out. `a_slow_leader_keeps_a_crowd_waiting…` has the second case, and is expected to fail. A cure would have primaries pass their successors on to writers, which is a new protocol.
+
+[The failovers after a large restart](../restarting-a-large-coordinator.md) didn't show in the simulator, with 300 unused leases on 60 or 300 servers, and leaders with 4% to 32% of a core.
+
 The large run hasn't been repeated. With few moves its appends still took 35 to 60 s, which wasn't traced, and nor was [the stall after a restart with 47 million chunks](../runs-at-scale.md). [H44](H44-failovers-in-a-cold-start.md) is unchanged.

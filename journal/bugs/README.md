@@ -3,7 +3,7 @@
 Each bug has a file that says how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The open ones are also in
 [the known issues](../../docs/known-issues.md). The faults that the documents admitted at `be4587b` are judged apart: [losses](../admitted-losses.md),
 [wrong answers](../admitted-wrong-answers.md), [the gateway's faults](../admitted-gateway-faults.md), [hangs](../admitted-hangs.md) and [attacks](../admitted-attacks.md).
-So are [the wrong answers that were still admitted in 0.2.0](../wrong-answers-admitted-in-0.2.0.md).
+So are [the wrong answers that were still admitted in 0.2.0](../wrong-answers-admitted-in-0.2.0.md), and [its hangs and attacks](../hangs-and-attacks-admitted-in-0.2.0.md).
 
 W901 to W909 were first called W1 to W9, and older commits call them so. Those names now mean only the protocol's rules for wide files.
 

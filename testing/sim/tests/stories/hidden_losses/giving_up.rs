@@ -328,7 +328,7 @@ fn a_second_seal_does_not_take_later_chunks_in_silence() {
 #[test]
 #[should_panic(expected = "named one at a time")] // Known bug H107
 fn a_seal_names_both_lost_frames_of_one_chunk() {
-    usual().tell(async |cluster, client| {
+    usual().tell_twins(async |cluster, client| {
         let (_, frames) =
             await_lost_frames(cluster, &client, &[(0, 2), (1, 0), (1, 2), (3, 3), (5, 1)]).await;
         assert!(frames.len() >= 4, "{frames:?}");
