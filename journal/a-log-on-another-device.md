@@ -28,11 +28,10 @@ BookKeeper answers this with a journal on a device of its own. But a disk and it
 
 An erased end did need something new. A random seed had one replica seal a lease alone, with a frame that the others never got, and then lose its log. It would say neither yes nor no to the seal, so it stayed the only holder, and the chunk couldn't be read until an operator gave up on it.
 It now says no, as a rotten replica does, and the chunk is sealed again from the other two. The story `…only_holder_has_lost_its_log_device` fails without that change.
-If the disk had already recorded the replica's length, it knows that it lost a frame which no other disk has. The seal then waits for `repair give-up`, as it does for rot in that frame.
+If the disk had already recorded the replica's length, it knows that it lost a frame which no other disk has. The seal then waited for `repair give-up`, until [H461](bugs/H461-a-lone-holder-loses-an-unacknowledged-frame.md).
 
 ## What is left
 
 - An independent check lost two log devices of an open chunk in one power cut. The seal then waits for an operator, which is [H63](bugs/H63-an-erased-log-beside-a-lost-disk.md). A lost log could answer as a new disk does, but then an SSD that is only mounted late, beside one old image, would end the chunk short.
-- The log of a disk that has died stays on the SSD, with its records, until an operator removes it.
-- The watchdog sees one disk and not two devices. A platter that hangs while its log takes appends is noticed only once a call has taken `--disk-hang-timeout`.
+- The log of a dead disk stayed on the SSD until [X730](bugs/X730-a-dead-disks-log.md), and the watchdog saw one device until [H731](bugs/H731-a-hung-disk-beside-its-log.md).
 - The lab can put the log outside its modelled disk, but its faults don't reach the log there.

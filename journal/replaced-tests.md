@@ -2460,3 +2460,13 @@ How much it can show still depends on the machine's speed. So `unread_replies_ke
 ## Tests that expected a consumer to go to the first token that ran it
 
 Two tests of the catalog's consumers, two in `test_consumer_owners.py` and the test of tokens in `test_kafka_groups.py` demanded [X40](bugs/X40-an-ownerless-consumer.md). Each now demands the refusal, and then the same place as before once the consumer has been given.
+## An empty device in a log's place
+
+The case `replaced` of `test_log_mounts.py` demanded that a server give up its logs for any empty device, which is [the bug](bugs/L206-a-log-device-that-was-away.md#a-wrong-device-that-is-empty). It now gives `log-is-lost` and makes the same demand, and `an_empty_device` demands a refusal without it.
+`test_a_blank_disks_log_does_not_make_a_new_device_a_wrong_one` is removed with the search for files that it tested. Neither change has had an independent check.
+That test also waits for both pointers now, since `log-mount` is written before them.
+
+## A lone holder that loses an unacknowledged frame
+
+Three stories demanded the wait for an operator that is [H461](bugs/H461-a-lone-holder-loses-an-unacknowledged-frame.md): `the_alarm_names_an_only_holder…`, `the_alarm_names_a_dead_disk…`, and the case of `a_sector_that_stays_bad…` in which the primary stays up.
+Each now runs at level 1, where the wait is still right, with the same faults and demands. New stories demand recovery with no operator at level 2. This has had no independent check.

@@ -1,9 +1,15 @@
-# H461: A seal's only holder loses a frame that was never acknowledged (open)
+# H461: A seal's only holder lost a frame that was never acknowledged
 
 - **Found by** a reading of the journal.
-- **How it shows.** A primary seals a lease alone, with a last frame that the others never got. A bad sector or a lost log device then takes that frame. Readers stop until an operator runs the `repair give-up` that the alarm prints.
-- **Cause.** A chunk is sealed again only once it has no holder, and a holder that can't give a frame stays one.
-- **Where waiting is right.** If the primary didn't answer the fence, its last commit mark is unknown. The frame may then have been acknowledged, and be missing from the other two disks because they are fresh images. The sector may also read again.
-- **Where it isn't.** If the primary did answer, its commit mark is final, and the other two could seal again, as they do [when it dies](H180-a-server-that-boots-and-dies.md).
-- **What was tried.** `away_disk` took such a holder for one that is away. The story of the bad sector still ended unhealthy, for a reason that wasn't traced, so the change wasn't kept.
-- **Test.** `a_primary_that_loses_a_frame_beyond_its_last_commit_mark_needs_no_operator`, which is expected to fail.
+- **How it showed.** A primary sealed a lease alone, with a last frame that the others never got. A bad sector, rot, a lost log device or the death of its disk then took that frame. Readers stopped until an operator ran `repair give-up` or `server forget`.
+- **Cause.** The second seal waited for any frame that a disk had once had, though the primary's final commit mark showed that this one was never acknowledged.
+- **Fix.** If the walk through the frames stops at or beyond a final commit mark, the chunk is sealed again there. That happens at once if every disk has answered and the frame is rotten or missing, and otherwise after 15 s. The other two disks needn't be up. A holder whose disk has died now counts as away, as [one whose server has died](H180-a-server-that-boots-and-dies.md) did.
+- **A failed attempt.** Counting the holder as away changed nothing. A damaged holder makes each round try a merging copy, and the failure of that ended the round before any second seal.
+- **Cost.** A reader that had already read the frame is told of the cut, as after any second seal. Its writer sends the record again.
+- **Test.** The stories `lone_holders`, `a_primary_that_loses_a_frame_beyond_its_last_commit_mark_needs_no_operator` and `a_dead_disk_that_is_the_only_holder_needs_no_operator…`.
+
+## Where waiting is right
+
+If the primary didn't answer the fence, as when all three servers stop, its last commit mark is unknown. Take two histories in which one disk can't read a frame, and the other two deny having it.
+In the first, the frame reached only that disk. In the second, it was acknowledged after the last heartbeat, and the other two have returned on images from a second earlier. Every node holds the same bytes in both.
+The second has only two losses, since the sector may read again, so promise 2 forbids ending the chunk there. The seal therefore waits in both, and the alarm prints the `repair give-up` that ends the wait. Below level 2, no seal records that its mark is final, so it waits too.

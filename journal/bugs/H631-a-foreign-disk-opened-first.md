@@ -7,6 +7,4 @@
 - **Cost.** None.
 - **Test.** `test_a_foreign_disk_is_refused_while_ours_is_still_opening`.
 
-## What is left
-
-The server still exits if it can't read the identity of any disk of its own by the deadline.
+The server still exited if it couldn't read the identity of any disk of its own by the deadline, until [the second fix of L630](L630-a-foreign-disk-lost-its-log.md#a-foreign-disk-that-was-read-first).

@@ -20,10 +20,19 @@
 - **How it showed.** Another device that was mounted just as the old one had been counted as its replacement, so the log was taken for lost.
 - **Fix.** `log-mount` also identifies the file system. Another one replaces it only if it has no files. The first disk to find it so leaves a note, `replaces-ID`, for the server's other disks. Demanding `log-is-lost` for every missing log would be simpler, but would break the documented way to replace an SSD, and keep a server closed whose SSD is wiped at each boot.
 - **Cost.** A replacement that has other files needs `log-is-lost`.
-- **Limit.** A wrong device that is empty can't be told from a replacement. Nothing was recorded before level 2, until [L407](L407-a-log-device-away-before-finalizing.md).
+- **Limit.** A wrong device that was empty still passed, until the fix below. Nothing was recorded before level 2, until [L407](L407-a-log-device-away-before-finalizing.md).
 - **Test.** The cases `a_data_disk` and `another_servers` of `test_log_mounts.py`.
 
 A bad sector in an index also kept a log from moving, though a start makes the index again. A move now copies such a file only as far as it reads, and so does it with the shelf's files. The test is `a_log_moves_though_an_index_cannot_be_read`.
+
+## A wrong device that is empty
+
+- **Found by** the author of the fix above.
+- **How it showed.** The server gave its logs up, and began new ones on the wrong device. Once those had taken appends, neither device had all the records, and going back to the right one gave up the other's. One mistake in the mounts of three servers could so lose acknowledged records.
+- **Cause.** Emptiness was taken as an operator's word that the old device is gone. The two cases show the same bytes, so only the operator can tell them apart.
+- **Fix.** A missing log is given up only on the file system that had it, or with `log-is-lost`. The notes and the search for files are gone. A disk that has no `log-mount` stays closed too, which ends what was left of L407. So that only 0.2.0's disks lack that file, it is now written before the first pointer.
+- **Cost.** Replacing an SSD takes one more command, which 0.2.0's guide didn't have. The error prints it, and the changelog has it as an upgrade step.
+- **Test.** The cases `an_empty_device` and `away_at_the_upgrade` of `test_log_mounts.py`.
 
 ## The first script
 

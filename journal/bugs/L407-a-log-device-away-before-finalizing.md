@@ -7,6 +7,4 @@
 - **Cost.** That of L206, from the first start of this release.
 - **Test.** `a_disk_waits_for_its_logs_device_before_the_upgrade_is_finalized`.
 
-## What is left
-
-Nothing has been recorded yet if the device misses this release's very first start.
+A device that missed this release's very first start was taken for lost until [a later fix of L206](L206-a-log-device-that-was-away.md#a-wrong-device-that-is-empty).

@@ -7,6 +7,12 @@
 - **Cost.** The first start with `--log-dir`, or with a new SSD, waits for a coordinator. Other starts make no new call.
 - **Test.** `test_a_disk_of_another_cluster_is_left_unchanged`.
 
-## What is left
+## A foreign disk that was read first
 
-If no disk of ours has named its cluster by the second check, a foreign disk whose log needn't leave it is recovered as its own server would have done it. Its separate log can then also be moved, if that is mounted on this machine too, or be given up, if the disk has `log-is-lost`.
+- **How it showed.** Beside a disk of ours that was slow or blank, a foreign disk was recovered, and the server then exited.
+- **Cause.** A disk's word was taken while nothing contradicted it, though the other disks had yet to speak.
+- **Fix.** A disk goes on once every directory of the server has named the same cluster, or a coordinator has named its own. That needs no deadline for a hung disk. A log is never given up on `log-is-lost` without a coordinator's answer.
+- **Cost.** A server with a blank, broken or hung disk opens its other disks only once a coordinator answers, and at least 0.1 s later.
+- **Test.** `test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster`.
+
+A server whose disks are all of one other cluster is that cluster's server with the wrong `--coordinators`. It recovers them as any of its starts does, and exits when it is refused.

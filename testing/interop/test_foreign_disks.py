@@ -1,6 +1,8 @@
 """A disk of another cluster keeps its log, though the server that it is put in has `--log-dir`."""
 
+import fcntl
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -61,3 +63,27 @@ def test_a_foreign_disk_is_refused_while_ours_is_still_opening(tmp_path):
                 pipe.unlink()
             ours.run("append", "/g", input=b"two\n")
             assert server.poll() is None
+
+
+@pytest.mark.parametrize("own_disk", ["slow", "blank"])
+def test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster(tmp_path, own_disk):
+    with Cluster.start(servers=3) as theirs, Cluster.start(servers=3) as ours:
+        for cluster in (theirs, ours):
+            cluster.run("append", "/f", input=b"one\n")
+            stop(cluster, servers_of(cluster)[:1])
+        their_argv, argv = servers_of(theirs)[0]["argv"], servers_of(ours)[0]["argv"]
+        spare, own = (Path(words[words.index("--dir") + 1]) for words in (their_argv, argv))
+        before, log = files_in(spare), tmp_path / "stderr"
+        with (own / "lock").open() as lock:
+            if own_disk == "blank":
+                shutil.rmtree(own)
+            else:
+                # Opening the file blocks until this lease ends. The signal that tells of that is one that is ignored.
+                fcntl.fcntl(lock, fcntl.F_SETSIG, signal.SIGURG)
+                fcntl.fcntl(lock, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            with log.open("w") as stderr, running([*argv, "--dir", spare], stderr=stderr) as server:
+                eventually("a disk is refused", lambda: "another cluster" in log.read_text())
+                assert files_in(spare) == before
+                lock.close()
+                ours.run("append", "/g", input=b"two\n")
+                assert server.poll() is None

@@ -83,6 +83,15 @@ impl Catalog {
         self.seal_end(lease).filter(|end| start <= self.chunk_size().start_of(end.index))
     }
 
+    /// Whether a seal that can be reopened may have been made without this disk.
+    pub(super) fn may_reopen_a_seal(&self, disk: DiskNumber) -> bool {
+        self.namespace.nodes().filter_map(|(id, _)| self.file(id)).any(|file| {
+            let mut ends =
+                file.disk_seals.iter().filter(|seal| seal.witnesses < 3).filter_map(|seal| *seal.end);
+            ends.any(|end| end.disks.contains(&disk) && file.start <= self.chunk_size().start_of(end.index))
+        })
+    }
+
     /// Whether a seal lacks this offset, and could still be reopened to include it.
     pub(super) fn may_be_put_back(&self, file: FileId, offset: Offset) -> bool {
         let (Some(file), size) = (self.file(file), self.chunk_size()) else { return false };

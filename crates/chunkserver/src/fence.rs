@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::Refusal;
 use protocol::messages::chunkserver_control::{Fence, FenceLeases, FenceReply};
-use store::Store;
 
 use crate::server::Server;
 
@@ -15,7 +14,7 @@ const QUIESCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn handle_fence(server: Arc<Server>, request: Fence) -> Result<FenceReply, Refusal> {
     server.note_log_position(request.log_position);
-    if server.disk(request.replica.disk).is_ok_and(Store::is_stalled) {
+    if server.disk(request.replica.disk).is_ok_and(|store| store.is_stalled()) {
         // The answer will be late, and the leader gives a suspect no lease until its next heartbeat.
         server.heartbeat.send_now();
     }

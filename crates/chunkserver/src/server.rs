@@ -103,7 +103,7 @@ impl Server {
             batch_credits: Credits::new(options.config.secondary_queue_bytes),
             pack_checker: Default::default(),
             writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
-            newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
+            newest_log_position: Mutex::new(disks.iter().filter_map(|store| store.log_position()).max()),
             unchecked_positions: Mutex::default(),
             log_position_unsaved: Notify::new(),
             config: options.config,
@@ -112,8 +112,8 @@ impl Server {
         }
     }
 
-    pub fn disk(&self, disk: DiskId) -> Result<&Store, Refusal> {
-        Ok(&self.disks.driver(disk)?.store)
+    pub fn disk(&self, disk: DiskId) -> Result<Store, Refusal> {
+        Ok(self.disks.driver(disk)?.store.clone())
     }
 
     pub fn stats(&self) -> ChunkserverStats {
@@ -235,7 +235,7 @@ impl Server {
     /// Writes the cluster's id, its level and the newest log position to each disk that lacks them. A disk that fails is
     /// tried again with the next position, and one that is slow finishes by itself.
     pub async fn save_identities(&self) {
-        let save = async |store: &Store| {
+        let save = async |store: Store| {
             if let Some(cluster) = self.identity.cluster().filter(|_| store.cluster().is_none()) {
                 let _ = store.join(cluster).await;
             }
@@ -243,7 +243,7 @@ impl Server {
                 let _ = store.raise_level(self.identity.level()).await;
             }
             if let Some(log_position) = self.newest_log_position()
-                && self.require_checked_position(store).is_ok()
+                && self.require_checked_position(&store).is_ok()
             {
                 let _ = store.save_log_position(log_position).await;
             }

@@ -259,6 +259,10 @@ pub enum Feature {
     #[error("dry runs of giving up")]
     GiveUpDryRuns,
 
+    /// A server can ask whether a disk is gone for good, and then removes that disk's separate log.
+    #[error("removing the logs of dead disks")]
+    OrphanedLogs,
+
     /// A file can be purged out of the directory that it was removed with.
     #[error("purging part of a removed directory")]
     PurgesInsideTheTrash,
@@ -331,6 +335,7 @@ impl Feature {
             | Self::TrashChecks
             | Self::MovedServers
             | Self::GiveUpDryRuns
+            | Self::OrphanedLogs
             | Self::PurgesInsideTheTrash
             | Self::TrimsOfAbandonedLeases
             | Self::TakenBackPieces

@@ -55,16 +55,27 @@ pub struct Config {
 }
 
 impl Config {
-    /// The limits for each of a server's disks. Up to four take the memory that one does alone, and each further one a quarter of that.
+    /// The limits for each of a server's disks, which together take the memory that one does alone. Segments shrink last,
+    /// since each costs the drain a seek for every replica in it.
     pub fn shared_by(self, disk_count: usize) -> Self {
-        Self {
-            segment_bytes: self.segment_bytes / disk_count.min(4) as u64,
+        let quarter = |bytes: usize| bytes / disk_count.min(4);
+        let segment_bytes = self.segment_bytes / disk_count.min(4) as u64;
+        let mut shared = Self {
+            segment_bytes,
             log_sharer_count: disk_count as u64,
             log_extents: self.log_extents / disk_count,
-            cache_bytes: self.cache_bytes / disk_count.min(4),
-            run_bytes: self.run_bytes / disk_count.min(4),
-            ..self
+            cache_bytes: quarter(self.cache_bytes),
+            run_bytes: quarter(self.run_bytes),
+            ..self.clone()
+        };
+        if disk_count > 4 {
+            let share_bytes = self.held_bytes_max() / disk_count as u64;
+            shared.segment_bytes = segment_bytes.min(share_bytes / 2);
+            let rest_bytes = (share_bytes - shared.segment_bytes) as usize;
+            shared.cache_bytes = (self.cache_bytes / disk_count).min(rest_bytes);
+            shared.run_bytes = rest_bytes - shared.cache_bytes;
         }
+        shared
     }
 
     /// About the most that the store holds of its replicas' bytes: the cache, the runs and a segment that is being drained.

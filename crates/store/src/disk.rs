@@ -149,7 +149,7 @@ impl Disk {
     }
 
     pub fn has_separate_log(&self) -> bool {
-        self.log_home != self.dir
+        self.config.log_dir.is_some()
     }
 
     /// Fails unless the next start would find the directories that are being written to.
@@ -343,6 +343,11 @@ impl Disk {
         self.watch_steps(Access::Write, sync_count, call).await
     }
 
+    /// The same, for a write to the log's device.
+    pub async fn watch_log_syncs<T>(&self, sync_count: u32, call: impl Future<Output = T>) -> T {
+        self.watch_steps(Access::log_write(self.has_separate_log()), sync_count, call).await
+    }
+
     async fn watch_steps<T>(&self, access: Access, step_count: u32, call: impl Future<Output = T>) -> T {
         let mut pending = self.begin_call(access, step_count);
         let outcome = call.await;
@@ -360,6 +365,11 @@ impl Disk {
     /// Makes a call that changes the disk, and marks the disk as full or failed if it fails.
     pub async fn write<T>(&self, call: impl Future<Output = io::Result<T>>) -> Result<T, StoreError> {
         self.watch(Access::Write, call).await.map_err(|error| self.write_failed(&error))
+    }
+
+    /// Like [`write`](Self::write), for a call to the log's device.
+    pub async fn write_log<T>(&self, call: impl Future<Output = io::Result<T>>) -> Result<T, StoreError> {
+        self.watch_log_syncs(1, call).await.map_err(|error| self.write_failed(&error))
     }
 
     /// Like [`write`](Self::write), for a call that makes no sync.

@@ -28,7 +28,7 @@ pub enum OpenError {
     UnknownFormat { path: PathBuf, format: u32 },
     #[error(
         "the log of {dir} isn't in {home}; mount its device as it was, with nothing mounted over the log, and name it with --log-dir, \
-         or only if the device is gone for good, run `touch {dir}/{}` and name an empty directory",
+         or only if the device is gone for good, run `touch {dir}/{}` and name a directory on its replacement",
         crate::log_home::LOG_IS_LOST
     )]
     MissingLog { dir: PathBuf, home: PathBuf },

@@ -28,6 +28,7 @@ mod lengths;
 mod log;
 mod log_home;
 mod lost_frames;
+mod orphaned_log;
 mod owner;
 mod pieces;
 mod quarantine;
@@ -57,7 +58,9 @@ pub use layout::{
 };
 pub use log::{Extent, SectorSums, Table};
 pub use log_home::{find as log_home, is_pointer as is_log_pointer};
-pub use owner::{Owner, check_owner};
+pub use orphaned_log::{OrphanedLog, disks_with_logs};
+pub use owner::Owner;
+use owner::check_owner;
 pub use pieces::{IncomingPiece, Pieces, piece_path};
 pub use receive::Incoming;
 pub use recovery::{extents_in_index, extents_in_segment};

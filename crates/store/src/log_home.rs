@@ -21,8 +21,6 @@ use crate::{OpenError, Owner, check_owner, stamp};
 /// disk for one whose log is empty.
 const POINTER_NUMBER: u32 = u32::MAX - 1;
 const SESSION_PREFIX: &str = "session-";
-/// A file beside the homes says which file system's place theirs took while it was empty.
-const REPLACES_PREFIX: &str = "replaces-";
 const PROBE: &str = "probe";
 /// A file in the disk's directory that says where the log's device was last mounted. See [`encode_mount`].
 const LOG_MOUNT: &str = "log-mount";
@@ -68,7 +66,7 @@ pub async fn create(home: &Path) -> io::Result<()> {
 }
 
 /// Refuses to begin a new log at `home` while the old one's device may only be away. Each would then have records that the other
-/// lacks. An empty device in the old one's place shows that the log is lost, and so does an operator's word.
+/// lacks. A wrong device can be as empty as a replacement, so only the old device itself or an operator can say that the log is lost.
 pub async fn check_device_is_present(
     owner: Option<&dyn Owner>,
     dir: &Path,
@@ -77,101 +75,45 @@ pub async fn check_device_is_present(
 ) -> Result<(), OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     let Some(pointer) = read_pointer(dir).await.map_err(failed)? else { return Ok(()) };
-    let mut is_new_device = false;
-    let is_away = async {
-        if find_session(&pointer, dir, home).await?.is_some()
-            || disk::read(&dir.join(LOG_IS_LOST)).await?.is_some()
-        {
-            return Ok(false);
-        }
-        let old_home = if pointer.home.as_os_str().is_empty() { home } else { &pointer.home };
-        let (old, new) = (disk::mount_of(old_home).await.ok().flatten(), disk::mount_of(home).await?);
-        let recorded = disk::read(&dir.join(LOG_MOUNT)).await?;
-        is_new_device = recorded.as_deref() != new.as_ref().map(encode_mount).as_deref();
-        let is_mounted_otherwise = match (recorded, &old) {
-            (None, _) => false,
-            (Some(_), None) => true,
-            (Some(former), Some(old)) => {
-                let mount = new.as_ref().filter(|new| new.point == old.point).unwrap_or(old);
-                !is_same_or_replacement(owner, mount, &former).await?
-            }
-        };
-        let is_same_device =
-            old.zip(new).is_some_and(|(old, new)| old.point == new.point && new.point.parent().is_some());
-        let changes_device = old_home != home && !is_same_device;
-        Ok(is_mounted_otherwise || (changes_device && disk::list(&old_home.join(LOG)).await.is_err()))
-    };
-    match is_away.await.map_err(failed)? {
-        true => Err(OpenError::MissingLog { dir: dir.to_owned(), home: pointer.home }),
+    if find_session(&pointer, dir, home).await.map_err(failed)?.is_some() {
+        return Ok(());
+    }
+    if disk::read(&dir.join(LOG_IS_LOST)).await.map_err(failed)?.is_some() {
         // The log of another cluster's disk is in the server that it came from.
-        false => check_owner(owner, dir, cluster, is_new_device).await,
+        return check_owner(owner, dir, cluster, true).await;
+    }
+    match is_device_present(&pointer, dir, home).await.map_err(failed)? {
+        true => Ok(()),
+        false => Err(OpenError::MissingLog { dir: dir.to_owned(), home: pointer.home }),
     }
 }
 
-/// Whether the mount that has a home is the one that was recorded as `former`, or was empty when it took that one's place.
-async fn is_same_or_replacement(owner: Option<&dyn Owner>, mount: &Mount, former: &[u8]) -> io::Result<bool> {
-    let Some(file_system) = former.first_chunk().copied().map(u128::from_le_bytes) else { return Ok(false) };
-    // A bare mount point is on a file system further up, so a bind mount of it has another root. A mount further down may
-    // hide the log.
-    if encode_mount(&Mount { file_system, ..mount.clone() }) != former {
+/// Whether the file system that had the log is mounted as it was then.
+async fn is_device_present(pointer: &Pointer, dir: &Path, home: &Path) -> io::Result<bool> {
+    let old_home = if pointer.home.as_os_str().is_empty() { home } else { &pointer.home };
+    let Some(old) = disk::mount_of(old_home).await.ok().flatten() else { return Ok(false) };
+    if disk::read(&dir.join(LOG_MOUNT)).await? != Some(encode_mount(&old)) {
         return Ok(false);
     }
-    if file_system == mount.file_system {
-        return Ok(true);
-    }
-    // The device is no longer empty when the server's next disk comes to it, so the first leaves a note.
-    let note = mount.path.with_file_name(format!("{REPLACES_PREFIX}{file_system:032x}"));
-    if !has_files(owner, &mount.point).await? {
-        let log_dir = note.parent().expect("the note has a directory");
-        disk::create_dir_all(log_dir).await?;
-        disk::open(&note, Mode::Create).await?;
-        disk::sync_dir(log_dir).await?;
-    }
-    Ok(disk::read(&note).await?.is_some())
+    let is_same_device = |new: Mount| old.point == new.point && new.point.parent().is_some();
+    Ok(old_home == home
+        || disk::mount_of(home).await?.is_some_and(is_same_device)
+        || disk::list(&old_home.join(LOG)).await.is_ok())
 }
 
-/// Whether there is anything but directories beneath `top`. One that we may not read counts as having files.
-///
-/// The homes of `owner`'s new disks don't count, since those may have opened first.
-async fn has_files(owner: Option<&dyn Owner>, top: &Path) -> io::Result<bool> {
-    let is_new_home = |name: &str| {
-        owner.zip(u64::from_str_radix(name, 16).ok()).is_some_and(|(owner, id)| owner.is_new_disk(DiskId(id)))
-    };
-    let mut unvisited = vec![top.to_owned()];
-    while let Some(dir) = unvisited.pop() {
-        let entries = match disk::list(&dir).await {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(true),
-            entries => entries?,
-        };
-        if entries.iter().any(|it| !it.is_dir) {
-            return Ok(true);
-        }
-        let counted = entries.iter().filter(|it| it.name != "lost+found" && !is_new_home(&it.name));
-        unvisited.extend(counted.map(|it| dir.join(&it.name)));
-    }
-    Ok(false)
-}
-
-/// Notes where a separate log's device is mounted. A full disk must still open, and tries again at its next start.
+/// Notes where a separate log's device is mounted.
 ///
 /// It waits for no level, since earlier releases ignore the file. A stale one can only keep a disk closed whose log is missing.
-pub async fn record_mount(dir: &Path, home: &Path) {
-    let recording = async {
-        let (path, Some(mount)) = (dir.join(LOG_MOUNT), disk::mount_of(home).await?) else { return Ok(()) };
-        let encoded = encode_mount(&mount);
-        if disk::read(&path).await.ok().flatten().is_none_or(|former| former != encoded) {
-            disk::replace(&path, encoded).await?;
-        }
-        io::Result::Ok(())
-    };
-    if home != dir
-        && let Err(error) = recording.await
-    {
-        tracing::warn!(dir = %dir.display(), %error, "can't record where the log's device is mounted");
+async fn record_mount(dir: &Path, home: &Path) -> io::Result<()> {
+    let (path, Some(mount)) = (dir.join(LOG_MOUNT), disk::mount_of(home).await?) else { return Ok(()) };
+    let encoded = encode_mount(&mount);
+    if disk::read(&path).await.ok().flatten().is_none_or(|former| former != encoded) {
+        disk::replace(&path, encoded).await?;
     }
+    Ok(())
 }
 
-/// The mount's file system, its point, a zero byte, and its root. A device that replaces another differs only in the first.
+/// The mount's file system, its point, a zero byte, and its root. A bind mount of a bare mount point has another root.
 fn encode_mount(mount: &Mount) -> Bytes {
     let place = [&mount.point, &mount.root].map(|path| path.as_os_str().as_bytes()).join(&0);
     [&mount.file_system.to_le_bytes()[..], &place].concat().into()
@@ -232,7 +174,14 @@ pub async fn settle(
     let committing = async {
         if home != dir {
             stamp::write(home, id, stamp::read(dir, id).await?, false).await?;
+            if pointer.is_none() {
+                record_mount(dir, home).await?;
+            }
             begin_session(dir, pointer.as_ref(), home).await?;
+            // A full disk must still open, and tries again at its next start.
+            if let Err(error) = record_mount(dir, home).await {
+                tracing::warn!(dir = %dir.display(), %error, "can't record where the log's device is mounted");
+            }
             clear(dir).await?;
             // It may be a compacted segment's old file, with records that are to be erased.
             crate::disk::remove_leftover(&home.join(RESERVE)).await;
@@ -297,6 +246,10 @@ async fn begin_session(dir: &Path, old: Option<&Pointer>, home: &Path) -> io::Re
     }
     remove_other_pointers(dir, session).await?;
     remove_from_log(home, |name| name.starts_with(SESSION_PREFIX) && name != session_name(session)).await
+}
+
+pub async fn end_sessions(home: &Path) -> io::Result<()> {
+    remove_from_log(home, |name| name.starts_with(SESSION_PREFIX)).await
 }
 
 async fn remove_other_pointers(dir: &Path, session: u64) -> io::Result<()> {

@@ -16,9 +16,9 @@ use protocol::frame::Header;
 use protocol::level::Level;
 use protocol::{Sequence, WriterId};
 use sim_runtime::DiskLatency;
-use tallyfs_store::Config;
+use tallyfs_store::{Config, Store};
 
-use crate::sample::{Sample, TestStore};
+use crate::sample::{SEALED, Sample, TestStore};
 
 const SCALE: usize = 8;
 const FILES: usize = 300;
@@ -33,6 +33,10 @@ struct Load {
     seconds: u64,
     log_mib: u64,
     is_log_on_flash: bool,
+    /// The exponent of Zipf's law, by which files are chosen.
+    skew: f64,
+    /// Every 5 s the files are replaced, and 5 s later the old ones are sealed and removed.
+    replaces_files: bool,
 }
 
 /// The figures of the appends that were sent after the first 20 s.
@@ -73,16 +77,38 @@ fn advance(sample: &mut Sample, record_bytes: usize) {
     sample.prefixes = vec![*sample.prefixes.last().unwrap(), digest];
 }
 
+async fn remove_later(store: Store, files: Vec<Sample>) {
+    runtime::sleep(Duration::from_secs(5)).await;
+    let sealing = futures::stream::iter(Vec::from_iter(
+        files.iter().map(|it| store.adopt(it.handle, SEALED, it.whole())),
+    ));
+    sealing.buffer_unordered(64).for_each(async |adopted| _ = adopted.unwrap()).await;
+    let replicas = Vec::from_iter(files.iter().flat_map(|it| store.replicas_of(it.handle.lease)));
+    store.delete_all(replicas.into_iter().map(|it| it.handle)).await.unwrap();
+}
+
 /// Sends records of 1 to 256 KiB at random times, to files that are chosen by Zipf's law.
 async fn offer(store: &TestStore, load: Load) -> Measured {
     let mut files = Vec::from_iter((1..=FILES as u64).map(|file| Sample::in_file(file, 0, [])));
-    let weights = Vec::from_iter((1..=FILES).map(|rank| (1..=rank).map(|it| 1.0 / it as f64).sum::<f64>()));
+    let weights = Vec::from_iter(
+        (1..=FILES).map(|rank| (1..=rank).map(|it| (it as f64).powf(-load.skew)).sum::<f64>()),
+    );
     let mean_bytes = 1024.0 * 255.0 / 256f64.ln();
     let began = runtime::now();
     let window = began + Duration::from_secs(20)..began + Duration::from_secs(load.seconds);
     let answers = RefCell::new(Vec::new());
     let (mut in_flight, mut due) = (FuturesUnordered::new(), began);
+    let (mut replaced, mut removals) = (began, Vec::new());
     while runtime::now() < window.end {
+        if load.replaces_files && replaced.elapsed() >= Duration::from_secs(5) {
+            replaced = runtime::now();
+            let next = files
+                .iter()
+                .map(|it| Sample::in_file(it.handle.lease.file.0 + FILES as u64, 0, []))
+                .collect();
+            let old = std::mem::replace(&mut files, next);
+            removals.push(runtime::Task::spawn(remove_later(Store::clone(store), old)));
+        }
         let pick = uniform() * weights[FILES - 1];
         let file = &mut files[weights.partition_point(|it| *it < pick)];
         let record_bytes = 1024.0 * 256f64.powf(uniform());
@@ -136,7 +162,14 @@ fn measure(load: Load) -> Measured {
     })
 }
 
-const STEADY: Load = Load { offered_mb_s: 30.0, seconds: 80, log_mib: 1 << 20, is_log_on_flash: false };
+const STEADY: Load = Load {
+    offered_mb_s: 30.0,
+    seconds: 80,
+    log_mib: 1 << 20,
+    is_log_on_flash: false,
+    skew: 1.0,
+    replaces_files: false,
+};
 
 #[test]
 fn the_drain_keeps_up_with_a_steady_load_without_stalling_it() {
@@ -155,6 +188,16 @@ fn a_flood_that_has_filled_the_log_gets_a_fifth_of_the_disks_speed() {
 
 #[test]
 fn with_its_log_on_flash_the_disk_takes_90_mb_s_within_50_ms() {
-    let measured = measure(Load { offered_mb_s: 90.0, seconds: 100, log_mib: 4096, is_log_on_flash: true });
+    let measured =
+        measure(Load { offered_mb_s: 90.0, seconds: 100, log_mib: 4096, is_log_on_flash: true, ..STEADY });
     assert!(measured.mb_s > 88.0 && measured.p99 < Duration::from_millis(50), "{measured:?}");
+}
+
+#[test]
+fn no_append_is_left_behind_while_the_log_is_full_and_files_are_removed() {
+    for skew in [0.0, 1.0] {
+        let measured =
+            measure(Load { offered_mb_s: 200.0, log_mib: 128, skew, replaces_files: true, ..STEADY });
+        assert!(measured.longest < Duration::from_secs(7), "{measured:?}");
+    }
 }

@@ -17,6 +17,24 @@ pub struct Holdings<'a> {
 }
 
 impl Catalog {
+    /// Whether a disk is destroyed, and could bring no record back if it turned up after all. It may pass over every file.
+    pub fn is_unneeded(&self, disk: DiskNumber) -> bool {
+        // A lost history may have moved an abandoned lease's chunks to any disk (S19).
+        self.is_destroyed(disk)
+            && !self.is_restored()
+            && self.holdings().replicas_on(disk).chunks == 0
+            && self.short_seals().next().is_none()
+            && !self.leases().any(|grant| {
+                self.is_abandoned(grant.lease.id)
+                    || grant.disks.contains(&disk)
+                    || grant.copies.iter().any(|it| it.disk == disk)
+            })
+            && !self
+                .provisional_seals()
+                .any(|(lease, seal)| self.is_abandoned(lease) || seal.copies.contains(&disk))
+            && !self.may_reopen_a_seal(disk)
+    }
+
     pub fn holdings(&self) -> Holdings<'_> {
         let mut holdings = Holdings { catalog: self, ended: BTreeMap::new(), stale: BTreeMap::new() };
         for grant in self.unsealed_leases() {

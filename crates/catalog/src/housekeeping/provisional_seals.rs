@@ -11,7 +11,7 @@ use super::stale_command;
 use crate::denials;
 use crate::{Catalog, Change, DiskNumber, DiskState, Row};
 
-/// Seals a chunk again, after all its holders were lost.
+/// Seals a chunk again, after all its holders were lost, or have lost its end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reseal {
     pub handle: Handle,
@@ -76,10 +76,18 @@ impl Catalog {
             self.can_reseal_without(handle.lease, disk)
                 && seal.disks.iter().zip(verified).all(|(asked, it)| it.is_none() == (*asked == disk))
         };
-        if !self.surviving_holders(&row).all(is_spared) {
+        let is_short = |disk: DiskNumber| {
+            let report =
+                seal.disks.iter().zip(verified).find_map(|(asked, it)| it.filter(|_| *asked == disk));
+            report.is_some_and(|it| it.length < row.digest().length)
+        };
+        // The commit mark, which is checked below, then shows that no silent disk has more that was acknowledged.
+        let has_lost_end = self.is_commit_final(handle.lease) && self.surviving_holders(&row).all(is_short);
+        if !has_lost_end && !self.surviving_holders(&row).all(is_spared) {
             return Err(stale_command("a holder may still have the whole chunk"));
         }
-        let mut reports = seal.disks.iter().zip(verified).filter(|(disk, _)| !is_spared(**disk));
+        let mut reports =
+            seal.disks.iter().zip(verified).filter(|(disk, _)| !has_lost_end && !is_spared(**disk));
         if reports.any(|(disk, it)| it.is_none() && self.disk(*disk).state != DiskState::Destroyed) {
             return Err(stale_command(
                 "a disk that had the chunk is silent; bring it back, or `server forget` it",

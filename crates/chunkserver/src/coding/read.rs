@@ -27,7 +27,7 @@ impl Server {
         if length > MAX_READ_BYTES {
             return Err(Refusal::Invalid(format!("a read may ask for {MAX_READ_BYTES} bytes at most")));
         }
-        Ok(((), read_chunk(&self, self.disk(disk)?, (handle, version), position, length).await?))
+        Ok(((), read_chunk(&self, &self.disk(disk)?, (handle, version), position, length).await?))
     }
 }
 

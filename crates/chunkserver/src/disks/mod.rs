@@ -1,11 +1,12 @@
 //! A server's disks. The server runs as long as one of them works, and uses a failed or hung disk again if it recovers.
 //! An empty disk that is mounted in the place of a failed one is taken in.
 
+pub mod orphaned_logs;
 mod ownership;
 pub mod supervisor;
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,59 +30,65 @@ const OPENING_TIME_MAX: Duration = Duration::from_secs(10 * 60);
 /// An attempt to open a disk. It is never abandoned for another, or a hung disk would gather threads.
 type OpenAttempt = Task<Result<Store, OpenError>>;
 
-pub(crate) struct Disks(Vec<Disk>);
+pub(crate) struct Disks(Vec<Bay>);
 
-struct Disk {
+/// One of the server's directories, and the disks that have been mounted there.
+struct Bay {
     dir: PathBuf,
     ownership: Arc<Ownership>,
-    driver: OnceLock<Arc<Driver>>,
-    /// Why there is no driver yet.
-    open_failure: Mutex<Option<String>>,
     began: runtime::Instant,
-    /// The disk that has been mounted in this one's place.
-    replacement: OnceLock<Box<Self>>,
+    contents: Mutex<Contents>,
 }
 
-impl Disk {
+#[derive(Default)]
+struct Contents {
+    current: Option<Arc<Driver>>,
+    /// Why there is no current disk.
+    open_failure: Option<String>,
+    /// Disks that have been replaced, until their leases have been fenced and forgotten.
+    replaced: Vec<Arc<Driver>>,
+    admitted_count: usize,
+}
+
+impl Bay {
     fn new(dir: PathBuf, ownership: Arc<Ownership>) -> Self {
-        Self {
-            dir,
-            ownership,
-            driver: OnceLock::new(),
-            open_failure: Mutex::default(),
-            began: runtime::now(),
-            replacement: OnceLock::new(),
-        }
+        Self { dir, ownership, began: runtime::now(), contents: Mutex::default() }
     }
 
     fn is_opening(&self) -> bool {
-        self.store().is_none()
-            && self.open_failure.lock().is_none()
+        let contents = self.contents.lock();
+        contents.admitted_count == 0
+            && contents.open_failure.is_none()
             && self.began.elapsed() < OPENING_TIME_MAX
     }
 
     fn why_closed(&self) -> String {
-        self.open_failure
-            .lock()
-            .clone()
-            .unwrap_or_else(|| "it hasn't finished opening, and may be hung".to_owned())
+        let failure = self.contents.lock().open_failure.clone();
+        failure.unwrap_or_else(|| "it hasn't finished opening, and may be hung".to_owned())
     }
 
-    fn with_replacements(&self) -> impl Iterator<Item = &Self> {
-        std::iter::successors(Some(self), |disk| disk.replacement.get().map(Box::as_ref))
+    fn note_open_failure(&self, error: &impl ToString) {
+        self.contents.lock().open_failure = Some(error.to_string());
     }
 
-    fn current(&self) -> &Self {
-        self.with_replacements().last().unwrap_or(self)
+    fn driver(&self) -> Option<Arc<Driver>> {
+        self.contents.lock().current.clone()
     }
 
-    fn store(&self) -> Option<&Store> {
-        Some(&self.driver.get()?.store)
+    fn store(&self) -> Option<Store> {
+        Some(self.driver()?.store.clone())
     }
 
-    fn open(&self, config: store::Config) -> OpenAttempt {
-        let (dir, ownership) = (self.dir.clone(), self.ownership.clone());
-        Task::spawn(async move { Store::open_for(Some(&*ownership), &dir, config).await })
+    /// `path` is a spelling of the bay's directory that leads to the disk which is there now.
+    fn open(&self, path: PathBuf, config: store::Config) -> OpenAttempt {
+        let ownership = self.ownership.clone();
+        Task::spawn(async move { Store::open_for(Some(&*ownership), &path, config).await })
+    }
+}
+
+impl Contents {
+    fn drivers(&self) -> impl Iterator<Item = &Arc<Driver>> {
+        self.replaced.iter().chain(&self.current)
     }
 }
 
@@ -92,18 +99,21 @@ impl Disks {
         incarnation: Incarnation,
         identity: &Identity,
     ) -> Result<(Self, Vec<Option<OpenAttempt>>), StartError> {
-        let ownership = Arc::new(Ownership::new(options.coordinators.clone(), identity.clone()));
-        let disks = Self(options.disks.iter().map(|dir| Disk::new(dir.clone(), ownership.clone())).collect());
+        let ownership =
+            Arc::new(Ownership::new(&options.disks, options.coordinators.clone(), identity.clone()));
+        let disks = Self(options.disks.iter().map(|dir| Bay::new(dir.clone(), ownership.clone())).collect());
         let mut openings: Vec<_> = disks
             .0
             .iter()
-            .map(|disk| Some(disk.open(options.config.store.clone().shared_by(disks.0.len()))))
+            .map(|disk| {
+                Some(disk.open(disk.dir.clone(), options.config.store.clone().shared_by(disks.0.len())))
+            })
             .collect();
         let began = runtime::now();
         let mut broken = None;
         let mut leave_out = |nth: usize, error: OpenError| {
             tracing::error!(%error, "carrying on without this disk");
-            *disks.0[nth].open_failure.lock() = Some(error.to_string());
+            disks.0[nth].note_open_failure(&error);
             broken = Some(error);
         };
         let mut opened = Vec::new();
@@ -114,31 +124,22 @@ impl Disks {
                 (nth, outcome)
             })
             .collect();
-        while opened.is_empty() && !outcomes.is_empty() {
-            let mut deadline = began + Duration::MAX;
-            while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
-                match outcome {
-                    Ok(store) => {
-                        opened.push((nth, store));
-                        deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
-                    }
-                    // These say that the wrong process has been started, and not that one disk is in trouble.
-                    Err(
-                        error @ (OpenError::Locked(_)
-                        | OpenError::OldFormat { .. }
-                        | OpenError::UnknownFormat { .. }),
-                    ) => {
-                        return Err(error.into());
-                    }
-                    Err(error) => leave_out(nth, error),
+        let mut deadline = began + Duration::MAX;
+        while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
+            match outcome {
+                Ok(store) => {
+                    opened.push((nth, store));
+                    deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
                 }
-            }
-            for (nth, store) in std::mem::take(&mut opened) {
-                // A slower disk may have named another cluster since this one was checked.
-                match store::check_owner(Some(&*ownership), store.dir(), store.cluster(), false).await {
-                    Ok(()) => opened.push((nth, store)),
-                    Err(error) => leave_out(nth, error),
+                // These say that the wrong process has been started, and not that one disk is in trouble.
+                Err(
+                    error @ (OpenError::Locked(_)
+                    | OpenError::OldFormat { .. }
+                    | OpenError::UnknownFormat { .. }),
+                ) => {
+                    return Err(error.into());
                 }
+                Err(error) => leave_out(nth, error),
             }
         }
         drop(outcomes);
@@ -157,37 +158,42 @@ impl Disks {
     }
 
     /// The stores of the disks that have opened, and haven't been replaced.
-    pub fn iter(&self) -> impl Iterator<Item = &Store> {
-        self.0.iter().filter_map(|disk| disk.current().store())
+    pub fn iter(&self) -> impl Iterator<Item = Store> {
+        self.0.iter().filter_map(|disk| disk.store())
     }
 
-    /// None is ever removed, since the leases of a disk that has been replaced must still be fenced and forgotten.
-    pub fn drivers(&self) -> impl Iterator<Item = &Arc<Driver>> {
-        self.0.iter().flat_map(Disk::with_replacements).filter_map(|disk| disk.driver.get())
+    /// How many disks have ever opened.
+    pub fn admitted_count(&self) -> usize {
+        self.0.iter().map(|bay| bay.contents.lock().admitted_count).sum()
     }
 
-    pub fn driver(&self, disk: DiskId) -> Result<&Arc<Driver>, Refusal> {
-        self.drivers().find(|driver| driver.disk == disk).ok_or(Refusal::NoDisk)
+    /// It includes those of replaced disks that still have leases.
+    pub fn drivers(&self) -> impl Iterator<Item = Arc<Driver>> {
+        self.0.iter().flat_map(|bay| Vec::from_iter(bay.contents.lock().drivers().cloned()))
+    }
+
+    pub fn driver(&self, disk: DiskId) -> Result<Arc<Driver>, Refusal> {
+        let find = |bay: &Bay| bay.contents.lock().drivers().find(|driver| driver.disk == disk).cloned();
+        self.0.iter().find_map(find).ok_or(Refusal::NoDisk)
     }
 
     pub fn reports(&self) -> Vec<(PathBuf, Option<DiskReport>)> {
-        self.0.iter().map(|disk| (disk.dir.clone(), disk.current().store().map(Store::report))).collect()
+        self.0.iter().map(|disk| (disk.dir.clone(), disk.store().as_ref().map(Store::report))).collect()
     }
 
     /// Each store's figures, by the directory that the server was given.
     pub fn store_stats(&self) -> Vec<(PathBuf, protocol::stats::StoreStats)> {
-        self.0.iter().filter_map(|disk| Some((disk.dir.clone(), disk.current().store()?.stats()))).collect()
+        self.0.iter().filter_map(|disk| Some((disk.dir.clone(), disk.store()?.stats()))).collect()
     }
 
     /// Whether a disk that the server started with has yet to open, fail or hang.
     pub fn is_any_opening(&self) -> bool {
-        self.0.iter().any(Disk::is_opening)
+        self.0.iter().any(Bay::is_opening)
     }
 
     pub fn failed(&self) -> Vec<FailedDisk> {
-        let describe = |disk: &Disk| {
-            let cause =
-                disk.current().store().map_or_else(|| Some(disk.current().why_closed()), Store::failure)?;
+        let describe = |disk: &Bay| {
+            let cause = disk.store().map_or_else(|| Some(disk.why_closed()), |store| store.failure())?;
             Some(FailedDisk {
                 dir: disk.dir.display().to_string(),
                 cause,
@@ -204,8 +210,8 @@ impl Disks {
         incarnation: Incarnation,
         identity: &Identity,
         config: &Config,
-    ) -> Result<&Store, StartError> {
-        let disk = self.0[nth].current();
+    ) -> Result<Store, StartError> {
+        let disk = &self.0[nth];
         if self.iter().any(|other| other.disk() == store.disk()) {
             return Err(StartError::SameDisk(disk.dir.clone()));
         }
@@ -216,6 +222,10 @@ impl Disks {
             });
         }
         identity.raise_level(store.level());
-        Ok(&disk.driver.get_or_init(|| Driver::new(store, incarnation, config)).store)
+        let mut contents = disk.contents.lock();
+        contents.current = Some(Driver::new(store.clone(), incarnation, config));
+        contents.open_failure = None;
+        contents.admitted_count += 1;
+        Ok(store)
     }
 }

@@ -1,57 +1,57 @@
 //! Decides whether a disk is our cluster's while it opens, before its log or its replicas are touched.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use protocol::{Addr, ClusterId, DiskId};
+use protocol::{Addr, ClusterId};
 use rpc::Identity;
+use tokio::sync::watch;
 
 use crate::heartbeat::task::await_cluster_id;
+
+/// Most starts have read every disk's identity by then, and so make no call.
+const ASKING_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Ownership {
     coordinators: Vec<Addr>,
     identity: Identity,
-    /// The clusters that the disks have named, including those that are still opening.
-    named: Mutex<BTreeSet<ClusterId>>,
+    /// The cluster that each of the server's directories has named, if it has.
+    named: watch::Sender<BTreeMap<PathBuf, Option<ClusterId>>>,
     confirmed: OnceLock<ClusterId>,
-    new_disks: Mutex<BTreeSet<DiskId>>,
 }
 
 impl Ownership {
-    pub fn new(coordinators: Vec<Addr>, identity: Identity) -> Self {
-        Self {
-            coordinators,
-            identity,
-            named: Mutex::default(),
-            confirmed: OnceLock::new(),
-            new_disks: Mutex::default(),
-        }
+    pub fn new(dirs: &[PathBuf], coordinators: Vec<Addr>, identity: Identity) -> Self {
+        let named = watch::Sender::new(dirs.iter().map(|dir| (dir.clone(), None)).collect());
+        Self { coordinators, identity, named, confirmed: OnceLock::new() }
     }
 }
 
 impl store::Owner for Ownership {
-    /// A plain restart needs no coordinator: its disks agree, and no log goes to a new device.
-    fn cluster(&self, of_disk: ClusterId, must_be_sure: bool) -> BoxFuture<'_, ClusterId> {
+    /// A plain restart needs no coordinator, since every disk names the same cluster. Beside a disk that is slow, broken or
+    /// blank, the others may all be foreign.
+    fn cluster(&self, dir: &Path, of_disk: ClusterId, must_be_sure: bool) -> BoxFuture<'_, ClusterId> {
+        self.named.send_modify(|named| _ = named.insert(dir.to_owned(), Some(of_disk)));
         Box::pin(async move {
-            if let Some(confirmed) = self.confirmed.get() {
-                return *confirmed;
+            let joined = self.identity.cluster().filter(|joined| *joined == of_disk && !must_be_sure);
+            if let Some(known) = self.confirmed.get().copied().or(joined) {
+                return known;
             }
-            self.named.lock().extend(self.identity.cluster().into_iter().chain([of_disk]));
-            if !must_be_sure && self.named.lock().len() == 1 {
-                return of_disk;
+            let mut named = self.named.subscribe();
+            let agreeing =
+                async { drop(named.wait_for(|all| all.values().all(|it| *it == Some(of_disk))).await) };
+            let asking = async {
+                runtime::sleep(ASKING_DELAY).await;
+                await_cluster_id(&self.coordinators, &self.identity).await
+            };
+            tokio::select! {
+                biased;
+                () = agreeing, if !must_be_sure => of_disk,
+                cluster = asking => *self.confirmed.get_or_init(|| cluster),
             }
-            let cluster = await_cluster_id(&self.coordinators, &self.identity).await;
-            *self.confirmed.get_or_init(|| cluster)
         })
-    }
-
-    fn note_new_disk(&self, disk: DiskId) {
-        self.new_disks.lock().insert(disk);
-    }
-
-    fn is_new_disk(&self, disk: DiskId) -> bool {
-        self.new_disks.lock().contains(&disk)
     }
 }

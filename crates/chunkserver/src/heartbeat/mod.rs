@@ -34,7 +34,7 @@ pub(crate) struct HeartbeatState {
 
 impl HeartbeatState {
     /// Asks for a heartbeat, and waits for the next reply. That may answer a heartbeat that was already on its way.
-    async fn next_reply(&self) {
+    pub async fn next_reply(&self) {
         let followed = self.reply_applied.notified();
         self.send_requested.notify_one();
         followed.await;

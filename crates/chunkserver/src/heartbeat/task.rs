@@ -31,7 +31,7 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
     let mut has_registered = false;
     let mut last_warning = None;
     loop {
-        let disk_count = server.disks.drivers().count();
+        let disk_count = server.disks.admitted_count();
         match register(&server, has_registered).await {
             Ok(chunk_size) => {
                 has_registered = true;
@@ -78,7 +78,7 @@ async fn cluster_id_at(coordinator: Addr, identity: &Identity) -> Option<Cluster
 /// Asks the coordinators which cluster is theirs, for a server that can't take its disks' word for it.
 pub(crate) async fn await_cluster_id(coordinators: &[Addr], identity: &Identity) -> ClusterId {
     tracing::warn!(
-        "a log is to go to a new device, or the disks are from several clusters, so the server waits for a coordinator to name its cluster"
+        "a log is to go to a new device, or not every disk has named the same cluster, so the server waits for a coordinator to name its cluster"
     );
     loop {
         for coordinator in coordinators {
@@ -95,8 +95,8 @@ async fn register(server: &Server, has_registered: bool) -> Result<ChunkSize, Ca
         server.coordinators.learn_level(COORDINATOR_TIMEOUT).await;
     }
     // A restart is how an operator brings back a forgotten disk that takes no writes, but may have a last copy.
-    let is_failed = |store: &&Store| store.failure().is_some() && (has_registered || store.is_silent());
-    let mut failed: Vec<_> = server.disks.iter().filter(is_failed).map(Store::disk).collect();
+    let is_failed = |store: &Store| store.failure().is_some() && (has_registered || store.is_silent());
+    let mut failed: Vec<_> = server.disks.iter().filter(is_failed).map(|store| store.disk()).collect();
     if has_registered {
         failed.extend(detached_disks(server).await);
     }
@@ -104,10 +104,10 @@ async fn register(server: &Server, has_registered: bool) -> Result<ChunkSize, Ca
         addr: server.addr.clone(),
         rack: server.rack.clone(),
         incarnation: server.incarnation,
-        disks: server.disks.iter().map(Store::disk).collect(),
+        disks: server.disks.iter().map(|store| store.disk()).collect(),
         failed,
         log_position: server.newest_log_position(),
-        details: Vec::from_iter(server.disks.iter().map(Store::details)).into(),
+        details: Vec::from_iter(server.disks.iter().map(|store| store.details())).into(),
         listener: server.listener.into(),
     };
     let disks = request.disks.clone();
@@ -167,7 +167,7 @@ async fn send_while_registered(server: &Arc<Server>, chunk_size: ChunkSize, disk
     let mut report_at = runtime::now();
     // A registration says more at a higher level, so the server registers again when the upgrade is finalized.
     let level = server.identity.level();
-    while server.disks.drivers().count() == disk_count && server.identity.level() == level {
+    while server.disks.admitted_count() == disk_count && server.identity.level() == level {
         let asked = runtime::now();
         let is_report =
             server.heartbeat.report_requested.swap(false, Ordering::Relaxed) || asked >= report_at;
@@ -243,7 +243,7 @@ fn build_heartbeat(server: &Server, reported: Option<&mut Reported>) -> Heartbea
         incarnation: server.incarnation,
         log_position: server.newest_log_position(),
         leases_as_of,
-        disks: server.disks.iter().map(Store::report).collect(),
+        disks: server.disks.iter().map(|store| store.report()).collect(),
         progress,
         leases,
         leaving: server.heartbeat.leaving.load(Ordering::Relaxed),
@@ -296,8 +296,8 @@ pub(crate) async fn witness(
     counted.reduce(Result::or).unwrap_or(Err(Refusal::NoDisk))
 }
 
-async fn save_witnessed(server: &Server, store: &Store, position: LogPosition) -> Result<(), Refusal> {
-    server.require_checked_position(store)?;
+async fn save_witnessed(server: &Server, store: Store, position: LogPosition) -> Result<(), Refusal> {
+    server.require_checked_position(&store)?;
     // The position may be the one that finalized an upgrade, and no disk of the old format may hold that.
     store.raise_level(server.identity.level()).await?;
     Ok(store.save_log_position(position).await?)

@@ -37,7 +37,7 @@ impl Leases {
                 server.note_log_position(renewal.reply.log_position);
             }
             for lease in &changes.activated {
-                table.entries.insert(lease.id, Entry::new(server, driver, lease, renewal));
+                table.entries.insert(lease.id, Entry::new(server, &driver, lease, renewal));
             }
             for entry in changes.forgotten.iter().filter_map(|lease| table.entries.remove(lease)) {
                 entry.replica.readable.notify_waiters();

@@ -18,7 +18,7 @@ pub async fn check(
     Check { disk, handle }: Check,
     by: Principal,
 ) -> Result<Checked, Refusal> {
-    let store = server.disk(disk)?.clone();
+    let store = server.disk(disk)?;
     store.replica(handle).ok_or(Refusal::NoReplica)?;
     let scan = async move {
         let (verified, undecodable_pack) = store.examine_and_unpack(handle).await?;
@@ -39,7 +39,7 @@ pub async fn check_pieces(
     by: Principal,
 ) -> Result<Option<CheckedPieces>, Refusal> {
     let CheckPieces { disk, handle, .. } = request;
-    let store = server.disk(disk)?;
+    let store = &server.disk(disk)?;
     if store.pieces().of(handle).is_empty() && store.replica(handle).is_none() {
         return Err(Refusal::NoReplica);
     }
@@ -65,7 +65,7 @@ pub async fn check_pieces(
 /// scrub finds the damage.
 pub async fn report_damage(server: Arc<Server>, report: ReportDamage, by: Principal) -> Result<(), Refusal> {
     let ReportDamage { disk, handle } = report;
-    let store = server.disk(disk)?.clone();
+    let store = server.disk(disk)?;
     if store.replica(handle).is_none() {
         return Ok(());
     }

@@ -24,7 +24,7 @@ pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<(Fetched, Bytes), Refusal> {
     let purpose = request.purpose();
     let Fetch { disk, handle, position, length, timeout, .. } = request;
-    let (store, length) = (server.disk(disk)?, length.min(MAX_READ_BYTES));
+    let (store, length) = (&server.disk(disk)?, length.min(MAX_READ_BYTES));
     let busy = |_| Refusal::Unavailable(format!("the disk had no time for the read within {timeout:?}"));
     if store.replica(handle).is_none()
         && let Some(own) = store.pieces().of(handle).pop()
@@ -81,7 +81,7 @@ pub async fn copy_permit<'a>(
 
 async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<CopyState, Refusal> {
     let (began, chunk) = (runtime::now(), &request.adopt);
-    let store = server.disk(chunk.disk)?;
+    let store = &server.disk(chunk.disk)?;
     let deadline = began + QUEUE_TIMEOUT + request.spread_over;
     let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
     let guard = runtime::timeout_at(deadline, guard).await.map_err(|_| busy())?;
@@ -138,7 +138,7 @@ async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<
 /// do, and a whole copy of each would cost its source a seek for every extent in the log.
 async fn fetch_missing_end(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Option<()> {
     let Adopt { disk, handle, digest, .. } = request.adopt;
-    let store = server.disk(disk).ok()?;
+    let store = &server.disk(disk).ok()?;
     let is_close = |prefix: &ChunkDigest| {
         (1..=server.config.copy_piece_bytes).contains(&digest.length.saturating_sub(prefix.length))
     };

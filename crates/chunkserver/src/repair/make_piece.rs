@@ -31,7 +31,7 @@ pub async fn make_piece(server: Arc<Server>, request: MakePiece) -> Result<CopyS
     let making = |urgency| {
         let (server, request) = (server.clone(), request.clone());
         async move {
-            let store = server.disk(request.disk)?;
+            let store = &server.disk(request.disk)?;
             store
                 .unless_hung(Job { server: &server, store, request: &request, urgency: &urgency }.run())
                 .await

@@ -15,7 +15,7 @@ use crate::server::Server;
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refusal> {
-    let store = server.disk(request.disk)?;
+    let store = &server.disk(request.disk)?;
     let scrubbed_to = server.repair.scrubbed_to.lock().entry(request.disk).or_default().clone();
     let Ok(mut place) = scrubbed_to.try_lock() else {
         return Err(Refusal::Unavailable("an earlier scrub of this disk is still under way".to_owned()));

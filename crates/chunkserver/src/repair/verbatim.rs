@@ -24,7 +24,7 @@ const UNREADABLE_BYTES_MAX: u32 = 64 << 10;
 
 pub async fn copy_verbatim(server: Arc<Server>, request: CopyVerbatim) -> Result<u32, Refusal> {
     let CopyVerbatim { log_position, disk, handle, source } = request;
-    let store = server.disk(disk)?;
+    let store = &server.disk(disk)?;
     let copying = async {
         let _guard = server.repair.chunk_locks.lock(disk, handle).await;
         server.persist_log_position(log_position, store).await?;

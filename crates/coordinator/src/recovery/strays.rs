@@ -77,22 +77,22 @@ impl Strays {
         pieces.filter(|_| count >= DATA_PIECES).collect()
     }
 
-    /// The chunks at the start of an abandoned lease that once had records and are on no disk, as after a trim.
-    pub fn missing_start(&self, catalog: &Catalog, grant: &Grant) -> Option<Range<ChunkIndex>> {
+    /// The runs of an abandoned lease's chunks that once had records and are on no disk, as after a trim. A snapshot may
+    /// have kept earlier chunks.
+    pub fn missing_chunks(&self, catalog: &Catalog, grant: &Grant) -> Vec<Range<ChunkIndex>> {
         let Lease { id, unrecorded, limit, .. } = grant.lease;
         let is_searched =
             |disk| self.searched.contains(disk) || catalog.disk(*disk).state == DiskState::Destroyed;
         if !(catalog.is_abandoned(id) && self.was_over(catalog) && grant.disks.iter().all(is_searched)) {
-            return None;
+            return Vec::new();
         }
         let handles = || id.handle(unrecorded)..id.handle(limit);
-        let firsts = [
-            self.found.range(handles()).next().map(|it| it.0),
-            self.coded.range(handles()).next().map(|it| it.0),
-        ];
+        let replicated = self.found.range(handles()).map(|(handle, _)| handle.index);
+        let found = BTreeSet::from_iter(replicated.chain(self.coded.range(handles()).map(|it| it.0.index)));
         let past_commit = ChunkIndex(grant.commit.0.div_ceil(catalog.chunk_size().bytes().into()) as u32);
-        let until = firsts.into_iter().flatten().map(|handle| handle.index).min().unwrap_or(past_commit);
-        (unrecorded < until).then_some(unrecorded..until)
+        let starts = [unrecorded].into_iter().chain(found.iter().map(|index| *index + 1));
+        let gaps = starts.zip(found.iter().copied().chain([past_commit])).map(|(start, end)| start..end);
+        gaps.filter(|gap| !gap.is_empty()).collect()
     }
 
     pub fn note_coded(&mut self, chunk: CodedChunk) {

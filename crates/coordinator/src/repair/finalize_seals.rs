@@ -25,7 +25,7 @@ use super::priority::{ChunkHealth, Redundancy};
 use super::propose;
 use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Row};
 use crate::service::Leader;
-use crate::service::recovery::{NO_HOLDER, Resealing, follow_good_frames, reseal};
+use crate::service::recovery::{Resealing, cut_lost_end, follow_good_frames, reseal};
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
 /// So many seals begin to be finalized at once. Thousands would leave the leader and the disks no time for the appends.
@@ -171,6 +171,8 @@ struct ChunkRecovery {
     failed_copies: u32,
     /// The only one of `lease_disks` that is down, and since when that has been so.
     down: Option<(DiskNumber, runtime::Instant)>,
+    /// Since when every search has stopped at a frame that was never acknowledged.
+    stopped_since: Option<runtime::Instant>,
 }
 
 impl ChunkRecovery {
@@ -191,6 +193,7 @@ impl ChunkRecovery {
             doubtful_targets: BTreeSet::new(),
             failed_copies: 0,
             down: None,
+            stopped_since: None,
         }
     }
 
@@ -483,7 +486,7 @@ impl ChunkRecovery {
         let holders: Vec<_> = leader.read(|catalog| catalog.surviving_holders(row).collect());
         let is_dead = |disk: &DiskNumber| has_lost_chunk(*disk) && leader.registry.read().has_failed(*disk);
         if !holders.is_empty() && holders.iter().all(is_dead) {
-            return Err(NO_HOLDER.to_owned());
+            return Err(self.reseal(leader, row).await);
         }
         copied.map_err(|error| error.to_string())?;
         self.failed_target = None;
@@ -521,22 +524,40 @@ impl ChunkRecovery {
     }
 
     /// A holder that can't read a frame neither confirms its chunk nor is removed. If every disk is up and still none
-    /// has confirmed, this finds the frame that is missing, for the alarm (S10).
-    async fn look_for_unreadable_frame(&mut self, leader: &Leader) {
+    /// has confirmed, this finds the frame that is missing, for the alarm (S10). A frame beyond a final commit mark was never
+    /// acknowledged, so the chunk is ended before it, even while other disks are down (S13).
+    async fn look_for_unreadable_frame(&mut self, leader: &Arc<Leader>) {
+        let stopped_since = self.stopped_since.take();
         let Ok(row) = self.row(leader) else { return };
         if !self.confirmed.is_empty() {
             return leader.repair.unreadable_frames.lock().forget(self.handle);
         }
         let mut disks = self.candidates(&row);
         disks.retain(|disk| leader.read(|catalog| catalog.disk(*disk).state != DiskState::Destroyed));
+        let is_commit_final = leader.read(|catalog| catalog.is_commit_final(self.handle.lease));
+        if is_commit_final {
+            let is_stale =
+                |disk: &DiskNumber| self.lease_disks.contains(disk) && !row.holders.contains(*disk);
+            disks.retain(|disk| !is_stale(disk) || leader.registry.read().is_up(*disk));
+        }
         // The search reads the whole chunk on every disk, which would only add to the work of one that is late.
         let is_late = |disk: &DiskNumber| !self.answered.contains(disk) && !self.is_damaged(leader, *disk);
-        if !row.holders.iter().any(|disk| disks.contains(&disk))
+        if !(is_commit_final || row.holders.iter().any(|disk| disks.contains(&disk)))
             || disks.iter().any(is_late)
             || !disks.iter().all(|disk| leader.registry.read().is_responsive(*disk))
         {
             return;
         }
-        follow_good_frames(leader, self.handle, &disks, ChunkDigest::default(), row.digest().length).await;
+        let walking =
+            follow_good_frames(leader, self.handle, &disks, ChunkDigest::default(), row.digest().length);
+        let Err(stop) = walking.await else { return };
+        let is_committed = leader.read(|catalog| catalog.is_committed_after(self.handle, &stop.prefix));
+        if is_commit_final && is_committed == Some(false) && stop.prefix.length < row.digest().length {
+            let since = *self.stopped_since.insert(stopped_since.unwrap_or_else(runtime::now));
+            if stop.is_for_good || since.elapsed() >= LONE_HOLDER_TIMEOUT {
+                // After a refusal the alarm stands, and the next search tries again.
+                let _ = cut_lost_end(leader, self.handle, &row, self.lease_disks, &disks, stop.prefix).await;
+            }
+        }
     }
 }

@@ -112,7 +112,7 @@ impl Leader {
         .filter_map(Result::err);
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         let mut frames = self.repair.unreadable_frames.lock().list(catalog);
-        alarms.add_missing_starts(catalog, &self.repair.strays.lock(), &mut frames);
+        alarms.add_missing_chunks(catalog, &self.repair.strays.lock(), &mut frames);
         alarms.add_unreadable_frames(&frames, |it| {
             self.repair.unreadable_frames.lock().silent_copy(catalog, it)
         });

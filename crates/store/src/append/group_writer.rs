@@ -216,7 +216,7 @@ impl GroupWrite {
     async fn write(&mut self, disk: &Disk) -> Outcome {
         let offset = u64::from(self.table.offset);
         if self.lacks_lead {
-            disk.write(self.file.write_at(0, vec![self.segment.filler(LEAD_BYTES)])).await?;
+            disk.write_log(self.file.write_at(0, vec![self.segment.filler(LEAD_BYTES)])).await?;
         }
         if let Some(bytes) = self.allocate_bytes {
             // Not every file system can. If there is really no room, the write says so.
@@ -229,12 +229,12 @@ impl GroupWrite {
             pieces.push(self.segment.filler(self.filler_bytes));
             let rest = split_off(&mut pieces, LEAD_BYTES);
             if !rest.is_empty() {
-                disk.write(self.file.write_at(offset + LEAD_BYTES as u64, rest)).await?;
+                disk.write_log(self.file.write_at(offset + LEAD_BYTES as u64, rest)).await?;
             }
         }
         self.wait_for_previous().await?;
         self.sums.iter().for_each(|sums| sums.lock().extend(&own_sums));
-        disk.write(self.file.write_at(offset, pieces)).await
+        disk.write_log(self.file.write_at(offset, pieces)).await
     }
 
     /// A sector that the group leaves as it was would make the group seem torn, if it were ever damaged.
@@ -254,7 +254,7 @@ impl GroupWrite {
             }
             file.sync().await
         };
-        disk.write(striking).await
+        disk.write_log(striking).await
     }
 
     async fn wait_for_previous(&mut self) -> Outcome {

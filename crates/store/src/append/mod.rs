@@ -37,7 +37,7 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
         let now = runtime::now();
         let evicted;
         (next, evicted) = disk.step(|state| {
-            state.watchdog.end(Access::Write, call, true);
+            state.watchdog.end(Access::log_write(state.log.is_separate), call, true);
             state.handle_written(id, result, now);
             (state.poll_write(now), state.replicas.trim_cache(disk.config.cache_bytes, now))
         });

@@ -13,7 +13,7 @@ use crate::log::{LEAD_BYTES, SectorSums};
 /// Makes a free file into the segment `id`. If that fails, the file is gone, and `id` mustn't be used.
 pub async fn reuse(disk: &Disk, free: SegmentId, id: SegmentId) -> Option<GroupWriter> {
     let renaming = runtime::on_disk_thread(rename_free_file(disk.log_home.clone(), free, id));
-    let renamed = disk.watch_syncs(5, renaming).await;
+    let renamed = disk.watch_log_syncs(5, renaming).await;
     if let Err(error) = &renamed {
         tracing::debug!(dir = %disk.log_home.display(), segment = %free, %error, "can't recycle a segment");
         // A power cut could bring the segment back, so its checksums are left for the next start to remove.
@@ -62,7 +62,7 @@ pub async fn finish(disk: &Disk, id: SegmentId) {
     };
     let Some(mut writer) = writer else { return };
     if has_old_bytes {
-        if disk.watch_syncs(2, writer.cut_off_old_end()).await.is_err() {
+        if disk.watch_log_syncs(2, writer.cut_off_old_end()).await.is_err() {
             return disk.state().log.get_mut(id.number).keep_old_bytes(runtime::now());
         }
         remove_leftover(&id.old_sums_path(&disk.log_home)).await;

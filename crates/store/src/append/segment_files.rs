@@ -50,7 +50,7 @@ async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
         // Without a name, what is written to it would be lost with the power.
         disk::sync_dir(&disk.log_home.join(LOG)).await.map(|()| file)
     };
-    let file = match disk.write(preparing).await {
+    let file = match disk.write_log(preparing).await {
         Ok(file) => file,
         Err(error) => {
             remove_leftover(&path).await;
@@ -88,7 +88,7 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
         if let Some((id, _pinned, extents)) = closed {
             recycling::finish(&disk, id).await;
             let writing = write_index(&disk, id, Table { extents, ..Table::default() });
-            if let Err(error) = disk.watch_syncs(2, writing).await {
+            if let Err(error) = disk.watch_log_syncs(2, writing).await {
                 // The next start reads the segment itself.
                 tracing::debug!(dir = %disk.dir.display(), segment = %id, %error, "can't write a segment's index");
             }
@@ -111,7 +111,7 @@ async fn free_segment(disk: &Disk, dead: Segment) {
     }
     remove_leftover(&dead.id.index_path(home)).await;
     // A power cut would bring it back, to be drained again.
-    let is_gone = disk.write(disk::sync_dir(&home.join(LOG))).await.is_ok();
+    let is_gone = disk.write_log(disk::sync_dir(&home.join(LOG))).await.is_ok();
     if is_gone && may_have_sums {
         remove_leftover(&dead.id.old_sums_path(home)).await;
     }
@@ -129,7 +129,7 @@ pub async fn remove_unwanted_files(disk: &Disk) {
         recycling::remove_free_file(disk, free.id).await;
     }
     if !unwanted.is_empty() {
-        let _ = disk.write(disk::sync_dir(&disk.log_home.join(LOG))).await;
+        let _ = disk.write_log(disk::sync_dir(&disk.log_home.join(LOG))).await;
         disk.state().is_active = true;
     }
 }

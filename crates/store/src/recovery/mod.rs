@@ -8,5 +8,5 @@ mod reading;
 
 pub use doubt::Doubt;
 pub use groups::{GROUPS_IN_FLIGHT_MAX, Recovered, extents_in_index, extents_in_segment};
-pub use open::{Contents, Indexes, is_blank, open, read_contents};
+pub use open::{Contents, Indexes, is_blank, lock, open, read_contents};
 pub use reading::{read_index, read_segment, write_patches};

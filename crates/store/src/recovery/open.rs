@@ -92,16 +92,12 @@ pub async fn open(owner: Option<&dyn Owner>, dir: &Path, mut config: Config) -> 
     let home = config.log_dir.as_ref().map_or(dir.to_owned(), |it| log_home::under(it, identity.disk));
     if home != dir {
         let failed = |error| OpenError::LogDir { dir: home.clone(), error };
-        if let Some(owner) = owner.filter(|_| identity.cluster.is_none()) {
-            owner.note_new_disk(identity.disk);
-        }
         log_home::create(&home).await.map_err(failed)?;
         log_home::check_device_is_present(owner, dir, identity.cluster, &home).await?;
         claims.push(claim(&home, disk::hold_dir(&home).await.map_err(failed)?, config.lock_timeout).await?);
         config = config.with_log_on(disk::space(&home).await.map_err(failed)?);
     }
     let has_lost_log = log_home::settle(owner, dir, identity, &home).await?;
-    log_home::record_mount(dir, &home).await;
 
     sync_partial_files(dir).await.map_err(failed)?;
 
@@ -404,7 +400,7 @@ async fn claim(dir: &Path, held: Arc<dyn HeldDir>, timeout: Duration) -> Result<
     }
 }
 
-async fn lock(dir: &Path, timeout: Duration) -> io::Result<Arc<dyn File>> {
+pub async fn lock(dir: &Path, timeout: Duration) -> io::Result<Arc<dyn File>> {
     let deadline = runtime::now() + timeout;
     let file = disk::open(&dir.join(LOCK), Mode::Create).await?;
     loop {

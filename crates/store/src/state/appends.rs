@@ -1,11 +1,18 @@
-//! The appends that have yet to be confirmed, and the order in which they are written: fairly by file.
+//! The appends that have yet to be confirmed, and the order in which they are written: fairly by file, but overdue ones by age.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::{ChunkDigest, FileId, Handle};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
+
+/// In fair order alone, a long append waits until every other file has been given as many bytes, which on a slow disk with
+/// hundreds of files takes over ten seconds. So after this time it goes by its age.
+const OVERDUE_AGE: Duration = Duration::from_secs(1);
+/// One part in this many of each commit group stays in fair order, so that a quiet file never waits behind a flood.
+const FAIR_SHARE_DIVISOR: usize = 4;
 
 pub struct Append {
     pub position: u32,
@@ -53,7 +60,8 @@ pub struct Appends {
 /// began to wait. So a quiet file's append goes before a flood's, and a file's own stay in order.
 #[derive(Default)]
 struct FairOrder {
-    by_rank: BTreeMap<(u64, Handle), usize>,
+    /// Each append's bytes, and when it was queued.
+    by_rank: BTreeMap<(u64, Handle), (usize, Instant)>,
     last_ranks: FxHashMap<FileId, u64>,
     /// The rank of the append that was last taken.
     virtual_time: u64,
@@ -61,15 +69,16 @@ struct FairOrder {
 }
 
 impl FairOrder {
-    fn push(&mut self, handle: Handle, bytes: usize) {
+    fn push(&mut self, handle: Handle, append: &Append) {
+        let bytes = append.bytes();
         let rank = self.last_ranks.entry(handle.lease.file).or_default();
         *rank = self.virtual_time.max(*rank) + bytes as u64;
-        self.by_rank.insert((*rank, handle), bytes);
+        self.by_rank.insert((*rank, handle), (bytes, append.queued));
         self.bytes += bytes;
     }
 
     fn pop(&mut self) -> Option<Handle> {
-        let ((rank, handle), bytes) = self.by_rank.pop_first()?;
+        let ((rank, handle), (bytes, _)) = self.by_rank.pop_first()?;
         self.virtual_time = rank;
         self.bytes -= bytes;
         if self.last_ranks.get(&handle.lease.file) == Some(&rank) {
@@ -78,9 +87,33 @@ impl FairOrder {
         Some(handle)
     }
 
+    /// The oldest overdue appends, until there are `limit_bytes` of them.
+    fn take_overdue(&mut self, mut limit_bytes: usize, now: Instant) -> Vec<Handle> {
+        let overdue = self.by_rank.iter().filter(|(_, (_, queued))| *queued + OVERDUE_AGE <= now);
+        let mut overdue = Vec::from_iter(overdue.map(|(key, (bytes, queued))| (*queued, *key, *bytes)));
+        overdue.sort_unstable();
+        let mut handles = Vec::new();
+        for (_, key @ (_, handle), bytes) in overdue {
+            if limit_bytes == 0 {
+                break;
+            }
+            limit_bytes = limit_bytes.saturating_sub(bytes);
+            self.by_rank.remove(&key);
+            handles.push(handle);
+        }
+        if !handles.is_empty() {
+            self.recount();
+        }
+        handles
+    }
+
     fn remove(&mut self, removed: Handle) {
         self.by_rank.retain(|(_, handle), _| *handle != removed);
-        self.bytes = self.by_rank.values().sum();
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        self.bytes = self.by_rank.values().map(|(bytes, _)| bytes).sum();
         self.last_ranks = self.by_rank.keys().map(|(rank, handle)| (handle.lease.file, *rank)).collect();
     }
 }
@@ -124,7 +157,7 @@ impl Appends {
         replica.end = append.digest.length;
         replica.is_closing = append.digest.padded;
         if replica.has_file {
-            self.waiting.push(handle, append.bytes());
+            self.waiting.push(handle, &append);
         }
         replica.unconfirmed.push_back(append);
         true
@@ -133,15 +166,26 @@ impl Appends {
     pub fn note_file(&mut self, handle: Handle) {
         let replica = self.open.get_mut(&handle).filter(|replica| !replica.has_file).expect("it lacks one");
         replica.has_file = true;
-        replica.unconfirmed.iter().for_each(|append| self.waiting.push(handle, append.bytes()));
+        replica.unconfirmed.iter().for_each(|append| self.waiting.push(handle, append));
     }
 
-    /// The next commit group: appends in fair order until there are `limit_bytes` of them, sorted by chunk.
-    pub fn take_group(&mut self, limit_bytes: usize) -> BTreeMap<Handle, Run> {
+    /// The next commit group: appends until there are `limit_bytes` of them, sorted by chunk.
+    pub fn take_group(&mut self, limit_bytes: usize, now: Instant) -> BTreeMap<Handle, Run> {
+        let mut overdue = None;
+        let fair_bytes = if self.waiting.bytes > limit_bytes {
+            limit_bytes.div_ceil(FAIR_SHARE_DIVISOR)
+        } else {
+            limit_bytes
+        };
         let (mut runs, mut bytes) = (BTreeMap::new(), 0);
-        while bytes < limit_bytes
-            && let Some(handle) = self.waiting.pop()
-        {
+        loop {
+            if overdue.is_none() && (fair_bytes..limit_bytes).contains(&bytes) {
+                overdue = Some(self.waiting.take_overdue(limit_bytes - bytes, now));
+            }
+            let next = overdue.as_mut().and_then(Vec::pop);
+            let Some(handle) = next.or_else(|| (bytes < limit_bytes).then(|| self.waiting.pop())?) else {
+                break;
+            };
             let replica = self.open.get_mut(&handle).expect("a replica with waiting appends is open");
             let append = &replica.unconfirmed[replica.started];
             replica.started += 1;

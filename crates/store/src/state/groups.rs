@@ -39,7 +39,7 @@ impl<W> State<W> {
         if head.is_none_or(|head| self.groups.iter().any(|group| group.segment != head)) {
             return None;
         }
-        let runs = self.appends.take_group(limit_bytes);
+        let runs = self.appends.take_group(limit_bytes, now);
         let write = self.log.append(runs, self.identity.level, self.pacer.busy_group_bytes(), now);
         let extents = write.table.extents.clone();
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
@@ -50,7 +50,11 @@ impl<W> State<W> {
             (self.started_group_count, write.segment.number, write.is_exclusive());
         self.groups.push_back(Group { id, segment, extents, grant, is_exclusive, result: None });
         self.is_active = true;
-        Some((id, self.watchdog.begin_steps(Access::Write, write.step_count()), write))
+        Some((
+            id,
+            self.watchdog.begin_steps(Access::log_write(self.log.is_separate), write.step_count()),
+            write,
+        ))
     }
 
     fn is_next_group_short(&self) -> bool {

@@ -24,7 +24,24 @@ impl<W> State<W> {
     /// Fails every unconfirmed append, and refuses writes until a probe passes. Returns why they were refused before.
     pub fn handle_write_error(&mut self, error: StoreError, cause: String) -> Option<StoreError> {
         self.abort_pending(&error, |_| true);
+        if self.has_failed_for_good {
+            return self.check_writable().err();
+        }
         self.write_error.replace((error, cause)).map(|(before, _)| before)
+    }
+
+    /// Keeps a failed disk from recovering, and returns whether it had failed.
+    pub fn fail_for_good(&mut self) -> bool {
+        if self.has_failed() {
+            let cause = "it failed and was forgotten, so its log has been removed; if it works again, restart the server";
+            self.write_error = Some((StoreError::Failed(cause.to_owned()), cause.to_owned()));
+            self.has_failed_for_good = true;
+        }
+        self.has_failed_for_good
+    }
+
+    pub fn has_failed_for_good(&self) -> bool {
+        self.has_failed_for_good
     }
 
     pub fn handle_read_error(&mut self) {
@@ -42,6 +59,6 @@ impl<W> State<W> {
     /// Returns whether writes were being refused.
     pub fn handle_probe_passed(&mut self) -> bool {
         self.has_read_error = false;
-        !self.is_stamp_stuck && self.write_error.take().is_some()
+        !self.is_stamp_stuck && !self.has_failed_for_good && self.write_error.take().is_some()
     }
 }

@@ -119,6 +119,8 @@ pub struct State<W> {
     pub space: Space,
     /// Why writes are refused: `Full` or `Failed`, with the error of the last write for an operator.
     write_error: Option<(StoreError, String)>,
+    /// Its log has been removed, so no later error or probe changes `write_error`.
+    has_failed_for_good: bool,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     has_read_error: bool,
     /// The last write of the stamp failed, so no probe passes.
@@ -179,6 +181,7 @@ impl<W> State<W> {
             replaced_files: Vec::new(),
             space,
             write_error: None,
+            has_failed_for_good: false,
             has_read_error: false,
             is_stamp_stuck: false,
             wants_scrub: false,

@@ -37,7 +37,7 @@ fn queue(appends: &mut Appends, handle: Handle, lengths: &[u32]) {
 
 /// The files of the next appends, one digit each.
 fn take(appends: &mut Appends, count: usize) -> String {
-    let handles = (0..count).flat_map(|_| appends.take_group(1).into_keys());
+    let handles = (0..count).flat_map(|_| appends.take_group(1, START).into_keys());
     handles.map(|handle| handle.lease.file.0.to_string()).collect()
 }
 
@@ -63,6 +63,17 @@ fn a_file_that_comes_late_neither_waits_for_a_flood_nor_makes_up_for_lost_time()
     assert_eq!(take(&mut appends, 4), "2222");
     queue(&mut appends, handle(1, 0), &[10; 3]);
     assert_eq!(take(&mut appends, 99), "12121222");
+}
+
+#[test]
+fn overdue_appends_leave_a_part_of_each_group_to_a_quiet_file() {
+    let (mut appends, now) = (Appends::default(), START + Duration::from_secs(5));
+    queue(&mut appends, handle(1, 0), &[10; 99]);
+    let (quiet, digest) = (handle(2, 0), ChunkDigest { length: 10, ..ChunkDigest::default() });
+    queue(&mut appends, quiet, &[]);
+    appends.push(quiet, Append { position: 0, frames: Vec::new(), digest, queued: now, is_extension: false });
+    let lengths = appends.take_group(80, now).into_values().map(|run| run.length);
+    assert_eq!((Vec::from_iter(lengths), appends.waiting_bytes()), (vec![70, 10], 920));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! none finishes. A read that returns says nothing for the writes, since the page cache answers reads while the drive
 //! answers nothing. A write that returns does speak for the reads, which may be waiting behind it.
 //! One call can also be lost while the others go on, so the oldest of each kind is timed by itself.
+//! A separate log is another device, so its writes speak only for each other.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +36,23 @@ pub enum Access {
     Write,
     /// The page cache takes it whatever the drive does, so its return doesn't end the silence of another write.
     UnsyncedWrite,
+    /// A write that ends in a sync, to a log that is on another device.
+    SeparateLogWrite,
+}
+
+impl Access {
+    /// Its place in [`Watchdog::calls`].
+    fn kind(self) -> usize {
+        match self {
+            Self::Read => 0,
+            Self::Write | Self::UnsyncedWrite => 1,
+            Self::SeparateLogWrite => 2,
+        }
+    }
+
+    pub fn log_write(is_log_separate: bool) -> Self {
+        if is_log_separate { Self::SeparateLogWrite } else { Self::Write }
+    }
 }
 
 struct Calls {
@@ -54,8 +72,8 @@ impl Calls {
 }
 
 pub struct Watchdog {
-    /// The reads, and then the writes.
-    calls: [Calls; 2],
+    /// The reads, the disk's writes, and a separate log's writes.
+    calls: [Calls; 3],
     begun_count: u64,
     /// What one read may cover if it goes on past its first span. It is nothing until the drive has shown its speed.
     pub scattered_read_bytes_max: usize,
@@ -70,7 +88,7 @@ impl Watchdog {
             detector: detector(),
             oldest: detector(),
         };
-        Self { calls: [calls(), calls()], begun_count: 0, scattered_read_bytes_max: 0 }
+        Self { calls: [calls(), calls(), calls()], begun_count: 0, scattered_read_bytes_max: 0 }
     }
 
     #[cfg(test)]
@@ -80,18 +98,19 @@ impl Watchdog {
 
     pub fn begin_steps(&mut self, access: Access, step_count: u32) -> u64 {
         self.begun_count += 1;
-        self.calls[usize::from(access != Access::Read)].pending.insert(self.begun_count, step_count);
+        self.calls[access.kind()].pending.insert(self.begun_count, step_count);
         self.begun_count
     }
 
     /// A call whose caller has given up on it shows nothing about the disk.
     pub fn end(&mut self, access: Access, number: u64, has_returned: bool) {
-        let pending = &mut self.calls[usize::from(access != Access::Read)].pending;
+        let pending = &mut self.calls[access.kind()].pending;
         pending.remove(&number);
         let has_returned = has_returned && (access != Access::UnsyncedWrite || pending.is_empty());
-        self.calls[Access::Read as usize].finished_count += u64::from(has_returned);
-        self.calls[Access::Write as usize].finished_count +=
-            u64::from(has_returned && access != Access::Read);
+        self.calls[access.kind()].finished_count += u64::from(has_returned);
+        if access.kind() == Access::Write.kind() {
+            self.calls[Access::Read.kind()].finished_count += u64::from(has_returned);
+        }
     }
 
     /// Keeps reads of neighbouring extents short enough that a slow drive doesn't pass for a hung one. A quick read never
@@ -109,7 +128,7 @@ impl Watchdog {
     }
 
     pub fn tick(&mut self, before: Liveness, config: &Config, now: Instant) -> Liveness {
-        let [are_reads_overdue, are_writes_overdue] = self
+        let [are_reads_overdue, are_writes_overdue, is_log_overdue] = self
             .calls
             .each_mut()
             .map(|calls| calls.detector.tick(calls.finished_count, !calls.pending.is_empty(), now).is_some());
@@ -117,15 +136,19 @@ impl Watchdog {
             let oldest = calls.pending.keys().next().copied();
             calls.oldest.tick(oldest.unwrap_or(u64::MAX), oldest.is_some(), now);
         }
-        let [reads, writes] = &self.calls;
-        let silence = reads.detector.silence().max(writes.detector.silence());
+        let [reads, writes, log_writes] = &self.calls;
+        let silence =
+            reads.detector.silence().max(writes.detector.silence()).max(log_writes.detector.silence());
         let has_lost_a_call = writes.has_lost_one(config.hang_timeout)
+            || log_writes.has_lost_one(config.hang_timeout)
             || reads.has_lost_one(READ_TIMEOUT_FACTOR * config.hang_timeout);
         // Reads may be waiting behind a pending write, and only the writes' timeout has learnt how long a sync takes.
-        let are_reads_excused = !writes.pending.is_empty() && before < Liveness::Silent;
+        let has_slow_log = log_writes.detector.silence() >= config.stall_timeout;
+        let are_reads_excused = (!writes.pending.is_empty() || has_slow_log) && before < Liveness::Silent;
         let is_silent = are_writes_overdue
             || (are_reads_overdue && !are_reads_excused)
-            || writes.oldest.silence() >= config.hang_timeout;
+            || is_log_overdue
+            || writes.oldest.silence().max(log_writes.oldest.silence()) >= config.hang_timeout;
         match before {
             Liveness::Hung if !self.is_idle() => Liveness::Hung,
             _ if silence >= config.hang_timeout || has_lost_a_call => Liveness::Hung,

@@ -195,6 +195,6 @@ pub async fn make_reserve_of(disk: &Disk, id: SegmentId) -> io::Result<()> {
 }
 
 async fn sync_names(disk: &Disk) -> io::Result<()> {
-    disk.watch(Access::Write, disk::sync_dir(&disk.log_home.join(LOG))).await?;
-    disk.watch(Access::Write, disk::sync_dir(&disk.log_home)).await
+    disk.watch_log_syncs(1, disk::sync_dir(&disk.log_home.join(LOG))).await?;
+    disk.watch_log_syncs(1, disk::sync_dir(&disk.log_home)).await
 }

@@ -58,11 +58,12 @@ async fn ping(disk: &Disk) -> io::Result<()> {
         file.read_at(0, 1).await.map(|_| file)
     };
     let file = disk.watch(Access::Read, reading).await?;
-    if disk.state().queue.is_taking_appends(runtime::now()) {
-        return Ok(());
-    }
-    if disk.has_separate_log() {
-        disk.watch(Access::Write, disk::sync_dir(&disk.log_home.join(LOG))).await?;
+    // Appends make the log's device sync, but no other.
+    let is_taking_appends = disk.state().queue.is_taking_appends(runtime::now());
+    match (is_taking_appends, disk.has_separate_log()) {
+        (true, false) => return Ok(()),
+        (false, true) => disk.watch_log_syncs(1, disk::sync_dir(&disk.log_home.join(LOG))).await?,
+        _ => {}
     }
     disk.watch(Access::Write, file.sync()).await
 }
@@ -79,7 +80,7 @@ pub async fn reread_identity(disk: Arc<Disk>) -> Result<(), StoreError> {
 pub async fn monitor_health(disk: Arc<Disk>) {
     let config = &disk.config;
     let (mut last_check, mut last_sweep) = (runtime::now(), None::<runtime::Instant>);
-    loop {
+    while !disk.state().has_failed_for_good() {
         runtime::sleep(config.check_interval).await;
         let (_evicted, abandoned) = disk.change(|state| {
             state.tidy_log(config, runtime::now());
@@ -146,7 +147,7 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
     }
     disk.watch_syncs(4, probe(disk)).await?;
     if disk.has_separate_log() {
-        disk.watch_syncs(2, log_home::probe(&disk.log_home)).await?;
+        disk.watch_log_syncs(2, log_home::probe(&disk.log_home)).await?;
     }
     // The log isn't freed while lengths can't be recorded, so it mustn't be filled either.
     let is_refusing_writes = disk.state().check_writable().is_err();

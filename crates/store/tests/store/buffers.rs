@@ -43,3 +43,12 @@ fn a_disk_that_has_failed_gives_up_the_bytes_that_it_kept_for_its_drain() {
         assert!(buffer.is_unique());
     });
 }
+
+#[test]
+fn any_number_of_disks_hold_no_more_than_one_does() {
+    let alone = tallyfs_store::Config::default();
+    for count in 1..=256 {
+        let total_bytes = alone.clone().shared_by(count).held_bytes_max() * count as u64;
+        assert!(total_bytes <= alone.held_bytes_max(), "{count} disks hold {total_bytes} bytes");
+    }
+}

@@ -396,3 +396,25 @@ fn a_log_moves_though_an_index_cannot_be_read() {
         .await;
     });
 }
+
+#[test]
+fn a_hung_disk_is_noticed_as_soon_as_any_while_its_log_takes_appends() {
+    for hang in [Hang::Syncs, Hang::AllCalls] {
+        with_a_machine(async move |machine| {
+            machine.mount(SSD);
+            on(&machine, async move |disk| {
+                let (store, sample) = (open_separate().await, Sample::new(0, [100; 100]));
+                sample.append(&store, 0).await.unwrap();
+                runtime::sleep(Duration::from_secs(2)).await;
+                disk.hang(hang);
+                // An idle disk is asked every 3 s.
+                for frame in 1..50 {
+                    sample.append(&store, frame).await.unwrap();
+                    runtime::sleep(Duration::from_millis(100)).await;
+                }
+                assert!(store.is_silent());
+            })
+            .await;
+        });
+    }
+}

@@ -96,11 +96,9 @@ fn a_disk_that_dies_in_a_burst_costs_nothing_once_it_is_forgotten() {
 }
 
 /// The primary's disk alone has the last record, and seals the lease with it. It dies before the chunk can be copied.
-#[test]
-fn the_alarm_names_a_dead_disk_that_is_the_only_holder_of_a_sealed_chunk() {
-    let mut settings = Settings::plain(1 << 20);
+fn kill_the_only_holder(mut settings: Settings, operator: impl AsyncFnOnce(&Client, Holder) + 'static) {
     settings.chunkserver.store.cache_bytes = 0;
-    Story::on(settings).as_operator().judging_losses().tell(async |cluster, client| {
+    Story::on(settings).as_operator().judging_losses().tell(async move |cluster, client| {
         let (appender, network) = (client.appender(PATH).await.unwrap(), cluster.world.network());
         cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
         let lease = cluster.lease(cluster.files()[0].id).unwrap();
@@ -114,14 +112,26 @@ fn the_alarm_names_a_dead_disk_that_is_the_only_holder_of_a_sealed_chunk() {
         secondaries.iter().for_each(|it| it.restart());
         sleep(60 * SECOND).await;
 
-        let Holder { addr, disk } = lease.primary().holder();
+        operator(&client, lease.primary().holder()).await;
+        sleep(60 * SECOND).await;
+        assert_eq!(count_records(&client).await, (2, None));
+    });
+}
+
+#[test]
+fn the_alarm_names_a_dead_disk_that_is_the_only_holder_of_a_sealed_chunk() {
+    let settings = crate::hidden_losses::story::without_final_commit_marks(Settings::plain(1 << 20));
+    kill_the_only_holder(settings, async |client, Holder { addr, disk }| {
         let alarms = client.call(&Status).await.unwrap().alarms;
         let command = format!("`tallyfs server forget {addr} --disk {disk}`");
         assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
         client.change(&Forget { addr, disk: Some(disk) }).await.unwrap();
-        sleep(60 * SECOND).await;
-        assert_eq!(count_records(&client).await, (2, None));
     });
+}
+
+#[test]
+fn a_dead_disk_that_is_the_only_holder_needs_no_operator_if_its_commit_mark_is_final() {
+    kill_the_only_holder(Settings::plain(1 << 20), async |_, _| {});
 }
 
 /// Some of a lease's disks go read-only together. They serve reads for twenty minutes more, and then their servers die.

@@ -34,6 +34,7 @@ mod network_faults;
 mod numbered_batches;
 mod numbered_reads;
 mod operators;
+mod orphaned_logs;
 mod overload;
 mod packs;
 mod permanent_faults_and_attacks;

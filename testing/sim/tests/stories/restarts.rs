@@ -365,8 +365,9 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
         settings.chunkserver.store.cache_bytes = 0;
         settings
     };
-    for first_down in [0, 1] {
-        Story::on(settings()).tell_each(0..2, async move |cluster, client| {
+    let unfinalized = crate::hidden_losses::story::without_final_commit_marks(settings());
+    for (first_down, settings) in [(0, settings()), (1, unfinalized)] {
+        Story::on(settings).tell_each(0..2, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
             wait_for_drain().await;
             replicas[1..].iter().for_each(|replica| replica.machine.pause());

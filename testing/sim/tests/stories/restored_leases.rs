@@ -430,3 +430,43 @@ fn readers_from_before_an_accepted_loss_are_told_of_it_once() {
         assert_eq!(read(&client).await.unwrap(), "kn");
     });
 }
+
+#[test]
+fn chunks_that_were_trimmed_from_the_middle_of_a_lease_are_not_called_corrupt() {
+    for keeps_the_start in [false, true] {
+        Story::on(Settings::plain(4096)).as_operator().judging_losses().tell(async move |cluster, client| {
+            let appender = client.appender(PATH).await.unwrap();
+            let append = async |letters: &str| {
+                for letter in letters.bytes() {
+                    appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
+                }
+            };
+            append(&LETTERS[..2]).await;
+            let backup = back_up(&client).await;
+            client.create_snapshot(PATH, "nightly").await.unwrap();
+            append(&LETTERS[2..]).await;
+            sleep(5 * SECOND).await;
+            client.trim(PATH, &client::Stop::Offset(protocol::Offset(3 * 4096))).await.unwrap();
+            sleep(60 * SECOND).await;
+            restore(cluster, backup).await;
+            sleep(10 * SECOND).await;
+            accept_loss(&client).await;
+            sleep(60 * SECOND).await;
+
+            let said = alarms(&client).await.join("\n");
+            assert!(
+                !said.contains("corrupt") && said.contains("`tallyfs trim /queues/0 --before 12288 --seek`"),
+                "{said}"
+            );
+            if keeps_the_start {
+                crate::hidden_losses::story::give_up_as_the_alarms_say(&client, 2).await;
+            } else {
+                client.trim(PATH, &client::Stop::Offset(protocol::Offset(3 * 4096))).await.unwrap();
+            }
+            sleep(60 * SECOND).await;
+            let (left, error) = crate::hidden_losses::story::read_past_losses(&client).await;
+            assert_eq!((&left[..], error), (if keeps_the_start { "abcdmn" } else { "mn" }, None));
+            assert_eq!(alarms(&client).await, Vec::<String>::new());
+        });
+    }
+}

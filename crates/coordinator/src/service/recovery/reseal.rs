@@ -8,12 +8,12 @@ use protocol::{ChunkDigest, Handle};
 
 use super::examine::{examine_replica, examine_strays};
 use super::walk::{combined_prefix, follow_good_frames, is_end_credible};
-use crate::catalog::{DiskNumber, Housekeeping, Row};
+use crate::catalog::{DiskNumber, Housekeeping, Reseal, Row};
 use crate::recovery::reseal::{self, Step, Wait};
 use crate::repair::propose;
 use crate::service::Leader;
 
-pub const NO_HOLDER: &str = "no holder of a sealed chunk answers; bring one back, or `server forget` them";
+const NO_HOLDER: &str = "no holder of a sealed chunk answers; bring one back, or `server forget` them";
 
 pub enum Resealing {
     Done,
@@ -36,10 +36,7 @@ pub async fn reseal(
         .read(|it| reseal::check_holders(it, &leader.registry.read(), row, answered, away))
         .map_err(describe)?;
     let length = row.digest().length;
-    let [a, b, c] = lease_disks.map(|disk| async move {
-        if Some(disk) == away { None } else { examine_replica(leader, disk, handle, length).await }
-    });
-    let verified: [_; 3] = tokio::join!(a, b, c).into();
+    let verified = examine_own(leader, handle, lease_disks, |disk| Some(disk) != away, length).await;
     let mut disks =
         leader.read(|it| reseal::disks_left(it, lease_disks, verified, away)).map_err(describe)?;
     let strays = examine_strays(leader, handle, &disks, length).await;
@@ -54,14 +51,42 @@ pub async fn reseal(
             let walk = follow_good_frames(leader, handle, &disks, ChunkDigest::default(), length).await;
             Ok(Resealing::Needless(walk.map(|walk| walk.route).unwrap_or_default()))
         }
-        Step::Propose(reseal) => {
-            leader.read(|catalog| catalog.choose_new_end(&reseal)).map_err(|it| it.to_string())?;
-            runtime::cover("a chunk is sealed again");
-            tracing::warn!(%handle, "a chunk lost all its holders, and is sealed again");
-            propose(leader, Housekeeping::Reseal(reseal)).await.map_err(|it| it.to_string())?;
-            Ok(Resealing::Done)
-        }
+        Step::Propose(reseal) => propose_reseal(leader, reseal).await.map(|()| Resealing::Done),
     }
+}
+
+/// Ends a chunk after `merged`, which reaches its final commit mark, since its holders can't give the next frame.
+pub async fn cut_lost_end(
+    leader: &Arc<Leader>,
+    handle: Handle,
+    row: &Row,
+    lease_disks: [DiskNumber; 3],
+    asked: &[DiskNumber],
+    merged: ChunkDigest,
+) -> Result<(), String> {
+    let verified =
+        examine_own(leader, handle, lease_disks, |disk| asked.contains(&disk), merged.length).await;
+    propose_reseal(leader, Reseal { handle, version: row.version, verified, merged }).await
+}
+
+async fn examine_own(
+    leader: &Leader,
+    handle: Handle,
+    lease_disks: [DiskNumber; 3],
+    is_asked: impl Fn(DiskNumber) -> bool,
+    at_most: u32,
+) -> [Option<ChunkDigest>; 3] {
+    let asked = lease_disks.map(|disk| is_asked(disk).then_some(disk));
+    let [a, b, c] = asked.map(|disk| async move { examine_replica(leader, disk?, handle, at_most).await });
+    tokio::join!(a, b, c).into()
+}
+
+async fn propose_reseal(leader: &Arc<Leader>, reseal: Reseal) -> Result<(), String> {
+    leader.read(|catalog| catalog.choose_new_end(&reseal)).map_err(|it| it.to_string())?;
+    runtime::cover("a chunk is sealed again");
+    tracing::warn!(handle = %reseal.handle, "a chunk lost all its holders, and is sealed again");
+    propose(leader, Housekeeping::Reseal(reseal)).await.map_err(|it| it.to_string())?;
+    Ok(())
 }
 
 fn describe(wait: Wait) -> &'static str {

@@ -82,8 +82,8 @@ async fn note_later_frames(leader: &Leader, lease: LeaseId, input: &SealInput, d
             find_prefix(leader, handle(nth), input.longest_of(nth), disks).await
     {
         may_go_on = match follow_good_frames(leader, handle(nth), &disks, prefix, u32::MAX).await {
-            Some(walk) => walk.prefix.padded || walk.hole.is_some(),
-            None => frames.lock().is_awaited(handle(nth)),
+            Ok(walk) => walk.prefix.padded || walk.hole.is_some(),
+            Err(_) => frames.lock().is_awaited(handle(nth)),
         };
         nth += 1;
     }
@@ -102,7 +102,7 @@ pub async fn combined_prefix(
     let mut filled = None;
     loop {
         let Walk { prefix: after, hole, .. } =
-            follow_good_frames(leader, handle, disks, prefix, at_most).await?;
+            follow_good_frames(leader, handle, disks, prefix, at_most).await.ok()?;
         let Some(Hole { marked, until }) = hole else { return Some(after) };
         if filled.replace(after) == Some(after) {
             return None;
@@ -123,6 +123,13 @@ pub struct Walk {
     pub route: Vec<Leg>,
 }
 
+/// A walk has come to a frame that none of its disks gave, and that one of them may have had.
+pub struct Stop {
+    pub prefix: ChunkDigest,
+    /// Every disk has answered, and none has a read error there that may pass.
+    pub is_for_good: bool,
+}
+
 /// Like [`combined_prefix`], but it stops at a hole, and changes no replica. If a frame is rotten or can't be read, it is
 /// noted for the alarm.
 pub async fn follow_good_frames(
@@ -131,8 +138,8 @@ pub async fn follow_good_frames(
     disks: &[DiskNumber],
     mut prefix: ChunkDigest,
     at_most: u32,
-) -> Option<Walk> {
-    let frame_key = leader.read(Catalog::frame_key)?;
+) -> Result<Walk, Stop> {
+    let frame_key = leader.read(Catalog::frame_key).ok_or(Stop { prefix, is_for_good: false })?;
     let (mut hole, mut route) = (None, Vec::new());
     while !disks.is_empty() && !prefix.padded {
         let request = |disk| ExamineRest { disk, handle, after: prefix, at_most, frame_key };
@@ -149,7 +156,7 @@ pub async fn follow_good_frames(
                 let wait_for = |disks, cause| {
                     let awaited = Awaited { prefix, disks, cause, silent_copies };
                     leader.repair.unreadable_frames.lock().note(handle, awaited);
-                    None
+                    Err(Stop { prefix, is_for_good: cause == Cause::Rot })
                 };
                 match (longer, obstacle) {
                     (Some(longer), _) => {
@@ -173,7 +180,7 @@ pub async fn follow_good_frames(
         prefix = longer;
     }
     leader.repair.unreadable_frames.lock().handle_walk_end(handle, prefix);
-    Some(Walk { prefix, hole, route })
+    Ok(Walk { prefix, hole, route })
 }
 
 /// Whether a chunk whose end isn't final has a disk that isn't destroyed, and isn't among those `asked`.

@@ -5,6 +5,7 @@ mod dead_servers;
 mod giving_up;
 mod late_disks;
 mod lease_copies;
+mod lone_holders;
 mod lost_log_devices;
 mod old_images;
 mod recorded_chunks;

@@ -1,0 +1,79 @@
+//! The separate log of a disk that is gone is removed, but only once nothing can be needed from it.
+
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::Forget;
+use runtime::sleep;
+use tallyfs_sim::{Node, Settings, Stop, Story};
+
+use crate::hidden_losses::story::*;
+
+fn with_log_devices() -> Story {
+    let settings =
+        Settings { has_log_devices: true, disks_by_server: vec![2; 4], ..Settings::plain(CHUNK_BYTES) };
+    Story::on(settings).damaging_disks()
+}
+
+/// Whether any file of this disk's log has the record "a".
+fn has_record(server: &Node, disk: protocol::DiskId) -> bool {
+    let device = server.log_device.as_ref().unwrap();
+    let mut files = device
+        .files()
+        .into_iter()
+        .filter(|(path, _)| path.iter().any(|it| *it == *format!("{:016x}", disk.0)));
+    files.any(|(path, _)| device.read(path).unwrap().windows(100).any(|it| it == [b'a'; 100]))
+}
+
+#[test]
+fn the_log_of_a_replaced_disk_is_removed() {
+    with_log_devices().tell(async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "ab").await;
+        let disk = lease.primary().disk;
+        while_down(&servers[..1], || servers[0].disk_named(disk).unwrap().1.wipe());
+        assert!(has_record(&servers[0], disk));
+        expect_a_healthy_file(&client, "ab").await;
+        assert!(!has_record(&servers[0], disk));
+    });
+}
+
+#[test]
+fn the_log_of_a_dead_disk_stays_until_the_disk_is_forgotten() {
+    with_log_devices().tell(async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "ab").await;
+        let disk = lease.primary().disk;
+        let (_, volume) = servers[0].disk_named(disk).unwrap();
+        volume.fail_writes(u64::MAX);
+        sleep(400 * SECOND).await;
+        assert!(has_record(&servers[0], disk));
+        client.change(&Forget { addr: servers[0].addr.clone(), disk: Some(disk) }).await.unwrap();
+        sleep(60 * SECOND).await;
+        assert!(!has_record(&servers[0], disk));
+
+        volume.fail_writes(0);
+        sleep(20 * SECOND).await;
+        let alarms = client.call(&Status).await.unwrap().alarms;
+        assert!(alarms.iter().any(|it| it.contains("restart the server")), "{alarms:?}");
+        while_down(&servers[..1], || {});
+        expect_a_healthy_file(&client, "ab").await;
+    });
+}
+
+#[test]
+fn a_log_that_a_seal_did_without_is_kept_and_brings_its_records_back() {
+    with_log_devices().judging_losses().forgetting_what_is_gone().tell(async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "ab").await;
+        let images = [servers[1].images(), servers[2].images()];
+        stop_reports(cluster, &servers[0]);
+        append(cluster, &client, "c").await;
+        servers.iter().for_each(|server| server.stop(Stop::Crash));
+        let (_, volume) = servers[0].disk_named(lease.primary().disk).unwrap();
+        let real = volume.image();
+        volume.wipe();
+        servers[1..].iter().zip(&images).for_each(|(server, images)| server.restore(images));
+        heal_and_lose_heartbeats(cluster);
+        servers.iter().for_each(|server| server.restart());
+        sleep(120 * SECOND).await;
+        assert!(cluster.leaders_catalog().lease(lease.id).is_none());
+        while_down(&servers[..1], || volume.restore(&real));
+        expect_a_healthy_file(&client, "abc").await;
+    });
+}
