@@ -44,7 +44,10 @@ impl FailureDetector {
     pub fn tick(&mut self, replies: u64, is_waiting: bool, now: Instant) -> Option<Duration> {
         if let Some(last_tick) = self.waiting_at {
             // A tick that comes late shows a pause of our own, during which no reply could have been heard.
-            self.silence += (now - last_tick).min(self.tick_interval * 3 / 2);
+            let pause = (now - last_tick).saturating_sub(self.tick_interval * 3 / 2);
+            self.silence += now - last_tick - pause;
+            // Nor can the pause have shown that replies are quicker than they were.
+            self.longest_wait_at = self.longest_wait_at + pause;
         }
         let has_replied = replies != self.replies;
         if has_replied && self.silence > self.recent_wait(now) && self.silence <= self.timeout_max() {
@@ -125,7 +128,7 @@ mod tests {
     #[test]
     fn the_timeout_follows_recent_replies_and_leaves_out_our_own_pauses() {
         use Step::*;
-        let cases: [(&[Step], u64); 11] = [
+        let cases: [(&[Step], u64); 12] = [
             (&[], 100),
             (&[Reply(30), Idle(60_000)], 100),
             (&[Reply(30)], 100),
@@ -137,6 +140,7 @@ mod tests {
             (&[Reply(2000)], 100),
             (&[Cancel(80)], 100),
             (&[Pause(5000)], 90),
+            (&[Reply(200), Pause(30_000)], 570),
         ];
         for (steps, expected) in cases {
             assert_eq!(time_to_failure(steps), expected, "{steps:?}");
