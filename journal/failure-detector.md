@@ -138,4 +138,4 @@ once. Only the first secondary keeps watching the primary as before, since an ap
 
 ## Slow replies and a pause
 
-The detector's memory of slow replies decays during its own pause. A server with a slow disk therefore resumes with too short a timeout, and fences its leases. Commit `b1472032` stops the decay, with a unit test. It hasn't been run against the other stories of pauses, so it isn't in use.
+The detector's memory of slow replies decayed during its own pause, which was [H740](bugs/H740-a-pause-shortened-a-timeout.md).

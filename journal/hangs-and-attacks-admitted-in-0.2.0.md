@@ -7,8 +7,8 @@ A row that names no test or bug file rests on reading.
 
 | What was admitted | Outcome |
 |---|---|
-| BH3: the wait for a lease to run out begins again at each election | [H316](bugs/H316-an-overloaded-leader-makes-more-work.md), from level 2 |
-| BH4: leases go back and forth between slow disks | H316 |
+| BH3: the wait for a lease to run out begins again at each election | [BH3](bugs/BH3-each-election-restarted-a-leases-wait.md) |
+| BH4: leases go back and forth between slow disks | [H316](bugs/H316-an-overloaded-leader-makes-more-work.md) |
 | BH10: idle partitions hold up commits | [BH10](bugs/BH10-idle-partitions-held-up-commits.md) |
 | BH11: librdkafka stops after a topic is rotated | [H302](bugs/H302-a-producer-that-is-no-longer-known.md) and [W420](bugs/W420-a-consumer-read-a-moved-file.md) |
 | BH15: a consumer stops at a harmless trim | [H441](bugs/H441-a-consumer-stopped-by-a-harmless-trim.md) |
@@ -20,6 +20,8 @@ A row that names no test or bug file rests on reading.
 | After L15: three of five coordinators elect nobody after a demotion | [H373](bugs/H373-a-demoted-member-cannot-make-a-majority.md), from level 1 |
 | After L64: the alarm advises a give-up while a copy is down | [It names the copy](bugs/L64-giving-up-beside-a-silent-copy.md#the-alarm) |
 | H230: a refused first record leaves its file | [H230](bugs/H230-a-refused-record-leaves-its-file.md), from level 2 |
+| A server with a slow disk fences its leases after a pause | [H740](bugs/H740-a-pause-shortened-a-timeout.md) |
+| BX2: one faulty pack stops Kafka's consumers | [X32](bugs/X32-a-faulty-pack-stops-consumers.md) |
 
 ## Not faults
 
@@ -76,4 +78,5 @@ These have no marked test.
 | After H55: appends wait 10 s on slow disks. The p99 of 50,000 writers, and beside coding. Slow scrubbing on a busy host. Dead space in logs on flash | They are matters of speed or space, which benchmarks measure |
 | BH9: numbers wait for a final seal, and so for the dead one of three servers | A number must never change, and a seal can until three disks have it. Promise 12 needs three servers running |
 | After H52: sixteen slow copies delay a seventeenth | It is the limit on copies at once |
+| BP5: a server that loses 1% of its packets is seldom left or named | Appends stay within their p99, and the simulator loses no single packets |
 | After H98: a `Tail` that reads from the disk holds twice its charge | The excess is bounded, and no run has passed the limit on memory by it |

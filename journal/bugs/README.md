@@ -239,7 +239,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [X7](X07-removed-coordinator-takes-tokens.md) | Fixed | A removed coordinator still served a revoked token |
 | [X8](X08-a-token-fills-the-disks.md) | Fixed | One token can fill every disk |
 | [X9](X09-floods-keep-new-connections-out.md) | Fixed | A flood from a node's own address, or from thousands, keeps its new connections out |
-| [X10](X10-a-flood-of-challenges.md) | **Partly open** | A sustained flood of new connections still delays nodes' and operators' own |
+| [X10](X10-a-flood-of-challenges.md) | **Partly open** | A sustained flood of new connections still delays clients' own |
 | [X11](X11-backward-numbers.md) | **Partly open** | A writer that numbers its records backwards can stop readers |
 | [X14](X14-member-list-for-a-revoked-token.md) | Fixed | A removed coordinator listed the members for a revoked token |
 | [X26](X26-a-token-uses-up-a-files-indices.md) | Fixed | One token can use up the chunk indices of a file that it shares |

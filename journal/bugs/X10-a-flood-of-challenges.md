@@ -1,4 +1,4 @@
-# X10: A sustained flood of new connections still delays nodes' and operators' own (partly open)
+# X10: A sustained flood of new connections keeps others' out (partly open)
 
 ## How it showed
 
