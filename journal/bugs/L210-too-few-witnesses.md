@@ -57,6 +57,8 @@ Having a majority of each witness's disks save the position was dropped by reaso
 
 - A smaller cluster has no witness to spare. Of six servers, three confirm a change while the rest are down. The coordinators and one witness go back, the other two stay down, and the rest start.
   Every running node now has the bytes that it would have after a power cut that killed two servers. So a rule must give up one of these: changes with three servers up (promise 12), a restart beside a dead rack (promise 13), or this case.
+  We built both alternatives, and each passed this case. A fourth witness on any panel of five or more then failed `a_change_is_confirmed_only_by_three_witnesses_or_by_two_of_four_servers`.
+  A check that needs all but one member failed `a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator`. Either would still miss two witnesses that go back.
   We kept the two promises, since their faults are ordinary. `a_small_cluster_has_a_witness_to_spare_for_an_image_that_is_not_known` is marked for it.
 - A catalog from before the first panel, as at level 1, knows nothing of servers that joined or were resumed later. Below level 2, a forgotten server or disk also leaves the panel at once.
 
