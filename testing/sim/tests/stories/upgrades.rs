@@ -7,7 +7,7 @@ use std::time::Duration;
 use client::{Client, ReadOptions};
 use protocol::level::Level;
 use protocol::messages::recovery::{AcceptLoss, GetLoss};
-use protocol::messages::upgrade::GetUpgrade;
+use protocol::messages::upgrade::{Finalize, GetUpgrade};
 use runtime::sleep;
 use sim_runtime::DiskLatency;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
@@ -170,19 +170,32 @@ fn accepting_a_loss_raises_an_old_catalog_to_the_level_of_its_disks() {
 
 #[test]
 fn images_from_before_there_were_numbers_give_no_number_to_a_second_record() {
-    unfinalized().tell(async |cluster, client| {
+    lose_the_first_numbers(Level::NEWEST);
+}
+
+#[test]
+fn images_from_before_level_1_numbered_the_records_give_no_number_to_a_second_record() {
+    lose_the_first_numbers(Level(1));
+}
+
+fn lose_the_first_numbers(level: Level) {
+    unfinalized().tell(async move |cluster, client| {
         append(cluster, &client, "abcdefghijkl").await;
         sleep(60 * SECOND).await;
         let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
-        cluster.finalize().await.unwrap();
+        client.change(&Finalize { level }).await.unwrap();
         sleep(5 * SECOND).await;
         // Had this history trimmed the file before finalizing, these would name other records.
         let given = client.numbers(PATH).await.unwrap();
 
         cluster.restore_coordinators(&images);
         sleep(15 * SECOND).await;
-        let alarm = client.call(&GetLoss).await.unwrap().unwrap().alarm;
-        client.change(&AcceptLoss { alarm, without_silent: false }).await.unwrap();
+        if level == Level::NEWEST {
+            let alarm = client.call(&GetLoss).await.unwrap().unwrap().alarm;
+            client.change(&AcceptLoss { alarm, without_silent: false }).await.unwrap();
+        } else {
+            cluster.accept_loss(&client).await;
+        }
         sleep(15 * SECOND).await;
         let numbers = client.numbers(PATH).await.unwrap();
         assert!(
