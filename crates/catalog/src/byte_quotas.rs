@@ -101,7 +101,8 @@ impl Catalog {
     pub(super) fn check_may_shed_quota(&self, node: FileId, path: &FilePath) -> Result<(), Refusal> {
         match self.caller {
             Some(token)
-                if self.byte_rules.on(node).is_some() && self.scope_of(token)? != FilePath::root() =>
+                if self.byte_rules.on(node).is_some()
+                    && self.scope_of(token, self.now())? != FilePath::root() =>
             {
                 Err(Refusal::Forbidden(format!(
                     "{path} has a quota, so moving or removing it takes the admin right on /"

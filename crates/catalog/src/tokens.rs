@@ -93,8 +93,8 @@ impl Catalog {
         self.allows(check_valid(id, self.tokens.issued.get(&id), now)?, access)
     }
 
-    pub fn scope_of(&self, id: TokenId) -> Result<FilePath, Refusal> {
-        check_valid(id, self.tokens.issued.get(&id), self.now()).map(|token| token.scope.clone())
+    pub fn scope_of(&self, id: TokenId, now: SystemTime) -> Result<FilePath, Refusal> {
+        check_valid(id, self.tokens.issued.get(&id), now).map(|token| token.scope.clone())
     }
 
     pub(super) fn check_not_ended(&self, id: TokenId) -> Result<(), Refusal> {

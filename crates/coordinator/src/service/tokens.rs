@@ -55,7 +55,9 @@ impl Leader {
         _: GetReadScope,
         token: Option<TokenId>,
     ) -> Result<FilePath, Refusal> {
-        token.map_or(Ok(FilePath::root()), |token| self.read(|catalog| catalog.scope_of(token)))
+        token.map_or(Ok(FilePath::root()), |token| {
+            self.read(|catalog| self.clock.check_token(|time| catalog.scope_of(token, time)))
+        })
     }
 
     /// The router has confirmed leadership, so no file token is made for a token whose revocation has been acknowledged.
