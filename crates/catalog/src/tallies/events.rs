@@ -62,11 +62,15 @@ impl Catalog {
     /// Starts on the files that were written before the cluster could number them (T7).
     pub(crate) fn begin_numbering(&mut self) {
         self.tallies.set_unvisited_from(Some(FileId(0)));
-        // A catalog from a backup or an old image must leap first, since its lost history may have numbered these records
-        // otherwise (T5). Only the leader knows of an old image.
-        if !self.is_restored() && !self.has(Feature::NumberingAfterFinalizing) {
+        if self.numbers_at_once(self.level()) {
             self.number_backlog();
         }
+    }
+
+    /// Whether the very entry that finalizes from level 0 to `level` numbers old records. A catalog from a backup or an old image
+    /// must leap first, since its lost history may have numbered them otherwise (T5). Only the leader knows of an old image.
+    pub fn numbers_at_once(&self, level: protocol::level::Level) -> bool {
+        !self.is_restored() && level.has(Feature::Numbers) && !level.has(Feature::NumberingAfterFinalizing)
     }
 
     fn number_backlog(&mut self) {

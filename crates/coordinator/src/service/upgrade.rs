@@ -73,6 +73,17 @@ impl Leader {
             return Err(Refusal::Invalid(doubt));
         }
         self.survey_afresh(Finalize::SURVEY_TIMEOUT).await.check_all_support(level)?;
+        self.raise_level_during_alarm(level).await
+    }
+
+    async fn raise_level_during_alarm(&self, level: Level) -> Result<(), Refusal> {
+        if self.read(|catalog| !catalog.has(Feature::Numbers) && catalog.numbers_at_once(level)) {
+            return Err(Refusal::Invalid(
+                "nothing was changed, since 0.2.0's level would give old records numbers that the lost history may have given \
+                 to others; upgrade every node, run this release's `tallyfs upgrade finalize`, and then `tallyfs accept-loss`"
+                    .to_owned(),
+            ));
+        }
         self.leadership.propose(self.clock.stamp(Command::Finalize(level))).await.map(drop)
     }
 
@@ -113,8 +124,7 @@ impl Leader {
         };
         upgrade.nodes.retain(|node| node.role == Role::Coordinator && node.release.is_some());
         upgrade.check_all_support(level)?;
-        let command = Command::Finalize(level.min(Level::NEWEST));
-        self.leadership.propose(self.clock.stamp(command)).await.map(drop)
+        self.raise_level_during_alarm(level.min(Level::NEWEST)).await
     }
 
     /// A lease keeps the rules of the level that it was granted at. Any that a change of leader leaves out are handed over
