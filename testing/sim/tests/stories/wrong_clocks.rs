@@ -301,11 +301,13 @@ fn a_slow_leader_that_hears_no_majority_stamps_no_record_early() {
 #[test]
 fn the_successor_of_a_fast_leader_ends_no_token() {
     a_token_outlasts(async |cluster| {
+        let first = cluster.leader().clone();
         elect_a_fast_leader(cluster, false).await;
         sleep(3 * SECOND).await;
         assert!(cluster.leaders_catalog().now() > wall_time() + 80_000 * SECOND, "tomorrow isn't in the log");
         let fast = cluster.coordinators.iter().filter(|node| node.machine.is_running());
         fast.for_each(|node| node.machine.step_wall_time(-86_400));
+        first.restart();
         while_down(&cluster.coordinators, || {});
     });
 }
