@@ -7,12 +7,13 @@ use std::path::Path;
 
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
+use protocol::DiskId;
 use protocol::level::Feature;
 use protocol::messages::heartbeat::{DiskDetails, Mount};
 
 use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
 use super::snapshot::MOUNT_POINT;
-use super::{Catalog, DiskNumber};
+use super::{Catalog, DiskNumber, DiskState};
 
 /// Where each disk was mounted when it last registered.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -36,6 +37,27 @@ impl Catalog {
         mounts.any(|Mount { dir, point }| {
             Path::new(dir).starts_with(former) && !Path::new(point).starts_with(former)
         })
+    }
+
+    /// The new disks that a server has made on the bare mount points of its missing ones. A mount would hide whatever they
+    /// were given, so they begin drained.
+    pub(super) fn new_stand_ins(&self, had: &[DiskNumber], shown: &[DiskDetails]) -> Vec<DiskId> {
+        let is_missing = |disk: &&DiskNumber| shown.iter().all(|it| it.disk != self.disk(**disk).id);
+        let stands_in = |details: &&DiskDetails| {
+            self.has(Feature::DrainedStandIns)
+                && self.disk_number(details.disk).is_none_or(|disk| self.is_destroyed(disk))
+                && had
+                    .iter()
+                    .filter(is_missing)
+                    .any(|disk| self.is_unmounted(*disk, std::slice::from_ref(details)))
+        };
+        shown.iter().filter(stands_in).map(|details| details.disk).collect()
+    }
+
+    /// Whether a disk is drained while another of its server's is absent, as one on a bare mount point is.
+    pub fn may_be_stand_in(&self, disk: DiskNumber) -> bool {
+        let mut disks = self.server(self.disk(disk).server).into_iter().flat_map(|server| &server.disks);
+        *self.disk(disk).is_draining && disks.any(|other| self.disk(*other).state == DiskState::Absent)
     }
 
     /// The known disks that aren't recorded as mounted where they now are.

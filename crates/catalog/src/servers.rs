@@ -288,7 +288,7 @@ impl Catalog {
         });
         self.servers.down_since.remove(&number);
         self.head.refused_clones.remove(&addr);
-        let (mode, draining) = self.drains_after_registering(number, &disks);
+        let (mode, mut draining) = self.drains_after_registering(number, &disks);
         let before = self.take_server(number);
         self.revise(Setting::Registration(number));
         if before.as_ref().is_none_or(|before| before.mode != mode) {
@@ -298,7 +298,9 @@ impl Catalog {
         let had = before.as_ref().map_or(&[][..], |server| &server.disks);
         let is_moved = |id: &&DiskId| self.disk_number(**id).is_some_and(|it| self.disk(it).server != number);
         let moved = disks.iter().filter(is_moved).count();
+        let stand_ins = self.new_stand_ins(had, &details);
         let mut disks: Vec<_> = disks.into_iter().map(|id| self.attach_disk(id, number)).collect();
+        draining.extend(stand_ins.into_iter().filter_map(|id| self.disk_number(id)));
         self.record_mount_points(&details);
 
         // With fewer new disks than missing ones, there is no telling which of those were replaced. And one that

@@ -93,7 +93,7 @@ impl Catalog {
         }
     }
 
-    fn is_rule_suspended(&self, set_on: FileId) -> bool {
+    pub fn is_rule_suspended(&self, set_on: FileId) -> bool {
         self.suspensions().has_retention
             && !self
                 .revisions

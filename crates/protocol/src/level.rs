@@ -247,6 +247,10 @@ pub enum Feature {
     #[error("timing maintenance by uptime")]
     MaintenanceByUptime,
 
+    /// A disk that is made on the bare mount point of a missing one begins drained.
+    #[error("keeping data off bare mount points")]
+    DrainedStandIns,
+
     /// `fsck` reads the files in the trash.
     #[error("checking the trash")]
     TrashChecks,
@@ -332,6 +336,7 @@ impl Feature {
             | Self::BinaryHeaderNames
             | Self::UndeletedRules
             | Self::MaintenanceByUptime
+            | Self::DrainedStandIns
             | Self::TrashChecks
             | Self::MovedServers
             | Self::GiveUpDryRuns

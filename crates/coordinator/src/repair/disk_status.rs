@@ -161,6 +161,13 @@ impl DiskStatusTable {
             .unwrap_or(DiskStatus { liveness: Liveness::Unknown, ..DiskStatus::default() })
     }
 
+    /// Whether there are as many racks, and no disk has changed its server or its rack, or begun or ended a maintenance.
+    pub(super) fn has_layout_of(&self, other: &Self) -> bool {
+        let mut pairs = self.statuses.iter().zip(&other.statuses);
+        self.racks == other.racks
+            && pairs.all(|(a, b)| a.location == b.location && a.in_maintenance == b.in_maintenance)
+    }
+
     pub fn is_damaged(&self, handle: Handle, disk: DiskNumber) -> bool {
         self.status(disk).has_damage && self.damaged.contains(&(handle, disk))
     }

@@ -29,6 +29,7 @@ mod finalize_seals;
 mod gc;
 mod lease_copies;
 pub(crate) mod long_calls;
+mod maintenance;
 mod manager;
 pub(crate) mod operator;
 mod piece_calls;
@@ -98,6 +99,8 @@ pub(crate) struct Repair {
     totals: Mutex<RepairTotals>,
     /// The latest scan found nothing to move, but a disk that awaits its share couldn't be offered any.
     is_rebalance_paused: AtomicBool,
+    /// The servers under maintenance that the latest scan found no chunk to need.
+    stoppable: Mutex<maintenance::Maintained>,
     scan_requests: watch::Sender<u64>,
     /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
@@ -120,6 +123,7 @@ impl Repair {
             pending_discards: Mutex::default(),
             totals: Mutex::default(),
             is_rebalance_paused: AtomicBool::new(false),
+            stoppable: Mutex::default(),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }

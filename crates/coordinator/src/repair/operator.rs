@@ -25,6 +25,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
     let mut unlisted = describe_unlisted_parts(&leader).await;
     let catalog = leader.read(Catalog::clone);
     let holdings = catalog.holdings();
+    let stoppable = leader.repair.stoppable.lock().clone();
     let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
         let (report, usage) = (registry.disk_report(*disk), holdings.replicas_on(*disk));
@@ -45,6 +46,9 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
     };
     let info = catalog.servers().map(|(number, server)| {
         let down = registry.state_of(number).filter(|state| !state.is_up());
+        let is_needed = matches!(server.mode, Mode::Maintenance { .. })
+            && stoppable.get(&number) != Some(&server.mode)
+            && registry.state_of(number).is_some_and(|state| !state.missing);
         ServerInfo {
             addr: server.addr.clone(),
             rack: server.rack.to_string(),
@@ -55,6 +59,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             drain_waits_for: describe_drain(&catalog, &holdings, &registry, server)
                 .into_iter()
                 .chain(unlisted.remove(&number))
+                .chain(is_needed.then(|| ServerInfo::OTHER_COPIES.to_owned()))
                 .chain(describe_witnessing(&catalog, number, server).map(str::to_owned))
                 .collect(),
             disks: server.disks.iter().map(disk_info).collect(),
@@ -176,15 +181,31 @@ async fn check_mode(leader: &Leader, SetMode { addr, mode }: SetMode) -> Result<
              the drain off with `server resume {addr}`"
         )));
     }
-    let is_working = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
-    let others = catalog.servers().filter(|(other, it)| *other != number && it.mode == Mode::InService);
-    let working = others.filter(|(_, server)| server.disks.iter().any(is_working)).count();
-    if mode != Mode::InService && working < 3 {
-        return Err(Refusal::Invalid(format!(
-            "without {addr}, only {working} servers would be up and in service, and three are needed; add one first"
-        )));
+    if mode != Mode::InService {
+        check_three_others_serve(leader, &catalog, number, &addr)?;
     }
     Ok(Command::Housekeeping(Housekeeping::SetMode { addr, mode }))
+}
+
+fn is_serving(leader: &Leader, catalog: &Catalog, disk: DiskNumber) -> bool {
+    leader.registry.read().is_up(disk) && !catalog.is_draining(disk)
+}
+
+fn check_three_others_serve(
+    leader: &Leader,
+    catalog: &Catalog,
+    leaving: ServerNumber,
+    name: &str,
+) -> Result<(), Refusal> {
+    let others = catalog.servers().filter(|(other, it)| *other != leaving && it.mode == Mode::InService);
+    let working =
+        others.filter(|(_, it)| it.disks.iter().any(|disk| is_serving(leader, catalog, *disk))).count();
+    if working < 3 {
+        return Err(Refusal::Invalid(format!(
+            "without {name}, only {working} servers would be up and in service, and three are needed; add one first"
+        )));
+    }
+    Ok(())
 }
 
 pub async fn drain_disk(
@@ -192,8 +213,26 @@ pub async fn drain_disk(
     request: Once<DrainDisk>,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    let command = |change| Command::Housekeeping(Housekeeping::DrainDisk(change));
-    leader.set_once(request, token, command).await.map(drop)
+    leader.change_once(request, token, |change| check_disk_drain(&leader, change)).await.map(drop)
+}
+
+async fn check_disk_drain(leader: &Leader, change: DrainDisk) -> Result<Command, Refusal> {
+    let catalog = leader.read(Catalog::clone);
+    let disk = catalog.find_disk(&change.addr, change.disk)?;
+    let number = catalog.disk(disk).server;
+    let disks = &catalog.server(number).expect("it was just found").disks;
+    let serving = disks.iter().copied().filter(|it| is_serving(leader, &catalog, *it));
+    // The catalog itself refuses if there is no other, but doesn't know whether that works.
+    let has_other = disks.iter().any(|it| *it != disk && !catalog.is_draining(*it));
+    if change.is_draining && has_other && serving.eq([disk]) {
+        check_three_others_serve(
+            leader,
+            &catalog,
+            number,
+            &format!("the last working disk of {}", change.addr),
+        )?;
+    }
+    Ok(Command::Housekeeping(Housekeeping::DrainDisk(change)))
 }
 
 pub async fn forget(

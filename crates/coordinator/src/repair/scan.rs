@@ -11,6 +11,7 @@ use protocol::coding::{DATA_PIECES, PIECES};
 use protocol::messages::housekeeping::ReplicationStats;
 
 use super::disk_status::{DiskStatus, DiskStatusTable, Liveness, NetworkLocation};
+use super::maintenance::{Maintained, stoppable_servers, vacated_servers};
 use super::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_going_back};
 use super::priority::{ChunkHealth, Priority};
 use super::rebalance::{Reach, movable_chunks, rebalanced_through, waits_for_unavailable_disk};
@@ -195,8 +196,8 @@ fn reservoir_sample(queue: &mut VecDeque<Handle>, handle: Handle, offered: u64, 
 
 pub async fn scan_loop(leader: Arc<Leader>) {
     let (repair, config) = (&leader.repair, &leader.config.repair);
-    // The racks that there were at the last scan, if it found nothing to do.
-    let mut idle_with_racks = None;
+    // What the last scan went by, if it found nothing to do.
+    let mut idle_with: Option<(Arc<DiskStatusTable>, Maintained)> = None;
     for cycle in 0.. {
         let (began, asked) = (runtime::now(), *repair.scan_requests.borrow());
         let (catalog, status_table) = repair.fresh_disk_status(&leader);
@@ -209,7 +210,10 @@ pub async fn scan_loop(leader: Arc<Leader>) {
             }
             false => cycle % IDLE_CYCLES_PER_SCAN == 0,
         };
-        let scan = if is_fully_replicated && idle_with_racks == Some(status_table.racks) && !is_scan_due {
+        let vacated = vacated_servers(&catalog, &status_table);
+        let is_unchanged = idle_with
+            .is_some_and(|(table, servers)| table.has_layout_of(&status_table) && servers == vacated);
+        let scan = if is_fully_replicated && is_unchanged && !is_scan_due {
             let replication =
                 ReplicationStats { chunks: catalog.table().total().chunks, ..ReplicationStats::default() };
             ReplicationScan { replication, ..ReplicationScan::default() }
@@ -225,6 +229,8 @@ pub async fn scan_loop(leader: Arc<Leader>) {
                     .replication
                     .send_if_modified(|last| last.is_none() && last.replace((0, replication)).is_none());
             }
+            let stoppable = stoppable_servers(&catalog, &status_table, vacated.clone()).await;
+            *repair.stoppable.lock() = stoppable;
             let (status_table, now, queued_max) =
                 (status_table.clone(), leader.clock.uptime(), config.queued_chunks_max);
             let run = move |catalog: &Catalog, share| {
@@ -236,8 +242,8 @@ pub async fn scan_loop(leader: Arc<Leader>) {
         // Only a scan finds the chunks that have two holders on one server.
         let is_placed_well = scan.replication.to_spread == 0 && scan.replication.under_replicated == 0;
         let is_converted = *scan.replication.to_code + *scan.replication.to_uncode == 0;
-        idle_with_racks =
-            (is_fully_replicated && is_placed_well && is_converted).then_some(status_table.racks);
+        idle_with =
+            (is_fully_replicated && is_placed_well && is_converted).then(|| (status_table.clone(), vacated));
         let is_balanced = scan.replication.under_replicated == 0
             && scan.queues[..=Priority::Rebalance as usize].iter().all(VecDeque::is_empty);
         if repair.audits.lock().outstanding() == 0 {

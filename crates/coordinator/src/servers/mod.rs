@@ -60,6 +60,7 @@ pub struct ServerRegistry {
     /// The servers that are `Eligible`.
     copysets: Copysets,
     excluded: BTreeSet<ServerNumber>,
+    maintained: BTreeSet<ServerNumber>,
     low_on_space: BTreeSet<ServerNumber>,
     lease_rates: LeaseRates,
     /// The server that was last seen to have the highest rate as a primary.
@@ -112,9 +113,11 @@ enum Eligibility {
     Eligible,
     /// Penalized, so it is used only if there aren't three eligible servers.
     Excluded,
+    /// It may be stopped at any moment, so it is used only if appends would otherwise be refused.
+    Maintained,
     /// None of its disks has enough free space.
     LowOnSpace,
-    /// Down, suspected, leaving or out of service.
+    /// Down, suspected, leaving or being drained.
     Ineligible,
 }
 
@@ -143,6 +146,7 @@ impl ServerRegistry {
             with_late_replicas: BTreeSet::new(),
             copysets: Copysets::default(),
             excluded: BTreeSet::new(),
+            maintained: BTreeSet::new(),
             low_on_space: BTreeSet::new(),
             lease_rates: LeaseRates::default(),
             busiest_primary: None,
@@ -365,7 +369,12 @@ impl ServerRegistry {
             let nearly_full =
                 entry.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve_bytes(it) / 2);
             let state = &self.states[&entry.server];
-            nearly_full || entry.is_draining || state.is_leaving_service() || state.is_unreachable()
+            let can_be_spared = state.server.mode != Mode::InService && self.in_service_count() >= 3;
+            nearly_full
+                || entry.is_draining
+                || can_be_spared
+                || state.is_leaving_service()
+                || state.is_unreachable()
         })
     }
 
@@ -388,14 +397,20 @@ impl ServerRegistry {
             .is_some_and(|entry| !entry.is_draining && entry.report.as_ref().is_none_or(is_usable))
     }
 
+    fn is_draining(&self, disk: DiskNumber) -> bool {
+        self.disk_entries.get(&disk).is_some_and(|entry| entry.is_draining)
+    }
+
     fn update_eligibility(&mut self, number: ServerNumber, now: Instant) {
         let state = &self.states[&number];
-        let disks = || state.server.disks.iter().copied();
+        let disks = || state.server.disks.iter().copied().filter(|disk| !self.is_draining(*disk));
         let eligibility =
             if state.suspected || state.is_leaving_service() || !disks().any(|disk| self.is_up(disk)) {
                 Eligibility::Ineligible
             } else if !disks().any(|disk| self.has_space(disk)) {
                 Eligibility::LowOnSpace
+            } else if state.server.mode != Mode::InService {
+                Eligibility::Maintained
             } else if now < state.excluded_until || state.in_failed_rack {
                 Eligibility::Excluded
             } else {
@@ -411,12 +426,14 @@ impl ServerRegistry {
         match std::mem::replace(&mut state.eligibility, eligibility) {
             Eligibility::Eligible => self.copysets.remove(number, &state.server.rack),
             Eligibility::Excluded => _ = self.excluded.remove(&number),
+            Eligibility::Maintained => _ = self.maintained.remove(&number),
             Eligibility::LowOnSpace => _ = self.low_on_space.remove(&number),
             Eligibility::Ineligible => {}
         }
         match eligibility {
             Eligibility::Eligible => self.copysets.insert(number, &state.server.rack),
             Eligibility::Excluded => _ = self.excluded.insert(number),
+            Eligibility::Maintained => _ = self.maintained.insert(number),
             Eligibility::LowOnSpace => _ = self.low_on_space.insert(number),
             Eligibility::Ineligible => {}
         }
@@ -467,6 +484,6 @@ impl ServerState {
     }
 
     fn is_leaving_service(&self) -> bool {
-        self.leaving || self.server.mode != Mode::InService
+        self.leaving || self.server.mode == Mode::Draining
     }
 }

@@ -6,7 +6,7 @@ use runtime::Instant;
 use super::ServerRegistry;
 use super::lease_rates::ReplicaDisks;
 use super::planner::Planner;
-use crate::catalog::{Catalog, DiskNumber, ServerNumber};
+use crate::catalog::{Catalog, DiskNumber, Mode, ServerNumber};
 
 /// About how many excluded servers are compared, when a lease has to use one.
 const SAMPLE_COUNT: usize = 32;
@@ -53,14 +53,35 @@ impl Placement {
 impl ServerRegistry {
     /// Fails, saying why, if there aren't three servers to put a lease on.
     pub fn can_place(&self) -> Result<(), Refusal> {
-        match self.copysets.len() + self.excluded.len() {
+        match self.in_service_count() + self.maintained.len() {
             3.. => Ok(()),
             usable if usable + self.low_on_space.len() >= 3 => Err(Refusal::Full),
             usable => Err(Refusal::Unavailable(format!(
-                "appends need three healthy servers, and the cluster has {usable} (of {} in all); start more",
-                self.states.keys().count()
+                "appends need three healthy servers, and the cluster has {usable} (of {} in all); start more{}",
+                self.states.keys().count(),
+                self.advise_resuming().unwrap_or_default()
             ))),
         }
+    }
+
+    /// Whether appends would stop, but for the servers under maintenance, and not for want of space.
+    pub fn lacks_servers_in_service(&self) -> bool {
+        self.in_service_count() + self.low_on_space.len() < 3
+    }
+
+    /// How many servers can take a lease, apart from those under maintenance.
+    pub(super) fn in_service_count(&self) -> usize {
+        self.copysets.len() + self.excluded.len()
+    }
+
+    /// Names a running server that only a drain keeps from taking leases.
+    fn advise_resuming(&self) -> Option<String> {
+        let (_, drained) = self.states().find(|(_, state)| {
+            let mut up = state.server.disks.iter().filter(|disk| self.is_up(**disk)).peekable();
+            up.peek().is_some()
+                && (state.server.mode == Mode::Draining || up.all(|disk| self.is_draining(*disk)))
+        })?;
+        Some(format!(", or call off a drain with `tallyfs server resume {}`", drained.server.addr))
     }
 
     /// Picks the replicas of new leases, and counts their load in place of their predecessors'. Once their grant has
@@ -101,6 +122,10 @@ impl ServerRegistry {
         let stride = (self.excluded.len() / SAMPLE_COUNT).max(1);
         let sample = self.excluded.iter().skip(runtime::random_below(stride as u64) as usize).step_by(stride);
         let mut usable: Vec<_> = eligible.chain(sample.copied()).collect();
+        let mut maintained = Vec::from_iter(self.maintained.iter().copied().take(SAMPLE_COUNT));
+        while usable.len() < 3 {
+            usable.push(maintained.swap_remove(runtime::random_below(maintained.len() as u64) as usize));
+        }
         let mut racks = Vec::new();
         std::array::from_fn(|_| {
             let penalty = |nth: &usize| {

@@ -39,7 +39,9 @@ impl Leader {
 
     fn new_capacity(&self, catalog: &Catalog) -> Option<u64> {
         let registry = self.registry.read();
-        let disks = catalog.disks().filter(|(_, disk)| disk.state == DiskState::Present);
+        let disks = catalog
+            .disks()
+            .filter(|(number, disk)| disk.state == DiskState::Present && !catalog.may_be_stand_in(*number));
         let sizes = disks.map(|(disk, _)| registry.disk_report(disk).map(|report| report.total_bytes));
         next_capacity(catalog.capacity_bytes(), sizes)
     }

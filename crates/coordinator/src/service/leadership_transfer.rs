@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use protocol::Addr;
 use protocol::messages::members::CountServerCalls;
-use protocol::{Addr, Refusal};
 use rpc::Pool;
 
 use super::Leader;
@@ -67,7 +67,7 @@ impl Leader {
             let turned_away = theirs
                 .iter()
                 .filter_map(|(member, now)| Some((member.clone(), now.saturating_sub(*before.get(member)?))));
-            let lacks_servers = matches!(self.registry.read().can_place(), Err(Refusal::Unavailable(_)));
+            let lacks_servers = self.registry.read().lacks_servers_in_service();
             // At first the last leader turns away each server that has yet to hear of this one.
             let has_settled = self.began.elapsed() > self.config.heartbeat_timeout;
             let arrived = if lacks_servers && has_settled { 0 } else { ours - ours_before };

@@ -48,17 +48,31 @@ pub async fn set_retention(
     request: Once<SetRetention>,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    let command = |change| Command::Housekeeping(Housekeeping::SetRetention(change));
-    leader.set_once(request, token, command).await.map(drop)
+    leader.change_once(request, token, |change| check_retention(&leader, change)).await.map(drop)
+}
+
+async fn check_retention(leader: &Leader, change: SetRetention) -> Result<Command, Refusal> {
+    let catalog = leader.read(Catalog::clone);
+    // At this level a gateway can't learn that the limit which it copies is suspended.
+    if !catalog.has(Feature::InheritedLimits)
+        && let Ok(Some(rule)) = retention_at(&catalog, &change.path)
+    {
+        rule.check_revives_no_limit(&change)?;
+    }
+    Ok(Command::Housekeeping(Housekeeping::SetRetention(change)))
 }
 
 pub async fn get_retention(
     leader: Arc<Leader>,
     request: GetRetention,
 ) -> Result<Option<RetentionInfo>, Refusal> {
-    let catalog = leader.read(Catalog::clone);
-    Ok(catalog.retention_of(catalog.resolve(&request.path)?).map(|(node, retention)| RetentionInfo {
+    leader.read(|catalog| retention_at(catalog, &request.path))
+}
+
+fn retention_at(catalog: &Catalog, path: &FilePath) -> Result<Option<RetentionInfo>, Refusal> {
+    Ok(catalog.retention_of(catalog.resolve(path)?).map(|(node, retention)| RetentionInfo {
         retention,
+        is_suspended: catalog.is_rule_suspended(node).into(),
         set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
     }))
 }

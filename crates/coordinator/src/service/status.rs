@@ -132,6 +132,7 @@ impl Leader {
         alarms.add_chunks(replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());
         alarms.add_failed_disks(registry);
+        alarms.add_absent_disks(catalog, registry);
         alarms.add_slow_servers(registry);
         alarms.add_files_short_of_indices(catalog);
         let is_history_whole =

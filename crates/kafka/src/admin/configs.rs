@@ -123,13 +123,19 @@ impl Changes {
         }
         let seen = client.revision(Some(path)).await?;
         let nearest = client.call(&GetRetention { path: path.clone() }).await?;
-        let own = nearest.filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
+        let own = nearest.as_ref().filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
         let mut retention = self.applied(own);
         if !client.call(&GetLevel).await?.has(Feature::InheritedLimits) {
             // The other limit is left off, since a copy of the directory's would outlive the directory's rule.
             retention = retention.map(|rule| Retention::new(rule.age, rule.bytes));
         }
-        Ok(client.change_over(seen, SetRetention { path: path.clone(), node: *node, retention }).await?)
+        let change = SetRetention { path: path.clone(), node: *node, retention };
+        // Even a limit that the request names may be a copy, since tools send back what they have described.
+        if let Some(rule) = nearest {
+            let refusal = |reason| Failure::new(ResponseError::PolicyViolation, reason);
+            rule.check_revives_no_limit(&change).map_err(refusal)?;
+        }
+        Ok(client.change_over(seen, change).await?)
     }
 
     /// The topic's own rule after the changes.

@@ -51,8 +51,15 @@ pub struct ServerInfo {
     /// How many of those are from before it last started. It can't hand those over, and they wait for their seals.
     pub earlier_leases: u64,
     /// If it is being drained, the first few seals and audits that this is waiting for, a sentence each.
+    /// Under maintenance, it may have [`Self::OTHER_COPIES`].
     pub drain_waits_for: Vec<String>,
     pub disks: Vec<DiskInfo>,
+}
+
+impl ServerInfo {
+    /// What a server under maintenance waits for before it can be stopped. Clients look for these very words.
+    pub const OTHER_COPIES: &str =
+        "its chunks to be readable without the servers that are down or under maintenance";
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -340,6 +347,25 @@ pub struct GetRetention {
 pub struct RetentionInfo {
     pub retention: Retention,
     pub set_on: FilePath,
+    /// The rule on `set_on` is from before a loss of history, and has been neither resumed nor set again (S19).
+    pub is_suspended: crate::level::Hint<2, bool>,
+}
+
+impl RetentionInfo {
+    /// Refuses a change that repeats a limit of the suspended rule that it replaces. A new rule is in force at once, and its
+    /// caller may only have copied that limit.
+    pub fn check_revives_no_limit(&self, change: &SetRetention) -> Result<(), crate::Refusal> {
+        let (path, old, new) = (&change.path, self.retention, change.retention.unwrap_or_default());
+        let repeats_a_limit =
+            old.age.is_some() && old.age == new.age || old.bytes.is_some() && old.bytes == new.bytes;
+        if !(*self.is_suspended && self.set_on == *path && repeats_a_limit) {
+            return Ok(());
+        }
+        Err(crate::Refusal::Invalid(format!(
+            "this would put a suspended limit of {path} in force, though history that was lost may have lifted it; change \
+             both limits, or first run `tallyfs retention {path} --forever` or `tallyfs accept-loss --resume retention`"
+        )))
+    }
 }
 
 /// Lists what was removed from `within` or beneath it, in order of path, a page at a time.

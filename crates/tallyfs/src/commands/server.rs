@@ -108,16 +108,23 @@ async fn follow_maintenance(client: &Client, addr: &Addr, until: SystemTime) -> 
     loop {
         let server = find(client, addr).await?;
         if !matches!(server.mode, Mode::Maintenance { .. }) {
-            bail!("the maintenance of {addr} ended before it had handed over its leases");
+            bail!("the maintenance of {addr} ended before it could be stopped");
         }
         let leases = server.leases.saturating_sub(server.earlier_leases);
-        if leases == 0 || server.silent_for.is_some() {
+        let left = if leases > 0 && server.silent_for.is_none() {
+            format!("{addr} has {leases} leases left to hand over")
+        } else if server.drain_waits_for.iter().any(|it| it == ServerInfo::OTHER_COPIES) {
+            format!(
+                "{addr} is waiting for {}; if that lasts, start one of those and run `tallyfs server resume` for it",
+                ServerInfo::OTHER_COPIES
+            )
+        } else {
             drop(progress);
             let until = show_time(until);
             say!("{addr} can be stopped until {until}. When it is back, run `tallyfs server resume {addr}`.");
             return Ok(());
-        }
-        progress.show(&format!("{addr} has {leases} leases left to hand over"), &[]).await;
+        };
+        progress.show(&left, &[]).await;
     }
 }
 

@@ -1,6 +1,8 @@
 //! After `accept-loss`, the old retention rules, trash and tokens do nothing until an operator resumes them (S19).
 
 use client::Client;
+use kafka_protocol::messages::IncrementalAlterConfigsRequest;
+use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use protocol::Rights;
 use protocol::level::{Added, Level};
 use protocol::messages::admin::Status;
@@ -10,6 +12,7 @@ use protocol::messages::tokens::RevokeToken;
 use runtime::sleep;
 use tallyfs_sim::{Settings, Story};
 
+use crate::kafka_produce::{Gateway, tell_at};
 use crate::rolled_back_coordinators::{
     PATH, SECOND, accept_loss, append_one, count_records, roll_back, usual,
 };
@@ -47,6 +50,38 @@ fn an_old_retention_rule_drops_nothing_until_it_is_resumed_or_set_again() {
             }
             let status = client.call(&Status).await.unwrap();
             assert_eq!((status.chunks, status.alarms), (0, Vec::new()));
+        });
+    }
+}
+
+/// Sets or deletes some of the topic's configs, and says whether that was done.
+async fn alter(gateway: &mut Gateway, configs: &[(&'static str, Option<&'static str>)]) -> bool {
+    let configs = configs.iter().map(|&(name, value)| {
+        let config = AlterableConfig::default().with_name(name.into()).with_value(value.map(Into::into));
+        config.with_config_operation(value.is_none().into())
+    });
+    let topic = AlterConfigsResource::default().with_resource_type(2).with_resource_name("0".into());
+    let request =
+        IncrementalAlterConfigsRequest::default().with_resources(vec![topic.with_configs(configs.collect())]);
+    gateway.0.call(&request).await.unwrap().responses[0].error_code == 0
+}
+
+#[test]
+fn a_change_to_one_of_a_topics_limits_does_not_put_the_other_in_force() {
+    for level in [Level(1), Level::NEWEST] {
+        tell_at(level, async |cluster, client, [mut gateway, _]| {
+            let [age, size] = ["retention.ms", "retention.bytes"];
+            assert!(alter(&mut gateway, &[(age, Some("86400000")), (size, Some("300000"))]).await);
+            roll_back(cluster, false, async { assert!(alter(&mut gateway, &[(size, Some("-1"))]).await) })
+                .await;
+            accept_loss(&client).await;
+            sleep(60 * SECOND).await;
+            for config in [(age, Some("-1")), (age, Some("86400000")), (age, None), (size, Some("900000"))] {
+                assert!(!alter(&mut gateway, &[config]).await, "{config:?}");
+            }
+            assert!(client.call(&Status).await.unwrap().alarms.concat().contains("--resume retention"));
+            assert!(alter(&mut gateway, &[(age, Some("99900000")), (size, Some("-1"))]).await);
+            assert!(alter(&mut gateway, &[(size, Some("300000"))]).await);
         });
     }
 }

@@ -1,5 +1,6 @@
 use protocol::LogPosition;
 use protocol::Version;
+use protocol::messages::heartbeat::{DiskDetails, Mount, Register, Stamp};
 use protocol::messages::housekeeping::Mode;
 use tallyfs_coordinator::catalog::DiskState::{self, Absent, Destroyed, Present};
 use tallyfs_coordinator::catalog::Housekeeping;
@@ -39,6 +40,19 @@ fn a_disk_counts_as_destroyed_only_when_a_new_one_has_taken_its_place() {
     assert_eq!(states(&log, [11, 12, 14]), [Present, Destroyed, Present]);
     register(&mut log, 0, 4, &[10, 11, 12, 13, 14]);
     assert_eq!(states(&log, [12]), [Present]);
+}
+
+#[test]
+fn a_new_disk_begins_drained_only_on_a_bare_mount_point() {
+    for (point, is_drained) in [("/", true), ("/disk", false)] {
+        let mut log = Log::new(0, 1);
+        for (id, point) in [(10, "/disk"), (11, point)] {
+            let mount = Some(Mount { dir: "/disk/data".to_owned(), point: point.to_owned() });
+            let details = vec![DiskDetails { disk: DiskId(id), stamp: Stamp::default(), mount }].into();
+            log.apply(Command::Register(Register { details, ..registration(0, id, &[id]) })).unwrap();
+        }
+        assert_eq!(log.is_draining(log.disk_number(DiskId(11)).unwrap()), is_drained);
+    }
 }
 
 #[test]

@@ -74,6 +74,35 @@ fn a_server_that_is_away_for_maintenance_and_holds_nothing_leaves_it_healthy() {
 }
 
 #[test]
+fn a_server_under_maintenance_takes_leases_only_while_appends_would_stop_without_it() {
+    scripted(4, |cluster| async move {
+        let (maintained, (_, [dead, ..])) = (cluster.bystander().await, cluster.lease().await);
+        cluster.set_mode(maintained, Mode::Maintenance { until: runtime::wall_time() + 3600 * SECOND }).await;
+        dead.crash();
+        runtime::timeout(30 * SECOND, cluster.append(1)).await.unwrap();
+        let (lease, _) = cluster.lease().await;
+        runtime::sleep(5 * SECOND).await;
+        assert_eq!(cluster.lease().await.0.id, lease.id);
+        cluster.restart(&dead);
+        runtime::sleep(10 * SECOND).await;
+        cluster.append(1).await;
+        assert_eq!(cluster.bystander().await.name(), maintained.name());
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn it_names_the_drained_server_that_appends_lack() {
+    scripted(4, |cluster| async move {
+        let drained = cluster.bystander().await;
+        cluster.set_mode(drained, Mode::Draining).await;
+        cluster.lease().await.1[0].crash();
+        runtime::sleep(10 * SECOND).await;
+        assert!(cluster.has_alarm(&format!("server resume {}", addr(drained))).await);
+    });
+}
+
+#[test]
 fn it_names_a_coordinator_that_is_down() {
     scripted(3, |cluster| async move {
         let (leader, _) = cluster.leader().await;

@@ -51,7 +51,22 @@ pub async fn check_chunk(client: &Client, chunk: &Location, may_be_prefix: bool)
     } else if chunk.holders.len() < 3 {
         faults.push((None, format!("it has {} of its three replicas", chunk.holders.len())));
     }
+    let (pieces, replicas) = chunk.holders.split_at(chunk.holders.len() - chunk.replicas().len());
+    faults.extend(if chunk.pieces.is_some() {
+        shared_servers(pieces, "pieces")
+    } else {
+        shared_servers(replicas, "replicas")
+    });
     Findings { faults, has_refusal, has_old_version }
+}
+
+/// Moving a disk can put several of a chunk's parts on one server, where one failure would take them all.
+fn shared_servers(holders: &[Holder], parts: &str) -> Vec<Fault> {
+    let fault = |addr: &Addr| {
+        let count = holders.iter().filter(|it| it.addr == *addr).count();
+        (count > 1).then(|| (None, format!("{count} of its {parts} are on one server, {addr}")))
+    };
+    BTreeSet::from_iter(holders.iter().map(|it| &it.addr)).into_iter().filter_map(fault).collect()
 }
 
 /// Asks again while the disk is busy with other checks, which may be this command's own.

@@ -1,0 +1,55 @@
+"""What the operator's commands say and allow when a server's disks are moved, missing or failed."""
+
+import shutil
+import signal
+
+from harness import eventually
+from operating import Operator, numbered
+
+
+def disks_of(operator, addr, health="healthy"):
+    (server,) = [it for it in operator.json("server", "list") if it["addr"] == addr]
+    return [disk["id"] for disk in server["disks"] if disk["health"] == health]
+
+
+def add_disk(operator, addr, directory):
+    operator.stop(addr, by=signal.SIGTERM)
+    operator.node(addr)["argv"] += ["--dir", directory]
+    operator.start(addr)
+    eventually("it has both disks", lambda: len(disks_of(operator, addr)) == 2)
+
+
+def test_the_last_working_disk_of_one_of_three_servers_is_not_drained():
+    with Operator.of_new_cluster(servers=3) as operator:
+        addr = operator.servers[0]
+        add_disk(operator, addr, operator.dir / "second")
+        shutil.move(operator.dir / "second", operator.dir / "pulled")
+        eventually("a disk has failed", lambda: disks_of(operator, addr, "failed"))
+        drain = operator.attempt("server", "drain", addr, "--disk", disks_of(operator, addr)[0], "--no-wait")
+        assert drain.returncode == 1 and b"last working disk" in drain.stderr
+        operator.run("append", "/file", input=b"record\n")
+
+
+def test_status_names_a_disk_that_its_server_started_without():
+    with Operator.of_new_cluster(servers=3) as operator:
+        addr = operator.servers[0]
+        first = eventually("it has reported", lambda: disks_of(operator, addr))
+        add_disk(operator, addr, operator.dir / "second")
+        (second,) = set(disks_of(operator, addr)) - set(first)
+        operator.stop(addr, by=signal.SIGTERM)
+        del operator.node(addr)["argv"][-2:]
+        operator.start(addr)
+        eventually("it is named", lambda: f"{addr} runs without its disk {second}" in operator.attempt("status").stdout.decode())
+
+
+def test_fsck_reports_two_replicas_on_one_server():
+    with Operator.of_new_cluster(servers=4) as operator:
+        operator.run("repair", "limit", "0")
+        operator.run("append", "/file", input=numbered("record", 10))
+        giver, taker, _ = operator.holders("/file")
+        operator.run("server", "maintain", giver)  # This ends the lease.
+        eventually("the file is clean", lambda: operator.attempt("fsck").returncode == 0)
+        operator.stop(giver, by=signal.SIGTERM)
+        add_disk(operator, taker, operator.node(giver)["dir"])
+        fsck = operator.attempt("fsck")
+        assert fsck.returncode != 0 and f"2 of its replicas are on one server, {taker}" in fsck.stdout.decode()
