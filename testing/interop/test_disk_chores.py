@@ -43,12 +43,10 @@ def test_status_names_a_disk_that_its_server_started_without():
 
 
 def test_fsck_reports_two_replicas_on_one_server():
-    with Operator.of_new_cluster(servers=4) as operator:
-        operator.run("repair", "limit", "0")
-        operator.run("append", "/file", input=numbered("record", 10))
-        giver, taker, _ = operator.holders("/file")
-        operator.run("server", "maintain", giver)  # This ends the lease.
-        eventually("the file is clean", lambda: operator.attempt("fsck").returncode == 0)
+    with Operator.of_new_cluster(servers=3) as operator:  # Repair will have no third server to copy to.
+        operator.run("append", "/file", input=numbered("record", 1500))
+        eventually("a chunk is recorded", lambda: operator.json("status").get("chunks"))
+        giver, taker, _ = operator.servers
         operator.stop(giver, by=signal.SIGTERM)
         add_disk(operator, taker, operator.node(giver)["dir"])
         fsck = operator.attempt("fsck")
