@@ -170,6 +170,7 @@ pub async fn give_up(
     disk: Arc<Disk>,
     handle: Handle,
     after: ChunkDigest,
+    committed_bytes: u32,
     is_dry_run: bool,
 ) -> Result<(), StoreError> {
     disk.state().check_writable()?;
@@ -191,7 +192,10 @@ pub async fn give_up(
     let (name, length) = guard.name_and_length();
     let has_later_chunk = lost_frames::later_chunks(&disk.state(), handle).next().is_some();
     let mark_until = |until| (after.length, lost_frames::mark(after.length, until));
-    let (position, mark) = if after.length < length {
+    // No seal ends below a commit mark, so the copy has zeros for whatever the log hides up to there. They become voids.
+    let may_be_short = disk.state().locked_replica(handle).0.may_be_short();
+    let copy_length = if may_be_short && !has_later_chunk { length.max(committed_bytes) } else { length };
+    let (position, mark) = if after.length < copy_length {
         mark_until(lost_frames::describe(&disk, handle, after.length).await?.until)
     } else if has_later_chunk {
         // This chunk's end is hidden or gone, and the lease went on past it.
@@ -206,7 +210,7 @@ pub async fn give_up(
         let draft = original.insert(Draft::create(&disk, handle, Class::Repair).await?);
         draft.copy_from(handle, 0..length).await?;
     }
-    let (copy, length) = lost_frames::patched_copy(&disk, &guard, length, position, mark.into()).await?;
+    let (copy, length) = lost_frames::patched_copy(&disk, &guard, copy_length, position, mark.into()).await?;
     if is_dry_run {
         for draft in original.into_iter().chain([copy]) {
             draft.finish_and_discard().await?;

@@ -40,6 +40,12 @@ impl Catalog {
         Some(self.chunk_size().end_of(handle.index, prefix) < commit)
     }
 
+    /// How much of a chunk is below a reported commit mark, or 0 once its lease's end is final.
+    pub fn committed_bytes(&self, handle: Handle) -> u32 {
+        let (commit, size) = (self.commit_mark(handle.lease).unwrap_or_default(), self.chunk_size());
+        commit.0.saturating_sub(size.start_of(handle.index).0).min(size.bytes().into()) as u32
+    }
+
     /// The highest commit mark of a lease whose end isn't final yet.
     fn commit_mark(&self, lease: LeaseId) -> Option<Offset> {
         self.lease(lease).map(|grant| grant.commit).or_else(|| Some(self.provisional(lease)?.commit))

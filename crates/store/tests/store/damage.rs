@@ -257,7 +257,7 @@ fn giving_up_on_a_frame_keeps_its_segment_in_quarantine_and_lets_the_seal_go_on(
             let (handle, readable) = (sample.handle, sample.prefixes[sample.frames.len() - 1]);
             let segment = machine.disk().read(&logged.segment).unwrap();
             assert!(machine.disk().make_bad_sector(&logged.segment, offset));
-            on(&machine, async move |_| open().await.give_up(handle, readable).await.unwrap()).await;
+            on(&machine, async move |_| open().await.give_up(handle, readable, 0).await.unwrap()).await;
             machine.cut_power();
             on(&machine, async move |disk| {
                 let store = open().await;
@@ -295,7 +295,7 @@ fn a_rotten_frame_is_not_the_end_of_its_replica_and_only_a_marked_one_is_filled(
             };
             store.fill_hole(handle, before, until, u32::MAX).await.unwrap();
             assert_eq!(store.examine_rest(handle, before, u32::MAX).await, lost(false));
-            store.give_up(handle, before).await.unwrap();
+            store.give_up(handle, before, 0).await.unwrap();
             assert_eq!(store.examine_rest(handle, before, u32::MAX).await, lost(true));
             assert_eq!(store.find_next_frame(handle, before.length, frame_key()).await, Ok(until));
             store.fill_hole(handle, before, until, u32::MAX).await.unwrap();

@@ -42,7 +42,7 @@ fn a_copy_that_began_before_a_frame_was_given_up_on_does_not_undo_that() {
         let (store, rotten) = store_with_rot(&disk, &sample).await;
         let copy = store.receive_verbatim(sample.handle).await.unwrap();
         let copy = copy.write(rotten.into()).await.unwrap();
-        store.give_up(sample.handle, sample.prefixes[1]).await.unwrap();
+        store.give_up(sample.handle, sample.prefixes[1], 0).await.unwrap();
         let _ = copy.finish().await;
         let rest = store.examine_rest(sample.handle, sample.prefixes[1], u32::MAX).await;
         assert!(matches!(rest, Err(StoreError::Lost { frame, .. }) if frame.is_given_up), "{rest:?}");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::level::{Added, Feature};
-use protocol::messages::chunkserver_control::SetAside;
+use protocol::messages::chunkserver_control::{ExamineRest, Rest, SetAside};
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::messages::housekeeping::GiveUp;
 use protocol::messages::upgrade::GetLevel;
@@ -22,7 +22,9 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let Expendable { frame, disk: number, prefix, is_late } = judged.map_err(|it| refusal(&request, it))?;
     // The loss has to be noted before the disk acts, and noting it renumbers records. So the disk must be able to act.
     let log_position = leader.read(|catalog| catalog.log_position());
-    let set_aside = SetAside { log_position, disk, handle, after: prefix, is_dry_run: false.into() };
+    let committed_bytes = leader.read(|catalog| catalog.committed_bytes(handle)).into();
+    let set_aside =
+        SetAside { log_position, disk, handle, after: prefix, is_dry_run: false.into(), committed_bytes };
     if !*frame.is_past_old_image {
         check_can_set_aside(&leader, &frame.addr, number, &set_aside).await.map_err(|error| {
             let error = match error {
@@ -34,6 +36,7 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
                 frame.addr
             ))
         })?;
+        check_is_still_unreadable(&leader, &frame.addr, number, &set_aside).await?;
     }
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     // A commit mark can show that the frame was acknowledged, but nothing can show that it wasn't.
@@ -56,6 +59,27 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     }
     let reply = chunkserver_calls::call(&leader, &frame.addr, number, &set_aside).await;
     reply.map_err(|error| unfinished(&error))
+}
+
+/// The alarm may be seconds old, and a loss that has been noted stops readers for good.
+async fn check_is_still_unreadable(
+    leader: &Arc<Leader>,
+    addr: &Addr,
+    number: DiskNumber,
+    &SetAside { disk, handle, after, .. }: &SetAside,
+) -> Result<(), Refusal> {
+    let frame_key =
+        leader.read(|catalog| catalog.frame_key()).expect("a leader sets the key before it serves");
+    let request = ExamineRest { disk, handle, after, at_most: u32::MAX, frame_key };
+    match chunkserver_calls::call(leader, addr, number, &request).await {
+        Ok(Rest::Lost(_) | Rest::Erased) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Ok(()),
+        Ok(Rest::Verified(_)) => Err(Refusal::Invalid(format!(
+            "nothing was given up, since disk {disk} now reads that part of chunk {handle}; see `repair status`"
+        ))),
+        Err(error) => {
+            Err(Refusal::Unavailable(format!("nothing was given up, since {addr} doesn't answer: {error}")))
+        }
+    }
 }
 
 async fn check_can_set_aside(

@@ -3,6 +3,7 @@
 mod cut_files;
 mod dead_servers;
 mod giving_up;
+mod hidden_ends;
 mod late_disks;
 mod lease_copies;
 mod lone_holders;
