@@ -41,3 +41,11 @@ At first a consumer passed an accepted loss, or a pack that can't be decoded, wi
 
 A story stalled for 1.03 s once an extra log entry had shifted its timing. A producer's new session waits for the old lease to settle, and the leader woke such waiters only when the file's next number rose.
 If all the lease's records had numbers already, the request sat out its whole long poll. Any change in the unsettled leases now wakes it.
+
+## Eight clients through faults
+
+`test_kafka_matrix.py` passed one run with all eight clients and all 14 of its faults, on an unoptimized build. It took 21 minutes, and had 180,645 acknowledgements.
+Its retention goes by size, and its producers stay within a window of their group's commits. With retention by age, a slow machine could have made a trim look like a skip.
+
+Two independent tests saw a consumer get one `INVALID_REQUEST` from a gateway of 0.2.0 that was left running after finalizing, and miss nothing. That is how the old program passes on "upgrade this program".
+We left it, since the only other refusal that it understands would make its native followers wait in silence.

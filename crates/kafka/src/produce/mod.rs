@@ -188,6 +188,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                         not_finalized(Feature::BinaryHeaderNames).to_string(),
                     ));
                 }
+                let records = batch.pack.records;
                 let (answer, outcome) = oneshot::channel();
                 let submission = Submission {
                     batch,
@@ -206,7 +207,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                     .broker
                     .producers
                     .submit(&context, file, binding, submission)
-                    .map(|()| (outcome, offsets))
+                    .map(|()| (outcome, offsets, records))
             };
             let submitted = submitting.await.inspect_err(|_| context.has_failed_batch.store(true, Relaxed));
             outcomes.push((partition.index, submitted));
@@ -248,8 +249,8 @@ fn check_request(request: &ProduceRequest) -> Result<(), Failure> {
     Ok(())
 }
 
-/// A partition's index, and the outcome to come of its batch.
-type Submitted = (i32, Result<(oneshot::Receiver<Outcome>, OffsetRange), Failure>);
+/// A partition's index, the outcome to come of its batch, and the batch's count of records.
+type Submitted = (i32, Result<(oneshot::Receiver<Outcome>, OffsetRange, u32), Failure>);
 
 async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) -> ProduceResponse {
     let mut response = ProduceResponse::default();
@@ -257,9 +258,10 @@ async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) ->
         let mut topic = TopicProduceResponse::default().with_name(name);
         for (index, submitted) in outcomes {
             let outcome = async {
-                let (outcome, offsets) = submitted?;
+                let (outcome, offsets, records) = submitted?;
                 let outcome = outcome.await.unwrap_or(Err(ResponseError::RequestTimedOut.into()));
-                outcome.map(|number| number.map_or(-1, |number| offsets.offset_of(number)))
+                // librdkafka adds each record's index even to -1, and no record may get an offset that looks real.
+                outcome.map(|number| number.map_or(-i64::from(records), |number| offsets.offset_of(number)))
             };
             // Java retries UNKNOWN_PRODUCER_ID for ever if the log's start is given as unknown. Zero is never past the real one.
             let mut partition = PartitionProduceResponse::default()

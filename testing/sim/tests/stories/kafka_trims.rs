@@ -106,3 +106,18 @@ fn a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease() {
         assert_eq!(read(&client).await, ("X".to_owned(), None), "the retry was stored again");
     });
 }
+
+#[test]
+fn no_record_of_a_retry_whose_batch_has_been_trimmed_gets_a_false_offset() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("abc")).await, at(0));
+        let servers = replicas(cluster);
+        let end = skip_lease(cluster, &client).await;
+        servers.iter().for_each(|it| it.restart());
+        sleep(30 * SECOND).await;
+        client.trim(PATH, &end).await.unwrap();
+        let response = other.0.call(&other.0.produce_request(batch("abc"))).await.unwrap();
+        let answer = &response.responses[0].partition_responses[0];
+        assert_eq!((answer.error_code, answer.base_offset), (0, -3));
+    });
+}
