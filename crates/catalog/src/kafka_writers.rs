@@ -4,6 +4,7 @@
 //! chunk's list of batches and folded that into this table. So a writer's batches are in the table, in an unfolded chunk, or
 //! in a lease's unrecorded chunks.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use consensus::{BadPart, PartId};
@@ -41,6 +42,8 @@ pub struct Fold {
     pub list: BatchList,
     /// A token that has begun to produce to the file.
     pub token: Since<2, Option<TokenId>>,
+    /// The token of each of the list's writers, as far as the leader remembers.
+    pub owners: Since<2, BTreeMap<WriterId, TokenId>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,7 +55,7 @@ struct KafkaFile {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct KafkaWriter {
-    /// The owner of its file.
+    /// The token that it counts against. At level 1, that is the owner of its file.
     owner: Owner,
     folded: Uptime,
     batches: Vec<StoredBatch>,
@@ -60,7 +63,7 @@ struct KafkaWriter {
 
 type WriterKey = (FileId, WriterId);
 
-/// `by_age` and `counts` aren't in a snapshot.
+/// `by_age`, `owners_by_age` and `counts` aren't in a snapshot.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct KafkaWriters {
     files: OrdMap<FileId, KafkaFile>,
@@ -68,6 +71,8 @@ pub(super) struct KafkaWriters {
     unfolded: OrdMap<(FileId, ChunkIndex), Uptime>,
     writers: OrdMap<WriterKey, KafkaWriter>,
     by_age: OrdSet<(Owner, Uptime, WriterKey)>,
+    /// Each owner, with the time of its oldest writer.
+    owners_by_age: OrdSet<(Uptime, Owner)>,
     counts: Ledger<()>,
 }
 
@@ -105,16 +110,42 @@ impl KafkaWriters {
     }
 
     fn insert(&mut self, key: WriterKey, writer: KafkaWriter) {
-        self.by_age.insert((writer.owner, writer.folded, key));
+        self.change_ages(writer.owner, |ages| _ = ages.insert((writer.owner, writer.folded, key)));
         self.counts.resize(writer.owner, 0, 1);
         self.writers.insert(key, writer);
     }
 
     fn remove(&mut self, key: WriterKey) -> Option<KafkaWriter> {
         let writer = self.writers.remove(&key)?;
-        self.by_age.remove(&(writer.owner, writer.folded, key));
+        self.change_ages(writer.owner, |ages| _ = ages.remove(&(writer.owner, writer.folded, key)));
         self.counts.resize(writer.owner, 1, 0);
         Some(writer)
+    }
+
+    fn change_ages(&mut self, owner: Owner, change: impl FnOnce(&mut OrdSet<(Owner, Uptime, WriterKey)>)) {
+        if let Some((folded, _)) = self.oldest(owner) {
+            self.owners_by_age.remove(&(folded, owner));
+        }
+        change(&mut self.by_age);
+        if let Some((folded, _)) = self.oldest(owner) {
+            self.owners_by_age.insert((folded, owner));
+        }
+    }
+
+    /// Forgets some writers that have expired, whoever owns them. A token that has been replaced has no more folds of its own.
+    fn expire_some(&mut self, now: Uptime) {
+        for _ in 0..REMOVALS_PER_STEP {
+            let Some(&(_, owner)) = self.owners_by_age.get_min() else { break };
+            if !self.forget_oldest(owner, |folded| folded + WRITER_RETENTION < now) {
+                break;
+            }
+        }
+    }
+
+    /// Whom a writer counts against if the leader doesn't remember its token: the same as before, or else the file's newest.
+    fn likely_token(&self, key: WriterKey) -> Option<TokenId> {
+        let newest = *self.files.get(&key.0)?.tokens.first()?;
+        Some(self.writers.get(&key).and_then(|known| known.owner).unwrap_or(newest))
     }
 
     fn oldest(&self, owner: Owner) -> Option<(Uptime, WriterKey)> {
@@ -136,18 +167,21 @@ impl KafkaWriters {
         true
     }
 
-    /// If the table overflows, the owner whose files have most writers gives way, so that one's flood can't push out another's few.
+    /// If the table overflows, the owner with most writers gives way, so that one's flood can't push out another's few.
     fn add(
         &mut self,
-        file: FileId,
-        owner: Owner,
-        list: BatchList,
+        Fold { file, list, owners, .. }: Fold,
+        file_owner: Owner,
         now: Uptime,
         writers_max: u64,
         spare: u64,
     ) {
         self.files.entry(file).or_default().has_forgotten |= list.is_partial;
+        let mut charged = BTreeSet::from([file_owner]);
         for (writer, mut batches) in list.writers {
+            let owner =
+                owners.get(&writer).copied().or_else(|| self.likely_token((file, writer))).or(file_owner);
+            charged.insert(owner);
             batches.extend(self.remove((file, writer)).into_iter().flat_map(|known| known.batches));
             keep_latest(&mut batches, LATEST_BATCHES);
             self.insert((file, writer), KafkaWriter { owner, folded: now, batches });
@@ -159,7 +193,7 @@ impl KafkaWriters {
         for _ in 0..REMOVALS_PER_STEP {
             let retention =
                 if self.counts.total() > writers_max { CROWDED_RETENTION } else { WRITER_RETENTION };
-            if !self.forget_oldest(owner, |folded| folded + retention < now) {
+            if !charged.iter().any(|owner| self.forget_oldest(*owner, |folded| folded + retention < now)) {
                 break;
             }
         }
@@ -194,15 +228,17 @@ impl Table for KafkaWriters {
 }
 
 impl Catalog {
-    pub(super) fn fold_kafka_batches(
-        &mut self,
-        Fold { file, chunks, list, token }: Fold,
-    ) -> Result<(), Refusal> {
+    pub(super) fn fold_kafka_batches(&mut self, mut fold: Fold) -> Result<(), Refusal> {
+        let Fold { file, token, .. } = fold;
+        let chunks = std::mem::take(&mut fold.chunks);
         self.require(Feature::Numbers)?;
         self.file(file).ok_or(Refusal::Removed)?;
         let (owner, now) = (self.ledgers.names.owner(&file), self.uptime());
         let spare = if self.has(Feature::KeptKafkaWriters) { SPARE_WRITERS } else { 0 };
-        self.kafka_writers.add(file, owner, list, now, WRITERS_MAX, spare);
+        self.kafka_writers.add(fold, owner, now, WRITERS_MAX, spare);
+        if self.has(Feature::KafkaTokens) {
+            self.kafka_writers.expire_some(now);
+        }
         let tokens = &mut self.kafka_writers.files[&file].tokens;
         if let Some(token) = token.filter(|it| !tokens.contains(it)) {
             tokens.insert(0, token);
@@ -255,10 +291,9 @@ impl Catalog {
             && !grant.disks.iter().all(|disk| self.is_destroyed(*disk))
     }
 
-    /// Whether the file's new producers must wait, since they would push out one that may still be retrying.
-    pub fn has_too_many_kafka_writers(&self, file: FileId, now: Uptime) -> bool {
-        self.has(Feature::KeptKafkaWriters)
-            && self.kafka_writers.is_crowded(self.ledgers.names.owner(&file), now, WRITERS_MAX)
+    /// Whether a token's new producers must wait, since they would push out one that may still be retrying.
+    pub fn has_too_many_kafka_writers(&self, token: Option<TokenId>, now: Uptime) -> bool {
+        self.has(Feature::KeptKafkaWriters) && self.kafka_writers.is_crowded(token, now, WRITERS_MAX)
     }
 
     /// A file's unfolded chunks in order, but for those that a second seal could still shorten (S13).
@@ -289,27 +324,47 @@ fn writers_are_forgotten_after_a_day_or_by_their_own_owners_flood() {
         place: Default::default(),
         checksum: None.into(),
     };
-    let list = |ids: std::ops::Range<u64>| BatchList {
-        writers: ids.map(|id| (WriterId(id), vec![batch])).collect(),
-        is_partial: false,
+    let fold = |file, ids: std::ops::Range<u64>| Fold {
+        file: FileId(file),
+        list: BatchList { writers: ids.map(|id| (WriterId(id), vec![batch])).collect(), is_partial: false },
+        ..Fold::default()
     };
     let [quiet, flooding] = [1, 2].map(|id| Some(protocol::TokenId(id)));
     let hours = |hours| Uptime(Duration::from_hours(hours));
     let kept = |table: &KafkaWriters| Vec::from_iter(table.writers.keys().map(|(_, writer)| writer.0));
     let mut table = KafkaWriters::default();
-    table.add(FileId(1), quiet, list(0..2), hours(0), 5, 0);
-    table.add(FileId(2), flooding, list(10..20), hours(1), 5, 0);
+    table.add(fold(1, 0..2), quiet, hours(0), 5, 0);
+    table.add(fold(2, 10..20), flooding, hours(1), 5, 0);
     assert_eq!(kept(&table), [0, 1, 17, 18, 19]);
     assert_eq!([1, 2].map(|file| table.files[&FileId(file)].has_forgotten), [false, true]);
-    table.add(FileId(1), quiet, list(1..2), hours(25), 5, 0);
+    table.add(fold(1, 1..2), quiet, hours(25), 5, 0);
     assert_eq!(kept(&table), [1, 17, 18, 19]);
     assert!(table.files[&FileId(1)].has_forgotten);
 
     // With spare room, a flood pushes out only idle writers, and then has to wait.
-    table.add(FileId(2), flooding, list(20..26), hours(26), 5, 3);
+    table.add(fold(2, 20..26), flooding, hours(26), 5, 3);
     assert_eq!(kept(&table), [1, 20, 21, 22, 23, 24, 25]);
     assert_eq!([quiet, flooding].map(|owner| table.is_crowded(owner, hours(26), 5)), [false, true]);
     assert!(!table.is_crowded(flooding, hours(27), 5));
-    table.add(FileId(2), flooding, list(30..31), hours(27), 5, 3);
+    table.add(fold(2, 30..31), flooding, hours(27), 5, 3);
     assert_eq!(kept(&table), [1, 23, 24, 25, 30]);
+}
+
+#[test]
+fn writers_count_against_the_token_that_produces_and_expire_without_it() {
+    let [maker, quiet, flooding] = [1, 2, 3].map(TokenId);
+    let file = FileId(1);
+    let now = Uptime::default();
+    let mut table = KafkaWriters::default();
+    table.files.insert(file, KafkaFile { has_forgotten: false, tokens: vec![flooding, quiet].into() });
+    let list =
+        BatchList { writers: (0..6).map(|id| (WriterId(id), Vec::new())).collect(), is_partial: false };
+    let owners = BTreeMap::from([(WriterId(0), quiet), (WriterId(1), flooding)]).into();
+    table.add(Fold { file, list, owners, ..Fold::default() }, Some(maker), now, 5, 0);
+    assert_eq!([maker, quiet, flooding].map(|it| table.is_crowded(Some(it), now, 5)), [false, false, true]);
+    assert!(table.writers.contains_key(&(file, WriterId(0))));
+    table.expire_some(now + WRITER_RETENTION);
+    assert_eq!(table.writers.len(), 5);
+    table.expire_some(now + 2 * WRITER_RETENTION);
+    assert!(table.writers.is_empty() && table.owners_by_age.is_empty());
 }

@@ -3,7 +3,7 @@
 //!
 //! The leader asks the holders itself, since a token that may only append can't read, and no token may speak for another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,8 @@ use protocol::{
 };
 
 use super::Leader;
-use crate::catalog::{Catalog, Command, Fold};
+use super::kafka_sessions::Admission;
+use crate::catalog::{Catalog, Command, Fold, Stage};
 
 /// A file is folded once it has this many unfolded chunks, or has had one for `FOLD_DELAY`.
 const FOLD_CHUNKS: usize = 16;
@@ -42,6 +43,13 @@ struct Prefix {
     holders: Vec<Holder>,
 }
 
+/// A producer's latest batches, under all its tokens.
+struct Searched {
+    batches: Vec<StoredBatch>,
+    may_have_forgotten: bool,
+    has_other_tokens: bool,
+}
+
 impl Leader {
     pub async fn find_batches(
         self: Arc<Self>,
@@ -57,6 +65,8 @@ impl Leader {
             let fold = Fold { file, token: new_token.into(), ..Fold::default() };
             self.propose(Command::FoldKafkaBatches(Added, fold)).await?;
         }
+        let stored = self.stored_writer(file, writer, token);
+        let Some(aliases) = self.admit_session(lease, writer, token).await? else { return Ok(None) };
         let if_settled = |catalog: &Catalog| {
             serving(catalog, lease)?;
             Ok(catalog.are_predecessors_settled(lease).then_some(()))
@@ -68,37 +78,68 @@ impl Leader {
         let mark = self.ask_commit_mark(lease, runtime::now() + LONG_POLL).await;
         let mark =
             mark.ok_or_else(|| Refusal::Unavailable("the file's primary doesn't answer".to_owned()))?;
-        let (mut batches, mut may_have_forgotten) =
-            self.search(lease, mark, self.stored_writer(file, writer, token), from).await?;
+        let Searched { mut batches, mut may_have_forgotten, has_other_tokens } =
+            self.search(lease, mark, stored, &aliases, from).await?;
         may_have_forgotten |= self.read(|catalog| catalog.may_have_lost_batches(file));
-        for earlier in tokens.into_iter().filter(|it| Some(*it) != token) {
-            if batches.iter().any(|batch| batch.sequence <= from) {
-                break;
-            }
-            batches.extend(
-                self.search(lease, mark, self.stored_writer(file, writer, Some(earlier)), from).await?.0,
-            );
-            keep_latest(&mut batches, FOUND_BATCHES_MAX);
+        if !has_other_tokens {
+            self.kafka_sessions.lock().handle_alone(file, stored);
         }
-        if batches.is_empty() && self.read(|it| it.has_too_many_kafka_writers(file, self.clock.uptime())) {
+        if batches.is_empty() && self.read(|it| it.has_too_many_kafka_writers(token, self.clock.uptime())) {
             let reason = "too many Kafka producers have written lately; try again, and reuse producers";
             return Err(Refusal::Unavailable(reason.to_owned()));
         }
         let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
         batches.retain(|batch| from < batch.next_sequence());
         let numbered = self.await_numbers(file, |catalog| catalog.number_batches(file, &batches)).await?;
-        Ok(numbered.map(|batches| FoundBatches { next, batches, may_have_forgotten }))
+        let has_other_tokens = has_other_tokens.into();
+        Ok(numbered.map(|batches| FoundBatches { next, batches, may_have_forgotten, has_other_tokens }))
     }
 
-    /// A writer's latest batches below `mark`, and whether any may have been forgotten. Its offsets rise (W2), so the search
-    /// goes backwards, and ends at a batch that begins at or before `from`.
+    /// K2: gives the ids under which other tokens may have stored the producer's batches, or `None` if it needs another lease.
+    async fn admit_session(
+        self: &Arc<Self>,
+        lease: LeaseId,
+        writer: WriterId,
+        token: Option<TokenId>,
+    ) -> Result<Option<Vec<WriterId>>, Refusal> {
+        let Some((key, token)) = self.read(Catalog::writer_key).zip(token) else {
+            return Ok(Some(Vec::new()));
+        };
+        let under = |token: &TokenId| writer.bind(&key, *token, lease.file);
+        // The catalog stays locked, so that no token can be listed and admitted in between.
+        let (admission, aliases) = self.read(|catalog| {
+            serving(catalog, lease)?;
+            let aliases =
+                Vec::from_iter(catalog.kafka_tokens(lease.file).iter().filter(|it| **it != token).map(under));
+            let admission =
+                self.kafka_sessions.lock().admit(lease, token, under(&token), &aliases, runtime::now());
+            Ok::<_, Refusal>((admission, aliases))
+        })?;
+        match admission {
+            Admission::Alone => Ok(Some(Vec::new())),
+            Admission::SearchAliases => Ok(Some(aliases)),
+            Admission::Wait => Ok(None),
+            Admission::EndLease => {
+                if self.read(|catalog| catalog.lease(lease).is_some_and(|it| it.stage == Stage::Active)) {
+                    // If this fails, the gateway's next try proposes it again.
+                    _ = self.propose(Command::hand_over(lease)).await;
+                }
+                Ok(None)
+            }
+        }
+    }
+
+    /// Finds a producer's latest batches below `mark`. Its offsets rise (W2), so the search goes backwards, and ends at a batch
+    /// of `writer` that begins at or before `from`. No batch under an alias takes the place of one of `writer`'s own.
     async fn search(
         &self,
         lease: LeaseId,
         mark: Offset,
         writer: WriterId,
+        aliases: &[WriterId],
         from: Sequence,
-    ) -> Result<(Vec<StoredBatch>, bool), Refusal> {
+    ) -> Result<Searched, Refusal> {
+        let ids = [&[writer], aliases].concat();
         // One state of the catalog must say both what is folded and what is not.
         let (prefixes, folded, mut may_have_forgotten) = self.read(|catalog| {
             let lease = serving(catalog, lease)?;
@@ -106,26 +147,37 @@ impl Leader {
             let mut prefixes = self.unfolded_prefixes(catalog, file);
             prefixes.retain(|prefix| prefix.handle.index < lease.unrecorded);
             prefixes.extend(committed_prefixes(&lease, mark, catalog.chunk_size()));
-            let folded = catalog.folded_batches(file, writer).to_vec();
+            let folded =
+                Vec::from_iter(ids.iter().map(|id| (*id, catalog.folded_batches(file, *id).to_vec())));
             Ok::<_, Refusal>((prefixes, folded, catalog.has_forgotten_kafka_writers(file)))
         })?;
         let mut batches = Vec::<StoredBatch>::new();
+        let mut of_aliases = Vec::new();
         // A busy producer's last batch is nearly always in one of the last two chunks.
         let (older, newest) = prefixes.split_at(prefixes.len().saturating_sub(2));
         for wave in std::iter::once(newest).chain(older.rchunks(FOLD_CHUNKS)) {
-            for list in
-                try_join_all(wave.iter().map(|prefix| self.list_batches(prefix, Some(writer)))).await?
-            {
+            let mut listings = Vec::new();
+            for prefix in wave {
+                listings.extend(ids.iter().map(|id| self.list_batches(prefix, Some(*id))));
+            }
+            for list in try_join_all(listings).await? {
                 may_have_forgotten |= list.is_partial;
-                batches.extend(list.writers.into_iter().flat_map(|(_, batches)| batches));
+                for (id, listed) in list.writers {
+                    if id == writer { batches.extend(listed) } else { of_aliases.extend(listed) }
+                }
             }
             if batches.iter().any(|batch| batch.sequence <= from) || batches.len() >= FOUND_BATCHES_MAX {
                 break;
             }
         }
-        batches.extend(folded);
+        for (id, listed) in folded {
+            if id == writer { batches.extend(listed) } else { of_aliases.extend(listed) }
+        }
+        let has_other_tokens = !of_aliases.is_empty();
+        let own = BTreeSet::from_iter(batches.iter().map(|it| it.sequence));
+        batches.extend(of_aliases.into_iter().filter(|it| !own.contains(&it.sequence)));
         keep_latest(&mut batches, FOUND_BATCHES_MAX);
-        Ok((batches, may_have_forgotten))
+        Ok(Searched { batches, may_have_forgotten, has_other_tokens })
     }
 
     fn unfolded_prefixes(&self, catalog: &Catalog, file: FileId) -> Vec<Prefix> {
@@ -166,6 +218,7 @@ impl Leader {
     pub(super) async fn keep_folding(self: Arc<Self>) {
         loop {
             runtime::sleep(self.config.heartbeat_interval).await;
+            self.read(|catalog| self.kafka_sessions.lock().retain_leases(|it| catalog.lease(it).is_some()));
             if self.require_checked_history().is_ok() {
                 let due =
                     self.read(|catalog| catalog.files_to_fold(FOLD_CHUNKS, FOLD_DELAY, self.clock.uptime()));
@@ -190,7 +243,16 @@ impl Leader {
     async fn fold(self: &Arc<Self>, file: FileId) -> Result<(), Refusal> {
         for wave in self.read(|catalog| self.unfolded_prefixes(catalog, file)).chunks(2 * FOLD_CHUNKS) {
             let lists = join_all(wave.iter().map(|prefix| self.list_batches(prefix, None))).await;
-            for fold in folds_of(file, wave, lists) {
+            for mut fold in folds_of(file, wave, lists) {
+                if self.read(|catalog| catalog.has(Feature::KafkaTokens)) {
+                    let sessions = self.kafka_sessions.lock();
+                    let owners = fold
+                        .list
+                        .writers
+                        .iter()
+                        .filter_map(|(id, _)| Some((*id, sessions.token_of(file, *id)?)));
+                    fold.owners = BTreeMap::from_iter(owners).into();
+                }
                 runtime::cover("Kafka's batches are folded into the catalog");
                 self.propose(Command::FoldKafkaBatches(Added, fold)).await?;
             }

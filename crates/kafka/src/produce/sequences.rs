@@ -47,6 +47,8 @@ pub struct Sequences {
     /// The latest committed batches, in order.
     batches: VecDeque<NumberedBatch>,
     may_have_forgotten: bool,
+    /// Another token has stored batches under this producer's id, so only a batch's own bytes show that it is stored.
+    has_other_tokens: bool,
 }
 
 impl Sequences {
@@ -75,7 +77,7 @@ impl Sequences {
             _ if sequence > self.sent && sequence.0.is_multiple_of(RECORDS_PER_EPOCH) => {
                 return Verdict::NewEpoch;
             }
-            None if end <= self.committed && !self.may_have_skipped() => {
+            None if end <= self.committed && !self.may_have_skipped() && !self.has_other_tokens => {
                 ResponseError::DuplicateSequenceNumber
             }
             None if sequence > self.sent && self.may_have_forgotten => return Verdict::AfterUnknown,
@@ -118,6 +120,7 @@ impl Sequences {
         }
         self.sent = self.committed;
         self.may_have_forgotten = found.may_have_forgotten;
+        self.has_other_tokens |= *found.has_other_tokens;
     }
 }
 
@@ -144,7 +147,7 @@ mod tests {
             checksum: Some(0).into(),
         }];
         let mut sequences = Sequences::default();
-        sequences.handle_found(FoundBatches { next: sequence + 10, batches, may_have_forgotten: false });
+        sequences.handle_found(FoundBatches { next: sequence + 10, batches, ..FoundBatches::default() });
         sequences
     }
 

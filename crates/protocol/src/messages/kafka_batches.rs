@@ -26,7 +26,8 @@ pub const FOUND_BATCHES_MAX: usize = 512;
 
 /// A gateway asks the leader what a writer has stored in `lease`, up to a fresh commit mark, and in the leases that precede it.
 ///
-/// Answers once those earlier leases are settled, and with `None` when the long poll times out. Says `NoLease` if `lease` has ended.
+/// Answers once those earlier leases are settled, and with `None` when the long poll times out, or if the writer needs another lease because its token
+/// has changed. Says `NoLease` if `lease` has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindBatches {
     pub added: Added<1>,
@@ -45,6 +46,8 @@ pub struct FoundBatches {
     pub batches: Vec<NumberedBatch>,
     /// Some of the file's batches may have been forgotten or lost (K4).
     pub may_have_forgotten: bool,
+    /// Some batches were found under other tokens than the caller's.
+    pub has_other_tokens: Hint<2, bool>,
 }
 
 /// A committed batch, as its producer is told of it.
