@@ -16,7 +16,7 @@ use kafka_protocol::records::{
     Compression, Record, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
 };
 use protocol::frame::{Codec, Pack};
-use protocol::{Fingerprint, RecordNumber, Role, Token, pack};
+use protocol::{Fingerprint, RecordNumber, Role, Token, TokenKey, pack};
 use runtime::net::Stream;
 use sim_runtime::Machine;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -83,8 +83,15 @@ impl Cluster {
         gateway: &Machine,
         file: &QueueFile,
     ) -> io::Result<KafkaConnection> {
-        let mut connection = KafkaConnection::open(gateway, file).await?;
-        let Some(key) = self.token.get() else { return Ok(connection) };
+        KafkaConnection::open_as(gateway, file, self.token.get()).await
+    }
+}
+
+impl KafkaConnection {
+    /// Connects, and logs in if there is a token.
+    pub async fn open_as(gateway: &Machine, file: &QueueFile, token: Option<TokenKey>) -> io::Result<Self> {
+        let mut connection = Self::open(gateway, file).await?;
+        let Some(key) = token else { return Ok(connection) };
         let transport = security::credentials(None, None).transport;
         connection.stream = transport.connect(connection.stream, Role::Gateway).await?;
         connection.call(&SaslHandshakeRequest::default().with_mechanism("PLAIN".into())).await?;

@@ -26,11 +26,11 @@ use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_produce::{Gateway, at, batch, tell};
 use crate::snapshots::read_snapshot;
 
-fn topic(name: &'static str) -> TopicName {
+pub fn topic(name: &'static str) -> TopicName {
     TopicName(name.into())
 }
 
-fn outcome(code: i16) -> Result<(), ResponseError> {
+pub fn outcome(code: i16) -> Result<(), ResponseError> {
     ResponseError::try_from_code(code).map_or(Ok(()), Err)
 }
 
@@ -55,7 +55,7 @@ impl Gateway {
         [0, 1].map(|nth| response.topics[0].partitions[nth].offset as u64)
     }
 
-    async fn high_watermark(&mut self, from: i64) -> Result<i64, ResponseError> {
+    pub async fn high_watermark(&mut self, from: i64) -> Result<i64, ResponseError> {
         let partitions = vec![FetchPartition::default().with_fetch_offset(from)];
         let topics = vec![FetchTopic::default().with_topic(topic("0")).with_partitions(partitions)];
         let response = self.0.call(&FetchRequest::default().with_topics(topics)).await.unwrap();
@@ -568,5 +568,33 @@ fn a_topic_keeps_its_partitions_through_a_long_time_with_no_leader() {
             sleep(5 * SECOND).await;
         }
         cluster.coordinators.iter().for_each(|it| it.machine.resume());
+    });
+}
+
+#[test]
+fn the_end_is_the_new_files_as_soon_as_a_move_has_returned() {
+    tell(async |_, client, [mut gateway, _]| {
+        write_each(&client, PATH, "a").await;
+        write_each(&client, "/new", "xyz").await;
+        assert_eq!(gateway.watermarks().await, [0, 1]);
+        client.rename(PATH, "/old", false).await.unwrap();
+        client.rename("/new", PATH, false).await.unwrap();
+        assert_eq!(gateway.watermarks().await, [STRIDE, STRIDE + 3]);
+    });
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_hangs_up_on_a_producer_whose_batch_has_timed_out() {
+    tell(async |cluster, _, [mut gateway, mut other]| {
+        let cut = |node: &std::rc::Rc<tallyfs_sim::Node>| cluster.world.network().cut(&cluster.clients[0].machine, &node.machine);
+        gateway.produce_each("a").await;
+        cluster.coordinators.iter().for_each(cut);
+        sleep(5 * SECOND).await;
+        assert_eq!(gateway.produce(batch("b")).await, at(1));
+        cluster.servers.iter().for_each(cut);
+        assert_eq!(gateway.produce(batch("c")).await, Err(RequestTimedOut));
+        gateway.send(batch("c")).await;
+        assert!(gateway.0.receive_produced().await.is_err(), "it keeps its producer");
+        assert_eq!(other.produce(batch("c")).await, at(2));
     });
 }

@@ -24,6 +24,7 @@ mod kafka_new_partitions;
 mod kafka_produce;
 mod kafka_refusals;
 mod kafka_seals;
+mod kafka_tokens;
 mod kafka_topics;
 mod kafka_trims;
 mod known_faults;

@@ -1,0 +1,159 @@
+//! Kafka's clients on a secured cluster, whose tokens change or don't reach a moved file (K2). Each letter is a record.
+
+use std::rc::Rc;
+
+use client::Client;
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::OffsetCommitRequest;
+use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
+use protocol::messages::tokens::RevokeToken;
+use protocol::messages::width::WidthLimits;
+use protocol::{Rights, TokenKey};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Settings, Stop, Story};
+
+use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, read, while_down};
+use crate::kafka_groups::group;
+use crate::kafka_produce::{Gateway, at, batch, expect_stored, letters, replicas, tell_as};
+use crate::kafka_topics::{outcome, topic, write_each};
+
+fn secured() -> Story {
+    Story::on(Settings { clients: 2, secured: true, ..Settings::plain(CHUNK_BYTES) }).damaging_disks()
+}
+
+/// The story gets two tokens that may only append.
+fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [TokenKey; 2]) + Send + 'static) {
+    tell_as(secured(), async |cluster, client, _| {
+        let create = || cluster.create_token(Rights::APPEND, "/queues");
+        story(cluster, client, [create().await, create().await]).await;
+    });
+}
+
+async fn log_in(cluster: &Cluster, nth: usize, token: TokenKey) -> Gateway {
+    Gateway(KafkaConnection::open_as(&cluster.clients[nth].machine, &cluster.files()[0], Some(token)).await.unwrap())
+}
+
+#[test]
+fn a_batch_that_a_gateway_holds_under_the_old_token_is_not_stored_again() {
+    for (width, elects) in [(1, false), (2, false), (1, true)] {
+        tell(async move |cluster, client, [old, new]| {
+            client.set_width_limits(PATH, Some(WidthLimits { min: width, max: width })).await.unwrap();
+            let mut one = log_in(cluster, 0, old).await;
+            let mut other = log_in(cluster, 1, new).await;
+            assert_eq!(one.produce(batch("a")).await, at(0));
+            cluster.clients[0].machine.pause();
+            one.send(batch("b")).await;
+            if elects {
+                let leader = cluster.leader();
+                leader.stop(Stop::Crash);
+                sleep(3 * SECOND).await;
+                leader.restart();
+            }
+            assert_eq!(other.produce(batch("b")).await, at(1));
+            assert_eq!(other.produce(batch("c")).await, at(2));
+            cluster.clients[0].machine.resume();
+            assert_eq!(one.answer().await, at(1));
+            expect_stored(&client, "abc").await;
+        });
+    }
+}
+
+#[test]
+fn a_producer_goes_back_and_forth_between_two_tokens() {
+    tell(async |cluster, client, [old, new]| {
+        let mut gateways = [log_in(cluster, 0, old).await, log_in(cluster, 1, new).await];
+        for (nth, text) in ["a", "b", "c", "d", "e"].into_iter().enumerate() {
+            assert_eq!(gateways[nth % 2].produce(batch(text)).await, at(nth as u64));
+        }
+        for gateway in &mut gateways {
+            gateway.send(batch("f")).await;
+        }
+        for gateway in &mut gateways {
+            assert_eq!(gateway.answer().await, at(5));
+        }
+        expect_stored(&client, "abcdef").await;
+    });
+}
+
+#[test]
+fn no_batch_is_called_stored_because_another_token_has_used_its_sequence_number() {
+    tell(async |cluster, _, [own, foreign]| {
+        let mut producer = log_in(cluster, 0, own).await;
+        let mut rival = log_in(cluster, 1, foreign).await;
+        assert_eq!(producer.produce(batch("a")).await, at(0));
+        for sequence in 1..20 {
+            rival.produce(letters(KafkaClaim { id: 7, epoch: 0, sequence }, "X")).await.unwrap();
+        }
+        assert_eq!(producer.produce(batch("b")).await, Err(OutOfOrderSequenceNumber));
+        // Once the chunks are folded, only the rival's last five batches are known.
+        sleep(150 * SECOND).await;
+        assert_eq!(producer.produce(batch("b")).await, Err(OutOfOrderSequenceNumber));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the batch is read twice")] // Known bug W760
+fn a_batch_that_a_late_disk_brings_back_is_read_once_though_its_retry_had_another_token() {
+    tell(async |cluster, client, [old, new]| {
+        let mut one = log_in(cluster, 0, old).await;
+        let mut other = log_in(cluster, 1, new).await;
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let [primary, secondaries @ ..] = replicas(cluster);
+        secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
+        one.send(batch("b")).await;
+        sleep(SECOND / 20).await;
+        [&cluster.clients[0], &primary].iter().for_each(|it| it.stop(Stop::PowerCut));
+        cluster.take_for_dead(&primary);
+        while_down(&secondaries, || cluster.world.network().heal());
+        sleep(30 * SECOND).await;
+        other.produce(batch("b")).await.unwrap();
+        primary.restart();
+        sleep(90 * SECOND).await;
+        let (text, _) = read(&client).await;
+        assert_ne!(text, "abb", "the batch is read twice");
+        assert_eq!(text, "ab");
+    });
+}
+
+#[test]
+fn a_batch_under_a_revoked_token_gets_an_error_that_clients_retry() {
+    tell(async |cluster, client, [old, new]| {
+        let mut gateway = log_in(cluster, 0, old).await;
+        client.change(&RevokeToken { id: old.id }).await.unwrap();
+        assert_eq!(gateway.produce(batch("a")).await, Err(NotLeaderOrFollower));
+        assert!(gateway.0.receive_produced().await.is_err(), "the connection is closed");
+        assert_eq!(log_in(cluster, 0, new).await.produce(batch("a")).await, at(0));
+    });
+}
+
+#[test]
+fn a_topic_that_is_moved_beyond_a_tokens_path_gives_errors_that_clients_retry() {
+    tell(async |cluster, client, [appending, _]| {
+        let reading = cluster.create_token(Rights::READ, "/queues").await;
+        let rotate = async |to| {
+            client.rename(PATH, to, false).await.unwrap();
+            write_each(&client, PATH, "x").await;
+        };
+        let mut consumer = log_in(cluster, 0, reading).await;
+        write_each(&client, PATH, "a").await;
+        assert_eq!(consumer.high_watermark(1).await, Ok(1));
+        rotate("/first").await;
+        assert_eq!(consumer.high_watermark(0).await, Err(NotLeaderOrFollower));
+
+        consumer.high_watermark(0).await.unwrap();
+        rotate("/second").await;
+        assert_eq!(consumer.high_watermark(1).await, Err(NotLeaderOrFollower));
+
+        consumer.high_watermark(0).await.unwrap();
+        rotate("/third").await;
+        let partitions = vec![OffsetCommitRequestPartition::default()];
+        let topics = vec![OffsetCommitRequestTopic::default().with_name(topic("0")).with_partitions(partitions)];
+        let commit = OffsetCommitRequest::default().with_group_id(group()).with_topics(topics);
+        for expected in [Err(CoordinatorLoadInProgress), Ok(())] {
+            assert_eq!(outcome(consumer.0.call(&commit).await.unwrap().topics[0].partitions[0].error_code), expected);
+        }
+
+        assert_eq!(consumer.produce(batch("a")).await, Err(TopicAuthorizationFailed));
+        assert_eq!(log_in(cluster, 0, appending).await.high_watermark(0).await, Err(TopicAuthorizationFailed));
+    });
+}
