@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::future::ready;
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -57,6 +58,13 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
             if call.context.broker.registry.is_withdrawn() =>
         {
             Err(Hangup::because("this gateway reaches no chunkserver"))
+        }
+        // librdkafka retries a timeout at the same broker. Producers that get through stay, since all gateways may be out of touch.
+        ApiKey::Produce
+            if call.context.has_timed_out_in_lapse.swap(false, Relaxed)
+                && call.context.broker.registry.names_only_others() =>
+        {
+            Err(Hangup::because("this gateway is cut off from the cluster"))
         }
         // Producing.
         ApiKey::Produce => crate::produce::produce(call).await,

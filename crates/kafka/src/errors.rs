@@ -9,7 +9,9 @@ pub fn for_topic(error: &Error) -> ResponseError {
         Error::NotFound(_) | Error::Removed | Error::Replaced(_) => ResponseError::UnknownTopicOrPartition,
         Error::NotADirectory(_) | Error::IsADirectory(_) => ResponseError::InvalidTopicException,
         Error::Exists(_) => ResponseError::TopicAlreadyExists,
-        Error::Unauthenticated(_) | Error::Forbidden(_) => ResponseError::TopicAuthorizationFailed,
+        // The token has ended, so its connection is about to be closed. The client may have a new one for the next.
+        Error::Unauthenticated(_) => ResponseError::NotLeaderOrFollower,
+        Error::Forbidden(_) => ResponseError::TopicAuthorizationFailed,
         Error::Trimmed { .. } | Error::NumberTrimmed { .. } => ResponseError::OffsetOutOfRange,
         Error::Full | Error::OverQuota(_) | Error::Damaged { .. } => ResponseError::KafkaStorageError,
         Error::Lost { .. } => ResponseError::InvalidRecord,

@@ -123,6 +123,8 @@ pub struct Context {
     feeds: Arc<fetch::Feeds>,
     /// A batch on its connection has failed, which may be why a later one leaves a gap.
     has_failed_batch: Arc<AtomicBool>,
+    /// A batch on its connection has timed out while the gateway was out of touch with the leader.
+    has_timed_out_in_lapse: Arc<AtomicBool>,
     /// Its connection's last heartbeat during a lapse was accepted.
     has_excused_heartbeat: Arc<AtomicBool>,
 }

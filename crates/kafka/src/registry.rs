@@ -97,6 +97,11 @@ impl Registry {
         self.view.borrow().registered_until.is_some_and(|it| it <= runtime::now())
     }
 
+    /// Whether it is out of touch, and knows other gateways to send its clients to.
+    pub fn names_only_others(&self) -> bool {
+        self.is_out_of_touch() && !self.gateways().all.contains(&self.own)
+    }
+
     /// Whether this gateway has left the registry until it reaches a chunkserver again.
     pub fn is_withdrawn(&self) -> bool {
         self.view.borrow().is_withdrawn

@@ -40,6 +40,10 @@ pub struct Topic {
 }
 
 impl Topic {
+    pub fn partition(&self, index: i32) -> Option<Partition> {
+        self.partitions.get(usize::try_from(index).ok()?).cloned()
+    }
+
     pub fn is_file(&self) -> bool {
         self.partitions.first().is_some_and(|first| first.opened.file == self.node)
     }
@@ -50,6 +54,17 @@ pub struct Partition {
     pub path: FilePath,
     pub opened: Opened,
     pub offsets: OffsetRange,
+}
+
+impl Partition {
+    pub fn binding(&self, topic: &str, index: i32) -> Binding {
+        Binding {
+            file: self.opened.file,
+            topic: TopicName(topic.to_owned().into()),
+            index,
+            base: self.offsets.base,
+        }
+    }
 }
 
 /// A file, as the partition that a client takes it for.
@@ -95,12 +110,11 @@ impl Topics {
     }
 
     pub async fn partition(&self, name: &str, index: i32) -> Result<Partition, ResponseError> {
-        let find = |topic: Arc<Topic>| topic.partitions.get(usize::try_from(index).ok()?).cloned();
-        if let Some(partition) = find(self.topic(name).await?) {
+        if let Some(partition) = self.topic(name).await?.partition(index) {
             return Ok(partition);
         }
         // Another gateway may just have added it.
-        find(self.fresh(name).await?).ok_or(ResponseError::UnknownTopicOrPartition)
+        self.fresh(name).await?.partition(index).ok_or(ResponseError::UnknownTopicOrPartition)
     }
 
     /// The partition, for a client that is at `offset` in it. Another gateway may have shown that client a newer file.
@@ -129,6 +143,31 @@ impl Topics {
             self.forget(&old.topic);
         }
         Ok(new)
+    }
+
+    /// Passes on the outcome of a request about a file. But if the token was refused because the file has been moved beyond its
+    /// path, the client is told to try again, since it still has its rights to the topic.
+    pub async fn unless_moved<T>(
+        &self,
+        binding: &Binding,
+        outcome: Result<T, ResponseError>,
+    ) -> Result<T, ResponseError> {
+        let Err(ResponseError::TopicAuthorizationFailed | ResponseError::GroupAuthorizationFailed) = outcome
+        else {
+            return outcome;
+        };
+        match Box::pin(self.rebind(binding)).await {
+            Ok(Some(current)) if current == *binding => outcome,
+            Ok(_) => Err(ResponseError::NotLeaderOrFollower),
+            Err(error) => Err(errors::for_topic(&error)),
+        }
+    }
+
+    /// The topic as it is now. Unlike [`fresh`](Self::fresh), this leaves the cache to requests that go on through an election.
+    pub async fn uncached(&self, name: &str) -> Found {
+        let path = self.path_of(name)?;
+        self.require_finalized().await?;
+        look_up(self.client.clone(), path).await.map_err(|error| errors::for_topic(&error))
     }
 
     /// The topic as it was a second ago at most, unless the leader is slow to answer. That it is missing is never cached.

@@ -226,7 +226,15 @@ struct Turn {
 
 impl Shared {
     async fn run(self: Arc<Self>, is_behind: bool) {
-        let Err(stopped) = futures::future::try_join(self.follow(is_behind), self.track_end()).await;
+        let Err(mut stopped) = futures::future::try_join(self.follow(is_behind), self.track_end()).await;
+        let topics = &self.session.topics;
+        if let Stopped::Failed(error) = stopped
+            && let Some((topic, index)) = topics.name_of(&self.partition.path)
+        {
+            let Err(error) =
+                topics.unless_moved::<Infallible>(&self.partition.binding(&topic, index), Err(error)).await;
+            stopped = Stopped::Failed(error);
+        }
         let mut state = self.state.lock();
         if stopped == Stopped::Evicted {
             state.ready.clear();

@@ -1,5 +1,7 @@
 //! ListOffsets: a partition's start, its end, and its first record at or after a time.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use client::{Error, ReadOptions, Start, StoredFrame};
@@ -14,7 +16,7 @@ use protocol::{RecordNumber, pack};
 use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
 use super::feed::log_start;
 use crate::session::Session;
-use crate::topics::{LOOK_UPS_MAX, Partition};
+use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
 use crate::{Context, errors};
 
 const LATEST: i64 = -1;
@@ -30,13 +32,22 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 type Found = Option<(RecordNumber, i64)>;
 
 pub async fn handle(context: Context, request: ListOffsetsRequest) -> ListOffsetsResponse {
+    let names = BTreeSet::from_iter(request.topics.iter().map(|it| it.name.clone()));
+    // A cached name could give the end of a file that has just been moved away.
+    let topics = &context.session.topics;
+    let look_up = |name: TopicName| async move {
+        let topic = topics.uncached(&name).await;
+        (name, topic)
+    };
+    let found: BTreeMap<_, _> =
+        futures::stream::iter(names).map(look_up).buffered(LOOK_UPS_MAX).collect().await;
     let mut questions = Vec::new();
     for topic in &request.topics {
         questions
             .extend(topic.partitions.iter().map(|it| (topic.name.clone(), it.partition_index, it.timestamp)));
     }
-    let answers =
-        futures::stream::iter(questions).map(|(name, index, time)| answer(&context, name, index, time));
+    let answers = futures::stream::iter(questions)
+        .map(|(name, index, time)| answer(&context, found[&name].clone(), name, index, time));
     let mut answers = answers.buffered(LOOK_UPS_MAX).collect::<Vec<_>>().await.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = answers.by_ref().take(topic.partitions.len()).collect();
@@ -47,12 +58,18 @@ pub async fn handle(context: Context, request: ListOffsetsRequest) -> ListOffset
 
 async fn answer(
     context: &Context,
+    topic: Result<Arc<Topic>, ResponseError>,
     name: TopicName,
     index: i32,
     time_ms: i64,
 ) -> ListOffsetsPartitionResponse {
     let answer = ListOffsetsPartitionResponse::default().with_partition_index(index);
-    match find(context, &name, index, time_ms).await {
+    let finding = async {
+        let partition = topic?.partition(index).ok_or(ResponseError::UnknownTopicOrPartition)?;
+        let binding = partition.binding(&name, index);
+        context.session.topics.unless_moved(&binding, find(context, partition, time_ms).await).await
+    };
+    match finding.await {
         Ok(Some((offset, time_ms))) => answer.with_offset(offset).with_timestamp(time_ms),
         Ok(None) => answer,
         Err(error) => answer.with_error_code(error.code()),
@@ -67,12 +84,10 @@ pub async fn start_of(context: &Context, partition: &Partition) -> Result<Record
 /// An offset and its record's time.
 async fn find(
     context: &Context,
-    name: &str,
-    index: i32,
+    partition: Partition,
     time_ms: i64,
 ) -> Result<Option<(i64, i64)>, ResponseError> {
     let client = &context.session.client;
-    let partition = context.session.topics.partition(name, index).await?;
     let untimed = |number| Some((number, NO_TIME));
     let found = match time_ms {
         LATEST => client.end_number_of(partition.opened).await.map(untimed),

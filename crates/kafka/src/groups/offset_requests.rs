@@ -18,7 +18,6 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse, OffsetFetchRequest,
     OffsetFetchResponse, TopicName,
 };
-use protocol::FileId;
 use protocol::messages::consumers::METADATA_BYTES_MAX;
 
 use super::membership::Identity;
@@ -27,6 +26,7 @@ use super::{GroupRef, check_connection, error_code};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::fetch::offsets::{EARLIEST, start_of};
+use crate::topics::{Binding, Partition};
 
 /// How many partitions of one request are with the leader at once. Commits that wait together share a log entry.
 const PARTITIONS_AT_ONCE: usize = 32;
@@ -53,8 +53,12 @@ async fn for_each_partition<P, F: Future>(
     outcomes
 }
 
-async fn file_of(context: &Context, topic: &str, partition: i32) -> Result<FileId, ResponseError> {
-    context.session.topics.partition(topic, partition).await.map(|it| it.opened.file).map_err(for_coordinator)
+async fn unless_moved<T>(
+    context: &Context,
+    binding: &Binding,
+    outcome: Result<T, ResponseError>,
+) -> Result<T, ResponseError> {
+    context.session.topics.unless_moved(binding, outcome).await.map_err(for_coordinator)
 }
 
 pub fn commit_offsets(mut call: Call) -> Result<Reply, Hangup> {
@@ -104,21 +108,24 @@ async fn commit(
     let found = group.context.session.topics.partition_at(topic, partition.partition_index, offset).await;
     let found = found.map_err(for_coordinator)?;
     let file = found.opened.file;
-    let place = match found.offsets.number_at(offset) {
-        // A member that is still in an earlier file of this name has read nothing of this one.
-        None if offset >= 0 || offset == EARLIEST => {
-            Some(start_of(group.context, &found).await.map_err(for_coordinator)?)
+    let committing = async {
+        let place = match found.offsets.number_at(offset) {
+            // A member that is still in an earlier file of this name has read nothing of this one.
+            None if offset >= 0 || offset == EARLIEST => {
+                Some(start_of(group.context, &found).await.map_err(for_coordinator)?)
+            }
+            // Kafka stores any other negative offset, and clients read it back as none.
+            place => place,
+        };
+        match group.commit_offset(from, topic, file, place, metadata).await {
+            // If that was a fence, a member now learns that it is unknown, and anybody else opens the consumer again.
+            Err(ResponseError::CoordinatorLoadInProgress | ResponseError::UnknownMemberId) => {
+                group.commit_offset(from, topic, file, place, metadata).await
+            }
+            outcome => outcome,
         }
-        // Kafka stores any other negative offset, and clients read it back as none.
-        place => place,
     };
-    match group.commit_offset(from, topic, file, place, metadata).await {
-        // If that was a fence, a member now learns that it is unknown, and anybody else opens the consumer again.
-        Err(ResponseError::CoordinatorLoadInProgress | ResponseError::UnknownMemberId) => {
-            group.commit_offset(from, topic, file, place, metadata).await
-        }
-        outcome => outcome,
-    }
+    unless_moved(group.context, &found.binding(topic, partition.partition_index), committing.await).await
 }
 
 pub async fn fetch_offsets(context: Context, request: OffsetFetchRequest) -> OffsetFetchResponse {
@@ -170,9 +177,7 @@ async fn fetch(
     partition: i32,
     is_followed: bool,
 ) -> Result<Option<(i64, String)>, ResponseError> {
-    let fetching = async {
-        let found =
-            group.context.session.topics.partition(topic, partition).await.map_err(for_coordinator)?;
+    let fetch_in = async |found: Partition| {
         let file = found.opened.file;
         let state = match is_followed {
             true => group.fetch_offset(topic, file).await?,
@@ -185,7 +190,13 @@ async fn fetch(
         // A trimmed wide file begins with scattered records below Kafka's log start, where a fetch would be out of range.
         Ok(state.map(|it| (found.offsets.offset_of(it.place.max(it.known_trim.below)), it.metadata)))
     };
-    match fetching.await {
+    let outcome = match group.context.session.topics.partition(topic, partition).await {
+        Ok(found) => {
+            unless_moved(group.context, &found.binding(topic, partition), fetch_in(found).await).await
+        }
+        Err(error) => Err(for_coordinator(error)),
+    };
+    match outcome {
         Err(ResponseError::UnknownTopicOrPartition | ResponseError::InvalidTopicException) => Ok(None),
         outcome => outcome,
     }
@@ -215,9 +226,12 @@ pub async fn delete_offsets(context: Context, request: OffsetDeleteRequest) -> O
         .map(|it| (it.name, it.partitions.iter().map(|it| it.partition_index).collect()))
         .collect();
     let topics = for_each_partition(topics, |topic, index| async move {
-        let outcome = match file_of(group.context, &topic, index).await {
-            Ok(file) => group.delete_offset(&topic, file).await,
-            Err(error) => Err(error),
+        let outcome = match group.context.session.topics.partition(&topic, index).await {
+            Ok(found) => {
+                let deleted = group.delete_offset(&topic, found.opened.file).await;
+                unless_moved(group.context, &found.binding(&topic, index), deleted).await
+            }
+            Err(error) => Err(for_coordinator(error)),
         };
         OffsetDeleteResponsePartition::default()
             .with_partition_index(index)

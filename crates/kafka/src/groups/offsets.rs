@@ -360,13 +360,13 @@ pub async fn list_offsets(
 
 fn for_group(error: &Error) -> ResponseError {
     match error {
-        Error::Unauthenticated(_) | Error::Forbidden(_) => ResponseError::GroupAuthorizationFailed,
+        Error::Forbidden(_) => ResponseError::GroupAuthorizationFailed,
         // These replies have no room for a message.
         Error::Invalid(_) => {
             tracing::info!(%error, "a request about a Kafka group's offsets was refused");
             ResponseError::PolicyViolation
         }
-        Error::Fenced => ResponseError::CoordinatorLoadInProgress,
+        Error::Fenced | Error::Unauthenticated(_) => ResponseError::CoordinatorLoadInProgress,
         _ if error.kind() != ErrorKind::Failed => ResponseError::CoordinatorLoadInProgress,
         _ => errors::for_topic(error),
     }

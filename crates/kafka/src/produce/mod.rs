@@ -171,15 +171,17 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         for partition in &topic.partition_data {
             let submitting = async {
                 check_request(&request)?;
-                let Partition { opened: file, offsets, .. } =
-                    context.session.topics.partition(&topic.name, partition.index).await?;
+                let found = context.session.topics.partition(&topic.name, partition.index).await?;
+                let binding = found.binding(&name, partition.index);
+                let Partition { opened: file, offsets, .. } = found;
                 if !files.insert(file.file) {
                     return Err(Failure::new(
                         ResponseError::InvalidRequest,
                         "the request names this partition twice",
                     ));
                 }
-                let batch = parse(&context, &file, partition.records.clone().unwrap_or_default()).await?;
+                let batch =
+                    parse(&context, &file, &binding, partition.records.clone().unwrap_or_default()).await?;
                 if batch.needs_level_2
                     && !context.session.topics.cluster_has(Feature::BinaryHeaderNames).await?
                 {
@@ -196,12 +198,6 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                     answer,
                     follows_failure: context.has_failed_batch.clone(),
                     _memory: memory.clone(),
-                };
-                let binding = Binding {
-                    file: file.file,
-                    topic: name.clone(),
-                    index: partition.index,
-                    base: offsets.base,
                 };
                 context
                     .broker
@@ -230,11 +226,13 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
 async fn parse(
     context: &Context,
     &Opened { file, chunk_size, .. }: &Opened,
+    binding: &Binding,
     bytes: Bytes,
 ) -> Result<Batch, Failure> {
     let unpacked_bytes = Batch::unpacked_bytes_max(&bytes);
     if unpacked_bytes > 0 {
-        context.session.check_may_append(file).await.map_err(|error| errors::for_topic(&error))?;
+        let checked = context.session.check_may_append(file).await.map_err(|error| errors::for_topic(&error));
+        context.session.topics.unless_moved(binding, checked).await?;
     }
     context.session.unpackers.run(unpacked_bytes, move || Batch::parse(&bytes, chunk_size)).await
 }
@@ -273,6 +271,10 @@ async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) ->
                 Err(Failure { error, message }) => {
                     if error == ResponseError::UnknownTopicOrPartition {
                         context.session.topics.forget(&topic.name);
+                    }
+                    if error == ResponseError::RequestTimedOut && context.broker.registry.names_only_others()
+                    {
+                        context.has_timed_out_in_lapse.store(true, Relaxed);
                     }
                     partition.error_code = error.code();
                     partition.error_message = message.map(Into::into);

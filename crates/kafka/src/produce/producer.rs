@@ -4,6 +4,7 @@
 //! goes wrong ends the session, and the next one judges the unanswered batches afresh.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -226,7 +227,9 @@ impl Producer {
                         self.topics.forget(&self.binding.topic);
                         break;
                     }
-                    return self.give_up(&Failure::new(errors::for_topic(&error), error.to_string()));
+                    let refusal = Err::<Infallible, _>(errors::for_topic(&error));
+                    let Err(refusal) = self.topics.unless_moved(&self.binding, refusal).await;
+                    return self.give_up(&Failure::new(refusal, error.to_string()));
                 }
             }
         }

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use client::Client;
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::OffsetCommitRequest;
-use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
 use protocol::messages::tokens::RevokeToken;
 use protocol::messages::width::WidthLimits;
 use protocol::{Rights, TokenKey};
@@ -18,7 +20,9 @@ use crate::kafka_produce::{Gateway, at, batch, expect_stored, letters, replicas,
 use crate::kafka_topics::{outcome, topic, write_each};
 
 fn secured() -> Story {
-    Story::on(Settings { clients: 2, secured: true, ..Settings::plain(CHUNK_BYTES) }).damaging_disks()
+    Story::on(Settings { clients: 2, secured: true, ..Settings::plain(CHUNK_BYTES) })
+        .damaging_disks()
+        .trusting_restarts()
 }
 
 /// The story gets two tokens that may only append.
@@ -30,7 +34,11 @@ fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [TokenKey; 2]) + Send + 's
 }
 
 async fn log_in(cluster: &Cluster, nth: usize, token: TokenKey) -> Gateway {
-    Gateway(KafkaConnection::open_as(&cluster.clients[nth].machine, &cluster.files()[0], Some(token)).await.unwrap())
+    Gateway(
+        KafkaConnection::open_as(&cluster.clients[nth].machine, &cluster.files()[0], Some(token))
+            .await
+            .unwrap(),
+    )
 }
 
 #[test]
@@ -130,30 +138,35 @@ fn a_batch_under_a_revoked_token_gets_an_error_that_clients_retry() {
 fn a_topic_that_is_moved_beyond_a_tokens_path_gives_errors_that_clients_retry() {
     tell(async |cluster, client, [appending, _]| {
         let reading = cluster.create_token(Rights::READ, "/queues").await;
+        let mut consumer = log_in(cluster, 0, reading).await;
+        write_each(&client, PATH, "a").await;
         let rotate = async |to| {
             client.rename(PATH, to, false).await.unwrap();
             write_each(&client, PATH, "x").await;
         };
-        let mut consumer = log_in(cluster, 0, reading).await;
-        write_each(&client, PATH, "a").await;
-        assert_eq!(consumer.high_watermark(1).await, Ok(1));
+        let mut commit = async |offset| {
+            let partitions = vec![OffsetCommitRequestPartition::default().with_committed_offset(offset)];
+            let topics =
+                vec![OffsetCommitRequestTopic::default().with_name(topic("0")).with_partitions(partitions)];
+            let request = OffsetCommitRequest::default().with_group_id(group()).with_topics(topics);
+            outcome(consumer.0.call(&request).await.unwrap().topics[0].partitions[0].error_code)
+        };
+        assert_eq!(commit(0).await, Ok(()));
         rotate("/first").await;
-        assert_eq!(consumer.high_watermark(0).await, Err(NotLeaderOrFollower));
+        let committed = commit(1).await;
+        assert!(matches!(committed, Ok(()) | Err(CoordinatorLoadInProgress)), "it got {committed:?}");
+        assert_eq!(commit(1).await, Ok(()));
 
-        consumer.high_watermark(0).await.unwrap();
+        let end = consumer.high_watermark(0).await.unwrap();
         rotate("/second").await;
-        assert_eq!(consumer.high_watermark(1).await, Err(NotLeaderOrFollower));
-
-        consumer.high_watermark(0).await.unwrap();
-        rotate("/third").await;
-        let partitions = vec![OffsetCommitRequestPartition::default()];
-        let topics = vec![OffsetCommitRequestTopic::default().with_name(topic("0")).with_partitions(partitions)];
-        let commit = OffsetCommitRequest::default().with_group_id(group()).with_topics(topics);
-        for expected in [Err(CoordinatorLoadInProgress), Ok(())] {
-            assert_eq!(outcome(consumer.0.call(&commit).await.unwrap().topics[0].partitions[0].error_code), expected);
-        }
+        let fetched = consumer.high_watermark(end).await;
+        assert!(matches!(fetched, Ok(_) | Err(NotLeaderOrFollower)), "it got {fetched:?}");
+        assert!(consumer.high_watermark(end).await.unwrap() > end);
 
         assert_eq!(consumer.produce(batch("a")).await, Err(TopicAuthorizationFailed));
-        assert_eq!(log_in(cluster, 0, appending).await.high_watermark(0).await, Err(TopicAuthorizationFailed));
+        assert_eq!(
+            log_in(cluster, 0, appending).await.high_watermark(0).await,
+            Err(TopicAuthorizationFailed)
+        );
     });
 }

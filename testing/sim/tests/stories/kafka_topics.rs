@@ -586,7 +586,9 @@ fn the_end_is_the_new_files_as_soon_as_a_move_has_returned() {
 #[test]
 fn a_gateway_that_is_cut_off_hangs_up_on_a_producer_whose_batch_has_timed_out() {
     tell(async |cluster, _, [mut gateway, mut other]| {
-        let cut = |node: &std::rc::Rc<tallyfs_sim::Node>| cluster.world.network().cut(&cluster.clients[0].machine, &node.machine);
+        let cut = |node: &std::rc::Rc<tallyfs_sim::Node>| {
+            cluster.world.network().cut(&cluster.clients[0].machine, &node.machine)
+        };
         gateway.produce_each("a").await;
         cluster.coordinators.iter().for_each(cut);
         sleep(5 * SECOND).await;
