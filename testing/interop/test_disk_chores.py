@@ -1,10 +1,14 @@
-"""What the operator's commands say and allow when a server's disks are moved, missing or failed."""
+"""What the operator's commands say and allow when a server's disks are moved, missing, full or failed."""
 
+import base64
+import os
 import shutil
 import signal
+import subprocess
 
 from harness import eventually
 from operating import Operator, numbered
+from test_log_mounts import require_root
 
 
 def disks_of(operator, addr, health="healthy"):
@@ -51,3 +55,23 @@ def test_fsck_reports_two_replicas_on_one_server():
         add_disk(operator, taker, operator.node(giver)["dir"])
         fsck = operator.attempt("fsck")
         assert fsck.returncode != 0 and f"2 of its replicas are on one server, {taker}" in fsck.stdout.decode()
+
+
+def test_status_names_a_log_whose_device_is_full():
+    require_root()
+    with Operator.of_new_cluster(servers=3) as operator:
+        node, ssd = operator.node(operator.servers[0]), operator.dir / "ssd"
+        ssd.mkdir()
+        operator.stop(node["addr"], by=signal.SIGTERM)
+        script = f'mount -t tmpfs -o size=100m device {ssd} && exec "$0" "$@"'
+        node["argv"] = ["unshare", "--mount", "sh", "-c", script, *node["argv"], "--log-dir", ssd / "logs"]
+        operator.start(node["addr"])
+        operator.run("append", "/file", input=b"record\n")
+        noise = b"".join(base64.b64encode(os.urandom(3000)) + b"\n" for _ in range(2000))
+
+        def is_named_once_filled():
+            subprocess.run(f"cat /dev/zero >> /proc/{node['pid']}/root{ssd}/other", shell=True, capture_output=True)
+            operator.attempt("append", "/file", "--timeout", "3s", input=noise)
+            return f"the device of its log, {ssd}/logs" in operator.attempt("status").stdout.decode()
+
+        eventually("the log is named", is_named_once_filled)

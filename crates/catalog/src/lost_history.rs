@@ -12,15 +12,13 @@ use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::heartbeat::Register;
 use protocol::messages::recovery::{CatalogInfo, LOST_VERSIONS_MIN};
 use protocol::messages::width::MAX_SUCCESSORS;
-use protocol::{
-    ChunkIndex, DiskId, FileId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal, Version,
-};
+use protocol::{ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::grants::GRANT_COUNTER_MAX;
 use super::leases::index_after;
 use super::suspensions::Suspensions;
-use super::{Catalog, Stage};
+use super::{Catalog, DiskNumber, DiskState, Stage};
 
 /// One entry raises a file's version at most for a seal, and for each of its successors.
 const VERSIONS_PER_ENTRY: u64 = 1 + MAX_SUCCESSORS as u64;
@@ -47,6 +45,8 @@ pub(super) struct LostHistory {
     shown: Since<2, Option<LogPosition>>,
     /// How many of the servers' numbers went to servers that had only changed address.
     moved_servers: Since<2, u32>,
+    /// The disks of each server whose address another has taken, until it registers elsewhere.
+    displaced: Since<2, Vec<Vec<DiskNumber>>>,
 }
 
 impl Catalog {
@@ -165,6 +165,9 @@ impl Catalog {
         self.accept_loss(newest_seen.index)?;
         *self.head.lost_history.unknown_servers +=
             newest_seen.servers.saturating_sub(self.servers_ever_joined());
+        // This catalog lists a displaced server's disks with another's, though the lost history may have parted them.
+        *self.head.lost_history.unknown_servers += self.displaced_servers().count() as u32;
+        self.head.lost_history.displaced.clear();
         Ok(())
     }
 
@@ -176,13 +179,30 @@ impl Catalog {
 
     /// Keeps a server that is getting a new number out of the count of those that joined, if it has every disk of a known one.
     /// Any catalog that lacks this entry awaits those disks already, under the old address or as an unknown server's.
-    pub(super) fn recognise_moved_server(&mut self, disks: &[DiskId]) {
-        let is_move = (disks.iter().filter_map(|id| self.disk_number(*id)))
-            .filter_map(|disk| self.server(self.disk(disk).server))
-            .any(|former| former.disks.iter().all(|disk| disks.contains(&self.disk(*disk).id)));
-        if is_move && self.has(Feature::MovedServers) {
-            *self.head.lost_history.moved_servers += 1;
+    pub(super) fn recognise_moved_server(&mut self, Register { addr, disks, .. }: &Register) {
+        if !self.has(Feature::MovedServers) {
+            return;
         }
+        let here = self.server_at(addr);
+        let is_shown = |disk: &DiskNumber| disks.contains(&self.disk(*disk).id);
+        let (returning, mut displaced): (Vec<_>, Vec<_>) =
+            self.displaced_servers().cloned().partition(|own| own.iter().all(is_shown));
+        let homes = disks.iter().filter_map(|id| Some(self.disk(self.disk_number(*id)?).server));
+        let mut others = homes.filter(|home| Some(*home) != here).filter_map(|home| self.server(home));
+        let is_move = !returning.is_empty() || others.any(|former| former.disks.iter().all(is_shown));
+        match here.and_then(|number| self.server(number)) {
+            None => *self.head.lost_history.moved_servers += u32::from(is_move),
+            Some(former) if is_move && !former.disks.iter().any(is_shown) => {
+                displaced.push(former.disks.clone())
+            }
+            Some(_) => {}
+        }
+        *self.head.lost_history.displaced = displaced;
+    }
+
+    fn displaced_servers(&self) -> impl Iterator<Item = &Vec<DiskNumber>> {
+        let is_absent = |disk: &DiskNumber| self.disk(*disk).state == DiskState::Absent;
+        self.head.lost_history.displaced.iter().filter(move |own| own.iter().all(is_absent))
     }
 
     /// Takes a server that is about to be registered off the count of unknown ones, if it is one. A blank server is none of

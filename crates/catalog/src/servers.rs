@@ -278,11 +278,11 @@ impl Catalog {
     pub(super) fn register(&mut self, register: Register, has_unopened_disk: bool) -> Result<(), Refusal> {
         self.validate_registration(&register)?;
         self.recognise_unknown_server(&register);
+        self.recognise_moved_server(&register);
         self.check_stamps(&register);
         let Register { addr, rack, incarnation, disks, details, listener, .. } = register;
         let listener = listener.filter(|_| self.has(Feature::ProvedStops));
         let number = self.server_at(&addr).unwrap_or_else(|| {
-            self.recognise_moved_server(&disks);
             self.head.last_server.0 += 1;
             self.head.last_server
         });

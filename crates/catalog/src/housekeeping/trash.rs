@@ -63,6 +63,12 @@ impl Catalog {
             removed: *removed,
             expires,
             directory: node.file.is_none(),
+            bytes_removed_from_above: if self.expiry(id).is_some() {
+                0
+            } else {
+                self.sizes.of(id).stored_bytes
+            }
+            .into(),
         })
     }
 

@@ -193,7 +193,8 @@ impl Disks {
 
     pub fn failed(&self) -> Vec<FailedDisk> {
         let describe = |disk: &Bay| {
-            let cause = disk.store().map_or_else(|| Some(disk.why_closed()), |store| store.failure())?;
+            let cause =
+                disk.store().map_or_else(|| Some(disk.why_closed()), |store| store.why_out_of_use())?;
             Some(FailedDisk {
                 dir: disk.dir.display().to_string(),
                 cause,

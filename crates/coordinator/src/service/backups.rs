@@ -1,5 +1,6 @@
 //! Streaming a backup of the catalog, a block at a time, while it goes on changing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,12 +45,18 @@ impl Leader {
         }
         // The commit marks are all that can tell a restored catalog that a lease's disks no longer hold what was
         // acknowledged before the backup. A lease that can't be sealed mustn't prevent backups, so the wait is bounded.
-        let mut leases: Vec<_> = self.read(|catalog| catalog.leases().map(|grant| grant.lease.id).collect());
-        let unreported = self.await_reports(leases.clone(), BeginBackup::REPORT_TIMEOUT).await;
-        leases.retain(|lease| !unreported.contains(&lease.file));
+        let mut asked = BTreeSet::new();
+        let mut reported = Vec::new();
+        for timeout in [BeginBackup::REPORT_TIMEOUT, BeginBackup::NEW_LEASE_TIMEOUT] {
+            let mut leases: Vec<_> =
+                self.read(|catalog| catalog.leases().map(|grant| grant.lease.id).collect());
+            leases.retain(|lease| asked.insert(*lease));
+            let unreported = self.await_reports(leases.clone(), timeout).await;
+            reported.extend(leases.into_iter().filter(|lease| !unreported.contains(&lease.file)));
+        }
         self.confirm().await?;
         let mut backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
-        backup.machine.mark_reported_to_backup(leases);
+        backup.machine.mark_reported_to_backup(reported);
         let (info, (sender, blocks)) = (backup.machine.info(), mpsc::channel(1));
         *self.backup.lock().await =
             Some(BackupStream { nonce: begin.nonce, blocks, sent_count: 0, last: None });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use protocol::Refusal;
 use protocol::level::Feature;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status, WideFile};
-use protocol::messages::heartbeat::DiskReport;
+use protocol::messages::heartbeat::{DiskHealth, DiskReport};
 use protocol::messages::housekeeping::ReplicationStats;
 use protocol::messages::members::{Condition, Member};
 use protocol::messages::traffic::{GetTraffic, Traffic};
@@ -71,7 +71,7 @@ impl Leader {
             slow_servers: registry.slow_servers().map(|state| state.server.addr.clone()).collect(),
             racks,
             total_bytes: sum(|it| it.total_bytes),
-            free_bytes: sum(|it| it.free_bytes),
+            free_bytes: sum(|it| if it.health == DiskHealth::Full { 0 } else { it.free_bytes }),
             append_bytes_per_second: sum(|it| it.append_bytes_per_second) / 3,
             files: catalog.file_count(),
             chunks: catalog.table().total().chunks,

@@ -412,6 +412,8 @@ pub struct TrashEntry {
     pub removed: SystemTime,
     pub expires: SystemTime,
     pub directory: bool,
+    /// What it stores, if it was removed with a directory above it. Quotas charge that to the directory's path alone.
+    pub bytes_removed_from_above: crate::level::Hint<2, u64>,
 }
 
 /// Brings back what was last removed from `path`.

@@ -10,7 +10,7 @@ use crate::level::Added;
 use crate::{Addr, ClusterId, LogIndex, LogPosition, Nonce};
 
 requests! {
-    702: BeginBackup => CatalogInfo, |_| Operator, waits BeginBackup::REPORT_TIMEOUT, once nonce;
+    702: BeginBackup => CatalogInfo, |_| Operator, waits BeginBackup::REPORT_TIMEOUT.saturating_add(BeginBackup::NEW_LEASE_TIMEOUT), once nonce;
     703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
     704: GetLoss => Option<Loss>, |_| Observer, repeatable "it changes nothing";
     705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it ends only the alarm that its caller saw";
@@ -34,6 +34,8 @@ impl BeginBackup {
     /// How long the leader waits for each lease to report its commit mark or be sealed. A silent primary's lease runs
     /// out within this.
     pub const REPORT_TIMEOUT: Duration = Duration::from_secs(15);
+    /// How long it then waits for the leases that were granted meanwhile. An empty one answers at once.
+    pub const NEW_LEASE_TIMEOUT: Duration = Duration::from_secs(1);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

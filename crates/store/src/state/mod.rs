@@ -123,6 +123,8 @@ pub struct State<W> {
     has_failed_for_good: bool,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     has_read_error: bool,
+    /// The last check found the disk full, and its separate log's device short of room.
+    pub is_log_device_full: bool,
     /// The last write of the stamp failed, so no probe passes.
     pub is_stamp_stuck: bool,
     /// Rot has been found, so the rest of the disk is to be scrubbed.
@@ -183,6 +185,7 @@ impl<W> State<W> {
             write_error: None,
             has_failed_for_good: false,
             has_read_error: false,
+            is_log_device_full: false,
             is_stamp_stuck: false,
             wants_scrub: false,
             is_active: false,

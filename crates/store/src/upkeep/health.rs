@@ -121,8 +121,10 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
     // Files that are open go on taking writes after their directory is gone. This is what notices.
     disk.check_in_place().await?;
     let space = disk::space(&disk.dir.join(CHUNKS)).await?;
+    let is_log_device_full = is_log_device_full(disk).await?;
     disk.change(|state| {
         state.space = space;
+        state.is_log_device_full = is_log_device_full;
         state.log.segment_bytes = disk.config.segment_bytes_on(space);
     });
     if !disk.state().needs_probe() {
@@ -163,6 +165,14 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+async fn is_log_device_full(disk: &Disk) -> io::Result<bool> {
+    if !(disk.has_separate_log() && disk.state().is_full()) {
+        return Ok(false);
+    }
+    let space = disk::space(&disk.log_home.join(LOG)).await?;
+    Ok(space.free_bytes < disk.state().log.segment_bytes)
 }
 
 /// Shows that this is still the same disk, and that it can be written.

@@ -3,6 +3,7 @@ use std::cmp::Reverse;
 use anyhow::{Context, Result};
 use client::Client;
 use protocol::FilePath;
+use protocol::messages::housekeeping::ListTrash;
 use protocol::messages::namespace::Entry;
 use protocol::messages::quotas::Usage;
 
@@ -12,7 +13,8 @@ use crate::{Global, output};
 /// Show the space that a directory and each of its entries take, largest first
 ///
 /// The sizes are of one copy, as stored, and can be a moment behind. A quota counts what is stored, what only snapshots
-/// still hold, and what was removed from there and is in the trash.
+/// still hold, and what was removed from there and is in the trash. With the admin right, TRASH also has what was removed
+/// along with a directory above.
 #[derive(clap::Args)]
 pub struct Du {
     #[arg(default_value = "/")]
@@ -29,32 +31,59 @@ impl Du {
 
     pub(super) async fn show(self, client: &Client, global: &Global) -> Result<()> {
         let top = client.stat(self.path.as_str()).await?;
-        let mut usages = vec![(self.path.clone(), usage_of(&top)?)];
+        let usage = usage_of(&top)?;
+        let from_above = removed_from_above(client, &self.path).await?;
+        let mut usages = vec![(self.path.clone(), usage, usage.trash_bytes + from_above)];
         if top.file.is_none() && !self.summarize {
             for entry in client.list(self.path.as_str()).await? {
-                usages.push((self.path.join(&entry.name)?, usage_of(&entry)?));
+                let (path, usage) = (self.path.join(&entry.name)?, usage_of(&entry)?);
+                let share = if from_above > 0 { removed_from_above(client, &path).await? } else { 0 };
+                usages.push((path, usage, usage.trash_bytes + share));
             }
-            usages[1..].sort_by_key(|(_, usage)| Reverse(usage.charged_bytes()));
+            usages[1..].sort_by_key(|(_, usage, _)| Reverse(usage.charged_bytes()));
         }
         if global.json {
-            return output::json(&Vec::from_iter(
-                usages.iter().map(|(path, usage)| monitor::describe_usage(path, usage)),
-            ));
+            let describe = |(path, usage, trash_bytes): &(FilePath, Usage, u64)| {
+                let mut described = monitor::describe_usage(path, usage);
+                described["trash_bytes"] = (*trash_bytes).into();
+                described
+            };
+            return output::json(&Vec::from_iter(usages.iter().map(describe)));
         }
         output::listing(["STORED", "SNAPSHOTS", "TRASH", "QUOTA", "FILES", "PATH"], usages.iter().map(row))
     }
+}
+
+/// The bytes that were at `path` when a directory above it was removed. A caller that may not see the trash gets none.
+async fn removed_from_above(client: &Client, path: &FilePath) -> Result<u64> {
+    let mut request = ListTrash { within: path.clone(), after: None };
+    let mut bytes = 0;
+    // The root directory is never removed.
+    let mut has_more = path.names().nth(1).is_some();
+    while has_more {
+        let page = match client.call(&request).await {
+            Err(client::Error::Forbidden(_)) => break,
+            page => page?,
+        };
+        bytes += page.entries.iter().map(|entry| *entry.bytes_removed_from_above).sum::<u64>();
+        // The entries at the path itself come first.
+        let last = page.entries.last().filter(|entry| entry.path == *path);
+        request.after = last.map(|entry| (entry.path.clone(), entry.key.node));
+        has_more = page.more && last.is_some();
+    }
+    Ok(bytes)
 }
 
 fn usage_of(entry: &Entry) -> Result<Usage> {
     (*entry.usage).context("directories have sizes only after `tallyfs upgrade finalize`")
 }
 
-fn row((path, usage): &(FilePath, Usage)) -> [String; 6] {
+fn row((path, usage, trash_bytes): &(FilePath, Usage, u64)) -> [String; 6] {
     let quota = usage.quota_bytes.zip(usage.quota_percent());
     [
         super::stat::show_total(*usage.awaits_seal, show_bytes(usage.size.stored_bytes)),
         show_bytes(usage.size.held_bytes),
-        show_bytes(usage.trash_bytes),
+        show_bytes(*trash_bytes),
         quota.map_or("-".to_owned(), |(bytes, percent)| format!("{percent}% of {}", show_bytes(bytes))),
         show_count(usage.size.files),
         path.to_string(),

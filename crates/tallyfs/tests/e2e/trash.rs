@@ -18,6 +18,21 @@ fn a_purge_reaches_a_file_that_was_removed_with_its_directory() {
 }
 
 #[test]
+fn du_counts_what_was_removed_with_a_directory_above() {
+    let cluster = Cluster::small();
+    cluster.tallyfs("append /d/sub/old/file").feed("one\n").ok();
+    for command in ["rm -r /d", "mkdir /d/sub/old", "mkdir /d/sub/other"] {
+        cluster.tallyfs(command).run().ok();
+    }
+    let has_trash = |path: &str| {
+        let rows = cluster.tallyfs(&format!("du {path} --json")).run().json();
+        Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["trash_bytes"] != 0))
+    };
+    eventually("the record is counted", || has_trash("/d")[0].then_some(()));
+    assert_eq!(has_trash("/d/sub"), [true, true, false]);
+}
+
+#[test]
 fn fsck_finds_no_problem_just_after_an_open_file_is_removed() {
     let cluster = Cluster::small();
     for _ in 0..5 {

@@ -269,6 +269,34 @@ fn an_open_lease_that_took_no_record_is_sealed_though_its_servers_are_gone() {
 }
 
 #[test]
+fn a_backup_asks_the_leases_that_are_granted_while_it_waits() {
+    Story::on(Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) }).run(async move |cluster| {
+        let client = cluster.client();
+        client.appender(PATH).await.unwrap().append("first").await.unwrap().await.unwrap();
+        let replicas = || cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        // The backup waits for a failover, whose successor nobody writes to.
+        let [primary, ..] = replicas();
+        primary.stop(Stop::PowerCut);
+        let backup = back_up(&client).await;
+        primary.restart();
+        let retired = replicas();
+        for server in &retired {
+            client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+        }
+        sleep(60 * SECOND).await;
+        retired.iter().for_each(|server| server.stop(Stop::PowerCut));
+        restore(&cluster, backup).await;
+        sleep(10 * SECOND).await;
+        accept_loss(&client).await;
+        for server in &retired {
+            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        }
+        sleep(60 * SECOND).await;
+        assert_eq!((read(&client).await, alarms(&client).await), (Ok("f".to_owned()), Vec::new()));
+    });
+}
+
+#[test]
 fn a_lease_that_the_backup_could_not_ask_stays_lost_with_its_servers() {
     restore_an_empty_lease(true, |read, alarms| {
         assert!(read.is_err() && alarms.iter().any(|it| it.contains("is lost")), "{read:?} {alarms:?}");

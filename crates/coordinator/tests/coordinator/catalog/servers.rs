@@ -77,6 +77,34 @@ fn a_disk_takes_its_chunks_with_it_to_a_new_address() {
     assert!(!log.lease(lease).unwrap().stage.is_open());
 }
 
+/// Goes back to `backup`, and accepts the loss of what `log` has done since.
+fn restored(mut backup: Log, log: &Log) -> Log {
+    backup.apply(Command::AcceptLossOf(protocol::level::Added, log.log_position())).unwrap();
+    backup
+}
+
+#[test]
+fn servers_that_swap_addresses_are_not_counted_as_having_joined() {
+    let [mut log, mut halfway] = [(); 2].map(|()| Log::new(3, 3));
+    register(&mut halfway, 0, 101, &[1]);
+    register(&mut log, 0, 101, &[1]);
+    register(&mut log, 1, 100, &[0]);
+    assert_eq!(restored(Log::new(3, 3), &log).unknown_servers(), 0);
+    assert_eq!(restored(halfway, &log).unknown_servers(), 1);
+}
+
+#[test]
+#[should_panic(expected = "it counts as unknown")] // Known bug H787
+fn a_reinstalled_server_is_recognised_after_a_restore() {
+    let mut log = Log::new(3, 3);
+    log.apply_housekeeping(Housekeeping::Forget(vec![DiskId(0)])).unwrap();
+    register(&mut log, 0, 100, &[10]);
+    let mut after = restored(Log::new(3, 3), &log);
+    let log_position = Some(log.log_position());
+    after.apply(Command::Register(Register { log_position, ..registration(0, 100, &[10]) })).unwrap();
+    assert_eq!(after.unknown_servers(), 0, "it counts as unknown");
+}
+
 #[test]
 fn servers_that_swap_addresses_do_not_have_each_others_disks_taken_for_destroyed() {
     let mut log = Log::new(3, 3);
