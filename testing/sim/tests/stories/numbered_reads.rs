@@ -4,6 +4,7 @@ use client::{AppendOptions, Client, Error, ReadOptions, Start, Stop};
 use protocol::RecordNumber;
 use protocol::messages::width::{Bucket, WidthLimits};
 use runtime::sleep;
+use tallyfs_sim::{Settings, Story};
 
 use crate::hidden_losses::reopened_seals::drain;
 use crate::hidden_losses::story::*;
@@ -168,5 +169,19 @@ fn a_read_can_start_at_a_number_in_a_chunk_that_the_catalog_has_yet_to_hear_of()
             assert_eq!(read_numbered(&client, options).await, (ALPHABET[first as usize..].to_owned(), None));
         }
         assert!(began.elapsed() < SECOND, "the reads waited for the lease's seal");
+    });
+}
+
+#[test]
+#[should_panic(expected = "numbers wait for the dead server")] // Known bug BH9
+fn records_are_read_by_number_though_one_of_only_three_servers_is_dead() {
+    let settings = Settings { disks_by_server: vec![1; 3], ..Settings::plain(CHUNK_BYTES) };
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let (_, replicas) = append(cluster, &client, "ab").await;
+        replicas[0].stop(tallyfs_sim::Stop::PowerCut);
+        sleep(20 * SECOND).await;
+        let whole = ("ab".to_owned(), None);
+        assert_eq!(read_numbered(&client, ReadOptions::default()).await, whole);
+        assert_eq!(read_numbered(&client, numbered()).await, whole, "numbers wait for the dead server");
     });
 }
