@@ -22,14 +22,21 @@ A row that names no test or bug file rests on reading.
 | H230: a refused first record leaves its file | [H230](bugs/H230-a-refused-record-leaves-its-file.md), from level 2 |
 | A server with a slow disk fences its leases after a pause | [H740](bugs/H740-a-pause-shortened-a-timeout.md) |
 | BX2: one faulty pack stops Kafka's consumers | [X32](bugs/X32-a-faulty-pack-stops-consumers.md) |
+| BH6, and the twin of H180: a seal's only holder loses its disk, or an unacknowledged frame | [H461](bugs/H461-a-lone-holder-loses-an-unacknowledged-frame.md), from level 2 |
+| BX10: a dead disk's log keeps its records | [X730](bugs/X730-a-dead-disks-log.md), from level 2 |
+| BP6: a separate log hides a hung disk | [H731](bugs/H731-a-hung-disk-beside-its-log.md) |
+| BP7: a swapped disk keeps its memory, and each disk beyond the fourth takes more | [H318](bugs/H318-uncounted-memory.md) |
+| After H55: appends wait 10 s on slow disks | [H317](bugs/H317-long-waits-on-slow-disks.md). What is left is a matter of speed |
 
 ## Not faults
 
 | What was admitted | Why |
 |---|---|
 | BH7: a seal waits for a dead server beside a wiped disk or an old image | The third disk may be a recent image, and only the dead server's can show that. [Waiting is the only right answer](waiting-for-every-disk.md), and the alarm prints the `server forget` |
-| H180, and after H7: a chunk waits for the one server or disk that sealed it | The same, since the other two may be images. [H180](bugs/H180-a-server-that-boots-and-dies.md) has the cases that need no operator |
+| H180, and after H7: a chunk waits for the one server that sealed it, if the primary's last commit mark is unknown | The same, since the other two may be images. [H180](bugs/H180-a-server-that-boots-and-dies.md) has the cases that were fixed |
+| BH5, and after H76 and L1: all three servers stop, and the only copy of a last frame is unreadable | [The frame may have been acknowledged](bugs/H461-a-lone-holder-loses-an-unacknowledged-frame.md#where-waiting-is-right). The alarm prints the `repair give-up` |
 | BH8: a skipped lease stops a wide file's followers | Only its absent servers know which writers have records in it. Passing it would give a writer's records out of order |
+| After W24, W16 and W901: an honest reader stops with `OutOfOrder` or `MayRepeat` | A trim or a loss has taken the only evidence, so [going on could give a wrong answer](bugs/X11-backward-numbers.md) |
 | BP2: a last copy waits for the end of a boot | The wait ends by itself, and within the grace period, which is promise 67's limit. `nothing_is_copied_while_servers_boot…` shows that the copies are then made |
 | After X1: a revoked token works for 60 s at a node that is cut off | Such a node can't learn of a revocation. It is promise 86's stated limit |
 | Every older cursor fails once after `accept-loss` | Nobody knows which files the lost history changed, so going on in silence could pass a loss |
@@ -52,6 +59,10 @@ Each is in [the known issues](../docs/known-issues.md). These have a test that i
 | After H51 and H86: a slow disk delays others' retention | Expiry runs one cycle at a time. It only keeps space in use | `a_slow_disk_does_not_hold_up_another_files_retention` |
 | After H107: two lost frames are named in turn | The first one's end may be known only once it is given up | `a_seal_names_both_lost_frames_of_one_chunk` |
 | After H190: a disk that another program keeps full keeps purged records | A short segment's file becomes the reserve | `a_disk_that_stays_full_erases_a_long_segment…` |
+| BH9: numbers wait for a final seal, and so for the dead one of only three servers | A number must never change, and a seal can until three disks have it | `records_are_read_by_number_though_one_of_only_three…` |
+| After H98: a `Tail` that reads from the disk holds more than its charge | It holds 16 KB, and is charged as a long poll of 5 KB. No fix was tried | `a_tail_that_reads_the_disk…` |
+| [H32](bugs/H32-two-unreadable-blocks.md), [H33](bugs/H33-a-log-that-cannot-be-compacted.md) and [H63](bugs/H63-an-erased-log-beside-a-lost-disk.md): seals that wait, and a disk that stays full | Their files say why | In their files |
+| [X11](bugs/X11-backward-numbers.md), and after W901: a writer that lies about resends stops readers of a trimmed file | An honest writer can send the same bytes | In that file, for `OutOfOrder` alone |
 | H38, H54, H60 and H126: missed targets on slow disks | They are matters of speed | In their files |
 
 These would take a new feature.
@@ -61,6 +72,8 @@ These would take a new feature.
 | BX3, and after X8: a few tokens fill the disks, the leases or a gateway | Reserved shares. A quota that appeared at an upgrade would refuse appends that had worked |
 | BX5: there are no rate limits, and no charge for seals or replication | Accounts for each token at every disk |
 | BX9: a chunkserver's key can falsify any file, and certificates can't be revoked | Signatures by public key, and lists of revoked certificates. Ending a moved file's 60 s takes revocations of single file tokens |
+| BX8, and after W909 and X5: a writer makes its file's readers look back over all of it, or fails reads through a gateway | An index of each file's writers |
+| BH12: a forged Raft message stops a coordinator | Consensus that withstands lying members |
 | After H67: a caller misses the replacement of every coordinator | A way to find a cluster from outside it |
 | After H73: a silent proxy stalls an append for 6 to 12 s | A way to tell it from a busy server, which must not be left |
 | After L9: `init` forms a cluster on a wiped coordinator with no peers | A record outside its directory, since it is just like a new one |
@@ -75,8 +88,6 @@ These have no marked test.
 | BH2, BH13 and BH14: stalls in large or overloaded runs | They haven't been reproduced or traced |
 | No leader among three of five, once, and missed limits on a starved machine | The same. H373 may have been the first |
 | A starved leader that restarts fails 19,000 leases over | [A smaller simulation didn't show it](bugs/H316-an-overloaded-leader-makes-more-work.md#what-is-left) |
-| After H55: appends wait 10 s on slow disks. The p99 of 50,000 writers, and beside coding. Slow scrubbing on a busy host. Dead space in logs on flash | They are matters of speed or space, which benchmarks measure |
-| BH9: numbers wait for a final seal, and so for the dead one of three servers | A number must never change, and a seal can until three disks have it. Promise 12 needs three servers running |
+| The p99 of 50,000 writers, and beside coding. Slow scrubbing on a busy host. Dead space in logs on flash | They are matters of speed or space, which benchmarks measure |
 | After H52: sixteen slow copies delay a seventeenth | It is the limit on copies at once |
 | BP5: a server that loses 1% of its packets is seldom left or named | Appends stay within their p99, and the simulator loses no single packets |
-| After H98: a `Tail` that reads from the disk holds twice its charge | The excess is bounded, and no run has passed the limit on memory by it |

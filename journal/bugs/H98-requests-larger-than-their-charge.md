@@ -34,7 +34,8 @@ There is one more allocation for each request that has a task, and for each call
 
 ## What is left
 
-A `Tail` that has stopped sleeping and is reading from the disk holds what a `Read` does, which is about twice its charge. Long polls that a follower relays, and `AwaitLease`, get the same fix but weren't measured.
+A `Tail` that has stopped sleeping and is reading from the disk holds what a `Read` does, which is 16,150 bytes in an unoptimised build, against a charge of 5,120. `a_tail_that_reads_the_disk…` is expected to fail.
+`AwaitLease` holds 5,190 by the same measure. Long polls that a follower relays get the same fix but weren't measured.
 
 ## Review
 
