@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use client::Client;
+use futures::future::join;
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::OffsetCommitRequest;
 use kafka_protocol::messages::offset_commit_request::{
@@ -10,7 +11,7 @@ use kafka_protocol::messages::offset_commit_request::{
 };
 use protocol::messages::tokens::RevokeToken;
 use protocol::messages::width::WidthLimits;
-use protocol::{Rights, TokenKey};
+use protocol::{RecordNumber, Rights, TokenKey};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Settings, Stop, Story};
 
@@ -152,16 +153,18 @@ fn a_topic_that_is_moved_beyond_a_tokens_path_gives_errors_that_clients_retry() 
             outcome(consumer.0.call(&request).await.unwrap().topics[0].partitions[0].error_code)
         };
         assert_eq!(commit(0).await, Ok(()));
-        rotate("/first").await;
-        let committed = commit(1).await;
-        assert!(matches!(committed, Ok(()) | Err(CoordinatorLoadInProgress)), "it got {committed:?}");
+        let first_refusal = async {
+            for nth in 1..1000 {
+                commit(nth % 2).await?;
+            }
+            Ok(())
+        };
+        assert_eq!(join(first_refusal, rotate("/first")).await.0, Err(CoordinatorLoadInProgress));
         assert_eq!(commit(1).await, Ok(()));
 
-        let end = consumer.high_watermark(0).await.unwrap();
-        rotate("/second").await;
-        let fetched = consumer.high_watermark(end).await;
-        assert!(matches!(fetched, Ok(_) | Err(NotLeaderOrFollower)), "it got {fetched:?}");
-        assert!(consumer.high_watermark(end).await.unwrap() > end);
+        let end = RecordNumber(consumer.high_watermark(0).await.unwrap().cast_unsigned());
+        let error = join(consumer.0.fetch(end, end + 1), rotate("/second")).await.0.unwrap_err().to_string();
+        assert!(error.ends_with(&NotLeaderOrFollower.to_string()), "{error}");
 
         assert_eq!(consumer.produce(batch("a")).await, Err(TopicAuthorizationFailed));
         assert_eq!(
