@@ -36,7 +36,10 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
                 frame.addr
             ))
         })?;
-        check_is_still_unreadable(&leader, &frame.addr, number, &set_aside).await?;
+        if !is_still_unreadable(&leader, &frame.addr, number, &set_aside).await? {
+            tracing::info!(%handle, %disk, "a frame reads again, so nothing is given up");
+            return Ok(());
+        }
     }
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     // A commit mark can show that the frame was acknowledged, but nothing can show that it wasn't.
@@ -62,20 +65,18 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
 }
 
 /// The alarm may be seconds old, and a loss that has been noted stops readers for good.
-async fn check_is_still_unreadable(
+async fn is_still_unreadable(
     leader: &Arc<Leader>,
     addr: &Addr,
     number: DiskNumber,
     &SetAside { disk, handle, after, .. }: &SetAside,
-) -> Result<(), Refusal> {
+) -> Result<bool, Refusal> {
     let frame_key =
         leader.read(|catalog| catalog.frame_key()).expect("a leader sets the key before it serves");
     let request = ExamineRest { disk, handle, after, at_most: u32::MAX, frame_key };
     match chunkserver_calls::call(leader, addr, number, &request).await {
-        Ok(Rest::Lost(_) | Rest::Erased) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Ok(()),
-        Ok(Rest::Verified(_)) => Err(Refusal::Invalid(format!(
-            "nothing was given up, since disk {disk} now reads that part of chunk {handle}; see `repair status`"
-        ))),
+        Ok(Rest::Lost(_) | Rest::Erased) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Ok(true),
+        Ok(Rest::Verified(_)) => Ok(false),
         Err(error) => {
             Err(Refusal::Unavailable(format!("nothing was given up, since {addr} doesn't answer: {error}")))
         }

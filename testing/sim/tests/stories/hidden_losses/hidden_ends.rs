@@ -75,8 +75,9 @@ fn no_loss_is_recorded_for_a_frame_that_reads_again() {
         sleep(30 * SECOND).await;
         let give_ups = offered_give_ups(&client).await;
         servers.iter().for_each(|server| server.disks[0].1.clear_bad_sectors());
-        let refusal = client.change(&give_ups[0]).await.unwrap_err().to_string();
-        assert!(refusal.contains("see `repair status`"), "{refusal}");
+        client.change(&give_ups[0]).await.unwrap();
+        let has_no_loss = cluster.leaders_catalog().are_stored(lease.id.file, 0, []);
+        assert_eq!(has_no_loss, Ok(true));
         expect_a_healthy_file(&client, "abc").await;
     });
 }
