@@ -2470,3 +2470,18 @@ That test also waits for both pointers now, since `log-mount` is written before 
 
 Three stories demanded the wait for an operator that is [H461](bugs/H461-a-lone-holder-loses-an-unacknowledged-frame.md): `the_alarm_names_an_only_holder…`, `the_alarm_names_a_dead_disk…`, and the case of `a_sector_that_stays_bad…` in which the primary stays up.
 Each now runs at level 1, where the wait is still right, with the same faults and demands. New stories demand recovery with no operator at level 2. This has had no independent check.
+
+## Reads from a bare offset, which now follow another read
+
+[W720](bugs/W720-a-bare-offset-after-a-trim.md) has a read from an offset stop where it could repeat a record. `Start::Seek` does what `Start::Offset` did there, so the tests of a new reader between two copies now seek, and demand all that they did. None of this has had an independent check.
+
+| Test | Change |
+|---|---|
+| Eight scripted tests in `mod.rs`, `look_backs.rs`, `order.rs` and `repeats.rs`, three stories in `reopened_seals/ranges.rs`, one in `traps/mod.rs`, `read_between_losses`, and one test in `test_false_successes.py` | They seek |
+| The drill for promise 35 | It seeks, and also demands that the plain read stops |
+| `a_cut_that_a_trim_has_passed_stops_only_a_read_that_resumes` | It demanded a silent repeat. Under its new name it demands the stop |
+| `no_denial` and `scan_from` | They excused any `MayRepeat` beyond any cut. Now the frame must be a resend or a Kafka batch, with a cut or another hole above its bound. A trim or a void is a new excuse. The seek must still succeed |
+| `check_error` | `MayRepeat` and `OutOfOrder` need such a frame too, with the hole between its bound and itself. Before, any give-up excused the first, and any trim or provisional seal the second. A reopened seal or a lost history now excuses a read that follows another |
+| `scan_by_windows` | Windows are now judged after a void, an earlier reopening or an earlier trim. Only the last read, which has no stop, is left at a resend. `WindowTrimmed` is false if a narrow file still has an earlier record |
+| `cause_of` | It allows `Lost` for a reader that starts within a lost end ([W722](bugs/W722-a-reader-within-a-lost-end.md)) |
+| The black box's `stopped_after_a_cut`, which also judges `read_split` | A leader must have logged a second seal or a reopening of that very chunk |

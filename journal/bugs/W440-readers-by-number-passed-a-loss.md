@@ -38,4 +38,4 @@ The first fix admitted three more cases, and stories then showed each.
 Below level 2 only readers from the beginning of an untrimmed file, or from a time, are mended, since a consumer's first place and a leap are results of log entries.
 
 A read that starts at a bare number between a leap and its loss isn't told. It can't be told apart from a reader that was stopped at the leap, and goes on as the error says.
-Nor is a read of the last records, or a Kafka consumer that starts at a time. Kafka's earliest offset is never below a trimmed number, so it too can be beyond the leap.
+Nor is a Kafka consumer that starts at a time, or a read of a wide file's last records if the loss is at a lower offset than the first of them. Kafka's earliest offset is never below a trimmed number, so it too can be beyond the leap.

@@ -3,13 +3,15 @@
 - **Found by** the simulator's seed 903 at `769b2d1b`.
 - **How it showed.** Long after the faults, a read from the offset of a new record stopped with `MayRepeat` at the next frame, while Kafka's producers were appending.
 - **Cause.** Since W545, a read from any offset beyond a cut takes the cut records to have been delivered. A Kafka producer's retry has no mark, so such a reader doubts the first batch of every producer (W272). Not even a trim ended that.
-- **Fix, in part.** A cut that a trim has passed counts as trimmed, and so stops only a read that has `resumes` set, as the gateway's followers do.
-- **Test.** `a_cut_that_a_trim_has_passed_stops_only_a_read_that_resumes`.
-- **Cost.** After such a trim, a read from a bare offset gives a cut record's second copy, as it does that of any trimmed record.
+- **First fix.** A cut that a trim had passed stopped only a read that had `resumes` set. That let such a read repeat a cut batch.
+- **Fix.** No disk has the cut frames, but one had them while the seal was provisional. The leader now asks it for each Kafka producer's last batch, at once if it is the only holder and otherwise after a heartbeat, and logs the list.
+  A cut keeps the producers whose batches it took. A reader asks for those with `ListCuts`, and stops only at one of those batches, trimmed or not.
+- **Test.** `a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after` was marked as failing, and `a_cut_batch_stops_a_read_from_an_offset_even_after_a_trim` got the repeat.
+- **Cost.** A log entry for each provisional seal of a Kafka file that has one holder or lasts a heartbeat, and a request for each lease in which a reader doubts a batch.
 
 ## What is left
 
-Until that trim the read still stops, and the gateway's followers from an offset stop after it too. A token that may append can cause the same stop, with a resend that points below the cut.
-No disk has the cut frames, so nothing says whose they were, and a paused writer may resend at any time. Giving the record would bring back W545's silent repeat.
-A look-back could clear a producer that has stored five batches since the cut, but not a new producer.
-`a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after` is marked as expected to fail.
+If the holder is lost before it answers, the chunks have over 4,096 producers, or the lease has a void, nobody knows whose batches were cut. Reads then stop as before until the cut is trimmed, and afterwards only if they have `resumes` set.
+Hiding the seal from readers until it is listed would close that, but every failover of a Kafka file would then wait for it.
+
+A resend that lies about being from below the cut stops the read too. That is [X11](X11-backward-numbers.md).

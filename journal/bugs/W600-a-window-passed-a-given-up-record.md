@@ -28,6 +28,7 @@ A read by time lists the amendments once more if the file has any, and reads one
 ## Leaps that lie further back, and losses that begin a chunk
 
 The first fix admitted these two, which were found by reading. The first needs no wide file: a lease whose last chunks were never reported leaps before all of them.
+An independent test of the core showed that on real processes, also for `tail --order number`, which now makes the same check.
 
 A read by number from a time now looks for a loss at any later offset, and for a lost history that may have gone on past the time. If no leap from its first number on would stop it, it fails with `Lost` as it opens.
 `number_at_time` goes back to the leap instead, so a consumer that allows gaps gets some records from before its time.

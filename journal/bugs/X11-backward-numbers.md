@@ -39,6 +39,12 @@ No reader or primary can tell that case from an honest one. The hostile writer c
 Once a trim falls between the first copies, a reader that has given record 5 can only drop record 2, which breaks promises 4 and 35, give it, which breaks promise 19, or stop.
 It stops. Revoke the writer's token, and read with repeats allowed, which never stops so.
 
+The same goes for a read that follows another, from a cursor, an offset, a number or the window before. One resend that points into a trim, a void or a cut stops it with `MayRepeat`.
+An honest writer that was paused sends the same bytes, and giving its record was the silent repeat of [W720](W720-a-bare-offset-after-a-trim.md). Telling them apart would take a list of every trimmed record's writer.
+
+A resend that points at the file's start also makes each reader that began later read the whole file once. Any limit in the reader would either repeat an honest record or be one more way to stop it.
+A primary could refuse resends from over an hour ago, which would bound that at an hour of appends. But a writer that was cut off for longer would then fail, and the lie about a recent trim would remain. This wasn't built.
+
 ## Review
 
 An independent review read the fix, and ran its scripted tests again. It found no honest writer's record that the narrower rule lets out of order, and made no attack of its own.

@@ -6,6 +6,7 @@ import http.client
 import itertools
 import json
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -243,8 +244,15 @@ class Load:
             every_frame = parse_all(frames.stdout)
             self.note("final", path=path, code=records.returncode or frames.returncode, error=records.stderr.decode(),
                       chunk_size=self.cluster.chunk_size, records=parse_all(records.stdout),
-                      frames=every_frame, splits=self.read_splits(path, every_frame),
+                      frames=every_frame, splits=self.read_splits(path, every_frame), resealed=self.resealed(chunks),
                       replicas={c["handle"]: self.digests(c) for c in chunks if c["length"]})
+
+    def resealed(self, chunks):
+        """The indices at which a leader has logged a second seal or a reopening of the file that has these chunks."""
+        files = {chunk["handle"].split("-")[0] for chunk in chunks}
+        logs = "".join(node.log.read_text(errors="replace") for node in self.cluster.coordinators)
+        handles = re.findall(r"(?:is sealed again|a seal was reopened).*handle=(\d+)-\d+-(\d+)", logs)
+        return sorted({int(index) for file, index in handles if file in files})
 
     def read_splits(self, path, frames):
         """The whole file again, in ranges that begin at duplicates, so that each reader has to look back."""

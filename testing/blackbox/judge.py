@@ -133,7 +133,7 @@ class File:
         floor = max((ack["offset"] for ack in self.acks.values() if ack["time"] < sent), default=0)
         padded = {offset // size for offset, _, _, kind in self.final["frames"] if kind == "pad"}
         unpassed = {offset // size for offset, end in self.least_ends.items() if end > last}
-        return bool(set(range(floor // size, last // size + 1)) - padded - unpassed)
+        return bool(set(self.final["resealed"]) & set(range(floor // size, last // size + 1)) - padded - unpassed)
 
     def check_read(self, read):
         """A read has all that was acknowledged before it began, as far as it got; to the end, if it succeeded."""

@@ -25,6 +25,8 @@ pub struct Provisional {
     pub commit: Offset,
     /// Nothing beyond `commit` was acknowledged, so any replica that reaches it has every acknowledged record.
     pub is_commit_final: protocol::level::Since<2, bool>,
+    /// Each Kafka producer's last batch in those chunks, once a holder has listed them.
+    pub kafka_batches: protocol::level::Since<2, Option<crate::LastBatches>>,
 }
 
 impl Catalog {
@@ -143,11 +145,27 @@ impl Catalog {
         let trimmed_gap =
             file.trimmed_gaps.iter().map(|gap| &gap.offsets).find(|gap| asked_from < gap.end).cloned();
         let amended = file.amended().into();
-        let begun = file.cuts.iter().filter(|cut| self.chunk_size().index_of(cut.start) <= locate.from);
+        let begun = file
+            .cuts
+            .iter()
+            .map(|cut| &cut.offsets)
+            .filter(|cut| self.chunk_size().index_of(cut.start) <= locate.from);
         let (mut cuts, below): (Vec<_>, Vec<_>) = begun.cloned().partition(|cut| asked_from < cut.end);
         cuts.extend(below.into_iter().max_by_key(|cut| cut.end));
         let cuts = cuts.into();
-        Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent, amended, cuts }
+        Layout {
+            cluster,
+            version,
+            start,
+            trimmed_to,
+            trimmed_gap,
+            chunks,
+            tail,
+            concurrent,
+            amended,
+            cuts,
+            provisional: self.provisional_offsets(locate.file, locate.from).into(),
+        }
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

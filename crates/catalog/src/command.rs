@@ -190,6 +190,8 @@ pub enum Command {
     NoteShortSeal(Added<2>, LeaseId, protocol::Offset),
     /// `AdvanceUptime`, and no leader is to take the time of day back over this one by itself (T10).
     SettleTime(Added<2>, protocol::TimeOfDay),
+    /// Records the Kafka batches of the provisional seal with this version, in case a second seal cuts some (S13).
+    NoteProvisionalBatches(Added<2>, LeaseId, Version, super::LastBatches),
 }
 
 impl Command {
@@ -404,6 +406,9 @@ impl Catalog {
             Command::Finalize(level) => self.finalize(level),
             Command::RegisterProducer(request) => {
                 return self.apply_once(request.nonce, |catalog| catalog.register_producer(&request));
+            }
+            Command::NoteProvisionalBatches(_, lease, version, batches) => {
+                self.note_provisional_batches(lease, version, batches);
             }
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,

@@ -203,6 +203,7 @@ impl Catalog {
         let (disks, copies) = disks.split_first_chunk().expect("a lease has three different disks");
         let old_end = self.chunk_size().end_of(end.index, &end.digest);
         Provisional {
+            kafka_batches: None.into(),
             disks: *disks,
             copies: copies.to_vec(),
             first: before.map_or(end.index, |seal| seal.first.min(end.index)),

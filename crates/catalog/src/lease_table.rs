@@ -166,9 +166,13 @@ impl ProvisionalSeals {
         self.0.iter().map(|(lease, seal)| (*lease, seal))
     }
 
+    pub fn of_file(&self, file: FileId) -> impl Iterator<Item = (LeaseId, &Provisional)> {
+        let id = |version| LeaseId { file, version: Version(version) };
+        self.0.range(id(0)..=id(u32::MAX)).map(|(lease, seal)| (*lease, seal))
+    }
+
     pub fn first_of(&self, file: FileId) -> Option<&Provisional> {
-        let (lease, seal) = self.0.get_next(&LeaseId { file, version: Version(0) })?;
-        (lease.file == file).then_some(seal)
+        self.of_file(file).next().map(|(_, seal)| seal)
     }
 
     pub fn insert(&mut self, lease: LeaseId, seal: Provisional) {

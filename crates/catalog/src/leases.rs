@@ -299,8 +299,18 @@ impl Catalog {
         if let Some(nth) = decision.chunks.iter().position(|chunk| !chunk.finished) {
             let first = from + nth as u32;
             let is_commit_final = (*decision.is_commit_final && self.has(Feature::ProvedStops)).into();
-            self.provisional
-                .insert(id, Provisional { disks, copies, first, version: sealed, commit, is_commit_final });
+            self.provisional.insert(
+                id,
+                Provisional {
+                    disks,
+                    copies,
+                    first,
+                    version: sealed,
+                    commit,
+                    is_commit_final,
+                    kafka_batches: None.into(),
+                },
+            );
             self.changes.push(Change::Sealed(id));
         }
         self.remove_lease(id, if decision.keeps_range { limit } else { until }, next);

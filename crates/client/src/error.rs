@@ -113,7 +113,7 @@ pub enum Error {
     /// (S16). See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(
         "can't tell whether the record at offset {offset} is a repeat: it was resent, and the part of the file that may \
-         have held its first copy has been trimmed or lost since it was read; to go on, read once from the same cursor \
+         have held its first copy has been trimmed or lost, perhaps after it was read; to go on, make the same read once \
          with repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
     )]
     MayRepeat {

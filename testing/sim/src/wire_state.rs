@@ -106,12 +106,6 @@ impl FileWireState {
         self.starts.keys().next_back().copied().unwrap_or_default()
     }
 
-    /// How far back an earlier copy of the resend at `offset` may be. That is anywhere, if the checkers haven't seen it.
-    pub fn look_back_bound(&self, offset: Offset) -> Offset {
-        let acknowledged = || self.look_backs.get(self.acknowledged.get(&offset)?);
-        self.stored_resends.get(&offset).or_else(acknowledged).copied().unwrap_or_default()
-    }
-
     /// The ranges that reopened seals have filled, each with a time by which it had been (S11).
     pub fn reopened(&self) -> impl Iterator<Item = (Range<Offset>, f64)> {
         let reopened =

@@ -1,10 +1,8 @@
 //! The two ways out of a provisional seal: it is finalized once three holders confirm it, or the chunk is sealed
 //! again (S13).
 
-use std::ops::Range;
-
 use protocol::level::Feature;
-use protocol::{ChunkDigest, FileId, Handle, LeaseId, Offset, Refusal, Version};
+use protocol::{ChunkDigest, Handle, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
@@ -124,7 +122,7 @@ impl Catalog {
             let (rows, size) = (self.provisional_rows(lease), self.chunk_size());
             let until = size.start_of(rows.last().map_or(handle.index, |row| row.index) + 1);
             let old_end = rows.last().map(|row| size.end_of(row.index, &row.digest()));
-            self.note_cut(lease.file, size.end_of(handle.index, &digest)..old_end.unwrap_or_default());
+            self.note_cut(handle, &digest, old_end.unwrap_or_default());
             self.note_cut_batches(lease.file, size.end_of(handle.index, &digest)..until);
             let mut asked = self.own_disks(lease).into_iter().zip(reseal.verified);
             let may_return = |disk| {
@@ -153,14 +151,6 @@ impl Catalog {
         self.set_row(lease.file, handle.index, Some(row).filter(|_| digest.length > 0));
         self.changes.push(Change::Sealed(lease));
         Ok(())
-    }
-
-    fn note_cut(&mut self, file: FileId, offsets: Range<Offset>) {
-        if self.has(Feature::KnownCuts) && !offsets.is_empty() {
-            let file = self.file_mut(file);
-            file.cuts.retain(|cut| file.trimmed_to <= cut.end);
-            file.cuts.push(offsets);
-        }
     }
 
     pub(super) fn finalize_seal(&mut self, lease: LeaseId, confirmed: &[Row]) -> Result<(), Refusal> {

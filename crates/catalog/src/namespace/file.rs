@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use protocol::level::Since;
-use protocol::messages::amendments::{Amendment, RetriedBatch};
+use protocol::messages::amendments::{Amendment, RetriedBatch, SealCut};
 use protocol::messages::namespace::stored_bytes;
 use protocol::{ChunkDigest, ChunkIndex, Offset, Version};
 use serde::{Deserialize, Serialize};
@@ -49,8 +49,7 @@ pub struct File {
     /// The longest time for which any of its writers has said that it retries a record.
     pub retry_time: Since<1, Duration>,
     pub has_had_numbered_batches: Since<1, bool>,
-    /// The offsets that second seals have taken back, whose records a reader may have been given (S13).
-    pub cuts: Since<2, Vec<Range<Offset>>>,
+    pub cuts: Since<2, Vec<SealCut>>,
     /// When the newest of its trimmed chunks was recorded.
     pub newest_trimmed: Since<2, Option<Uptime>>,
     /// The same for those of concurrent leases, which can be newer than chunks that are left.

@@ -15,9 +15,9 @@ use crate::{Client, Error};
 impl SourceFile {
     /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start (W7).
     ///
-    /// This gives the highest offset before it that a second seal took back, since the caller may have read up to there.
-    /// Once a trim has passed a cut, its records count as trimmed, and those stop only a read that `resumes`.
-    pub async fn check_offset(&self, offset: Offset, resumes: bool) -> Result<Option<Offset>, Error> {
+    /// This gives the last offsets before it that second seals have taken back or yet may, since the caller may have read those.
+    /// A cut whose Kafka producers aren't known stops every later one, so after a trim it counts only for a read that `resumes`.
+    pub async fn check_offset(&self, offset: Offset, resumes: bool) -> Result<Vec<Offset>, Error> {
         let index = self.chunk_size.index_of(offset);
         let layout = self.locate(index, 1).await?;
         let is_start = offset == layout.start || offset == Offset(0);
@@ -25,9 +25,21 @@ impl SourceFile {
             runtime::cover("a bare offset is refused");
             return Err(Error::AmbiguousOffset { offset });
         }
-        let counts = |end| resumes || offset <= end || layout.start < end;
-        let passed = layout.cuts.iter().filter(|cut| cut.start < offset && counts(cut.end));
-        Ok(passed.map(|cut| Offset(cut.end.min(offset).0 - 1)).max())
+        let last_before = |end: Offset| Offset(end.min(offset).0 - 1);
+        let mut ends =
+            Vec::from_iter(layout.provisional.iter().filter(|it| it.start < offset).map(|it| it.end));
+        if let Some(end) = layout.cuts.iter().filter(|cut| cut.start < offset).map(|cut| cut.end).max() {
+            let counts = resumes
+                || offset <= end
+                || layout.start < end
+                || self
+                    .list_cuts_through(last_before(end))
+                    .await?
+                    .iter()
+                    .all(|cut| cut.kafka_writers.is_some());
+            ends.extend(counts.then_some(end));
+        }
+        Ok(ends.into_iter().map(last_before).collect())
     }
 
     pub fn check_cursor(&self, cursor: &Cursor, path: &str) -> Result<(), Error> {

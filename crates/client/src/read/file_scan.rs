@@ -197,6 +197,7 @@ impl FileScanner {
             lease_floor: self.merge.entered_at(),
             stops_at: self.source.given_up.within(from.offset..until),
             stops_in_void: !self.source.given_up.is_empty(),
+            resumes_at: Some(from.offset).filter(|_| !self.source.given_up.is_empty()),
         };
         LeaseStream::with_options(locator, self.source.boundary_at_or_before(from)..until, options)
     }

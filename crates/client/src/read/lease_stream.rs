@@ -3,6 +3,7 @@
 use std::mem;
 use std::ops::Range;
 
+use protocol::messages::layout::Layout;
 use protocol::{Offset, Version};
 
 use super::chunk_source::{ChunkSource, Piece};
@@ -15,6 +16,7 @@ use super::plan::{ExtentEnd, Finality};
 use super::position::Place;
 use super::read_ahead::ReadAhead;
 use super::source_file::SourceFile;
+use super::time::first_lease;
 use super::visibility::ReadMode;
 use crate::Error;
 
@@ -35,6 +37,7 @@ pub struct LeaseStream {
     has_passed_void: bool,
     stops_at: OffsetSet,
     stops_in_void: bool,
+    resumes_at: Option<Offset>,
     /// The void that `until` is in the middle of, once it has been decoded.
     void_at_end: Option<Range<Offset>>,
     /// The void or the gap that it has stopped at.
@@ -54,6 +57,8 @@ pub struct StreamOptions {
     pub stops_at: OffsetSet,
     /// Nor does it leave a void that it turns out to be in the middle of.
     pub stops_in_void: bool,
+    /// Where its reader has got to, if it is also to stop should that prove to be within a void or a lease's lost end.
+    pub resumes_at: Option<Offset>,
 }
 
 /// Some consecutive frames of one chunk. There are none if the stream only crossed a gap.
@@ -90,6 +95,7 @@ impl LeaseStream {
             has_passed_void: false,
             stops_at: options.stops_at,
             stops_in_void: options.stops_in_void,
+            resumes_at: options.resumes_at,
             void_at_end: None,
             lost: None,
             lease_floor: options.lease_floor,
@@ -243,6 +249,9 @@ impl LeaseStream {
 
     async fn make_plan(&mut self) -> Result<(), Error> {
         let mut plan = self.locator.next(self.at, self.until).await?;
+        if let Some(place) = self.resumes_at.filter(|place| (self.at..plan.end).contains(place)) {
+            self.lost = Box::pin(self.locator.source().lost_end_around(place)).await?;
+        }
         if plan.is_last && !self.locator.follows() {
             self.until = self.until.min(plan.end);
         }
@@ -276,7 +285,9 @@ impl LeaseStream {
                 lost.end = if lost.end == void.start { void.end } else { lost.end };
                 continue;
             }
-            if !self.stops_at.within(void.clone()).is_empty() {
+            let resumes_within = self.resumes_at.is_some_and(|place| void.contains(&place));
+            let stops_at = if resumes_within { &self.locator.source().given_up } else { &self.stops_at };
+            if !stops_at.within(void.clone()).is_empty() {
                 self.lost = Some(void);
                 continue;
             }
@@ -290,5 +301,23 @@ impl LeaseStream {
             return true;
         }
         verified && is_whole && (extent.ending == ExtentEnd::Unaligned || !is_mid_frame)
+    }
+}
+
+impl SourceFile {
+    /// The lost end of a lease, if `place` is within it. The frames that a reader had there may have been followed by others.
+    async fn lost_end_around(&self, place: Offset) -> Result<Option<Range<Offset>>, Error> {
+        let given_up = self.given_up.within(Offset(0)..place);
+        let Some(last) = given_up.ranges().last().filter(|_| self.chunk_start(place) < place) else {
+            return Ok(None);
+        };
+        let layout = self.locate(self.chunk_size.index_of(last.start), 2).await?;
+        let is_between = |index, end| self.chunk_size.start_of(index) < place && last.start < end;
+        let has_chunk = layout.chunks.iter().any(|chunk| {
+            is_between(chunk.handle.index, self.chunk_size.end_of(chunk.handle.index, &chunk.digest))
+        });
+        let unsealed = first_lease(&Layout { chunks: Vec::new(), ..layout });
+        let has_frames = has_chunk || unsealed.is_some_and(|(_, first)| is_between(first, place));
+        Ok((!has_frames).then(|| last.start..self.chunk_end(place)))
     }
 }

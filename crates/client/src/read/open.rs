@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use protocol::Offset;
 use protocol::messages::namespace::Opened;
+use protocol::{Offset, Version};
 
 use super::cursor::Origin;
 use super::offset_set::OffsetSet;
@@ -68,13 +68,15 @@ impl Client {
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
             Start::Offset(offset) => {
-                let cut = source.check_offset(offset, options.resumes).await?;
+                let doubtful = source.check_offset(offset, options.resumes).await?;
                 let place = source.place_at(offset);
                 let scanned_from = source.boundary_at_or_after(place);
-                let delivered_from = if options.resumes { Some(Offset(0)) } else { cut };
-                let origin = delivered_from.map(|delivered_from| Origin { scanned_from, delivered_from });
+                let origin =
+                    (offset > Offset(0)).then_some(Origin { scanned_from, delivered_from: Offset(0) });
                 let mut cursor = Cursor { origin, ..cursor_at(Position::new(place)) };
-                cut.inspect(|last| cursor.provisional_deliveries.handle_committed(*last, *last));
+                doubtful
+                    .into_iter()
+                    .for_each(|last| cursor.provisional_deliveries.handle_committed(last, last));
                 cursor
             }
             Start::Number(_) => unreachable!("such a read is numbered"),
@@ -111,6 +113,9 @@ impl Client {
                 let end = source.find_end().await?;
                 let estimate = source.estimate_last(count, &end, !options.allow_repeats).await?;
                 source.check_estimate(&estimate, &end).await?;
+                if estimate.is_whole_file && amended > Version(0) {
+                    undated.insert(Offset(0)..estimate.start.offset + 1);
+                }
                 let cursor = cursor_at(estimate.position(&end));
                 last = Some((count, end, estimate));
                 cursor

@@ -14,12 +14,16 @@ pub enum Start {
     Beginning,
     /// The first record at or after this offset, which may be any number.
     ///
+    /// Another reader may have delivered all that is before it. So a resent record whose first copy may have been there, and
+    /// is gone, gives [`Error::MayRepeat`](crate::Error::MayRepeat).
+    ///
     /// Where the file was wide, the last offset that a reader gave is no place to resume from, since a lower lease
     /// may hold records that it had yet to give. There this is refused with
     /// [`Error::AmbiguousOffset`](crate::Error::AmbiguousOffset) (W7).
     Offset(Offset),
-    /// Like [`Offset`](Self::Offset), but never refused: the caller wants no record at a lower offset, whenever it was
-    /// appended. Use it to look into a file, or to resume from an offset that a follower in
+    /// Like [`Offset`](Self::Offset), but never refused, and it follows no other reader: the caller wants no record at a
+    /// lower offset, whenever it was appended.
+    /// Use it to look into a file, or to resume from an offset that a follower in
     /// [`offset_order`](ReadOptions::offset_order) gave.
     Seek(Offset),
     /// Just after the last record that an earlier reader of the same file returned. See
@@ -36,7 +40,8 @@ pub enum Start {
     /// That many records before the end. Where the file was wide, and some of them may be older than a record that is
     /// left out, this is refused with [`Error::AmbiguousLast`](crate::Error::AmbiguousLast) (W7).
     Last(u64),
-    /// The first record with this number or a higher one. It implies [`number_order`](ReadOptions::number_order).
+    /// The first record with this number or a higher one. It implies [`number_order`](ReadOptions::number_order), and may
+    /// follow another reader as [`Offset`](Self::Offset) does.
     Number(RecordNumber),
 }
 
@@ -77,8 +82,8 @@ pub struct ReadOptions {
     /// avoids repeats for a follower that will be resumed from a bare offset. One that is resumed from a [`Cursor`]
     /// doesn't need it, and the default is zero.
     pub hold_back_for: Duration,
-    /// Another reader has delivered all that is before [`Start::Offset`]. A resent record whose first copy may have been
-    /// there, and is gone, then gives [`Error::MayRepeat`](crate::Error::MayRepeat), as it does after a [`Cursor`].
+    /// Another reader has certainly delivered all that is before [`Start::Offset`]. If a second seal has cut Kafka batches there
+    /// whose producers nobody knows, later batches then give [`Error::MayRepeat`](crate::Error::MayRepeat) even after a trim.
     pub resumes: bool,
     /// Prefer a possible repeat to [`Error::Unfinalized`](crate::Error::Unfinalized) and
     /// [`Error::MayRepeat`](crate::Error::MayRepeat), and a late record to [`Error::OutOfOrder`](crate::Error::OutOfOrder).

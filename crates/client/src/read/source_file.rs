@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::level::Added;
-use protocol::messages::amendments::{Amendment, ListAmendments};
+use protocol::messages::amendments::{Amendment, ListAmendments, ListCuts, SealCut};
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::{ChunkIndex, ChunkSize, ClusterId, ConcurrentLease, FileId, Offset, Request, Version};
 use tokio::sync::Notify;
@@ -76,6 +76,12 @@ impl SourceFile {
 
     pub async fn list_amendments(&self) -> Result<Vec<Amendment>, Error> {
         self.call(&ListAmendments { file: self.file, added: Added }).await
+    }
+
+    /// What second seals have cut at this offset or before it.
+    pub async fn list_cuts_through(&self, last: protocol::Offset) -> Result<Vec<SealCut>, Error> {
+        let cuts = self.call(&ListCuts { file: self.file, added: Added }).await?;
+        Ok(cuts.into_iter().filter(|cut| cut.offsets.start <= last).collect())
     }
 
     pub fn cursor_at(&self, position: Position) -> Cursor {

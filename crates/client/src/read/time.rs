@@ -35,6 +35,8 @@ const CHUNKS_PER_LAYOUT: u32 = 256;
 pub enum Bound {
     Start,
     Stop,
+    /// Either end of a read by number. It is found as a start is, but only in a chunk whose count of records is certain.
+    Number,
 }
 
 /// A frame boundary, by its offset and by the record that follows it.
@@ -88,13 +90,23 @@ impl Client {
 
 impl SourceFile {
     pub async fn number_at_time(&self, time: SystemTime) -> Result<RecordNumber, Error> {
-        let cut = self.cut_at_time(time, Bound::Start).await?;
-        let number = self.number_at(&cut).await?;
+        let (cut, number) = self.numbered_cut(time).await?;
         let loss = self.loss_behind(&cut, number).await?;
         Ok(loss.and_then(|loss| loss.leap).unwrap_or(number))
     }
 
-    pub async fn number_at(&self, Cut { head, leases, .. }: &Cut) -> Result<RecordNumber, Error> {
+    /// A give-up changes the counts of its chunk's records, so a time is resolved again if there was one meanwhile.
+    pub async fn numbered_cut(&self, time: SystemTime) -> Result<(Cut, RecordNumber), Error> {
+        loop {
+            let cut = self.cut_at_time(time, Bound::Number).await?;
+            let number = self.number_at(&cut).await?;
+            if *self.locate(ChunkIndex(0), 1).await?.amended <= cut.version {
+                return Ok((cut, number));
+            }
+        }
+    }
+
+    async fn number_at(&self, Cut { head, leases, .. }: &Cut) -> Result<RecordNumber, Error> {
         let rests = leases.iter().map(|(lease, next)| next.record..ChunkOrdinal::start_of(lease.chunks.end));
         let among = rests.chain([head.record..ChunkOrdinal::MAX]).collect();
         let request = FindNumber { added: Added, file: self.file, among };
@@ -198,6 +210,9 @@ impl SourceFile {
         for chunks in candidates.chunks {
             head = walk.go_through(chunks).await?;
         }
+        if bound == Bound::Number {
+            walk.check_finalized()?;
+        }
         let (leases, places): (Vec<_>, Vec<_>) = walk.leases.into_iter().unzip();
         let searches = places.into_iter().chain([head]).map(|later| self.boundary_of(later, time));
         let mut boundaries = join_all(searches).await.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -208,7 +223,7 @@ impl SourceFile {
                 let end = if walk.unstamped.contains(&offset) { self.chunk_end(offset) } else { offset + 1 };
                 undated.insert(offset..end);
             }
-            if bound == Bound::Start {
+            if bound != Bound::Stop {
                 undated.insert_all(&walk.passed_ends);
                 let later = self.losses_after(lost_earlier, AmendmentKind::GivenUp).await?;
                 later

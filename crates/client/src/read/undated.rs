@@ -63,7 +63,16 @@ impl SourceFile {
         let mut later = OffsetSet::from(Offset(0)..Offset(u64::MAX)).without(&self.position_at(cut).passed());
         later.insert_all(&cut.undated);
         let given_up = self.loss_among(&later).await?;
-        let history = self.history_lost_since(cut).await?;
+        self.first_behind(given_up, self.history_lost_since(cut).await?, number).await
+    }
+
+    /// Whichever of a give-up and a lost history has the lower leap, unless a reader from `number` on would meet one of its kind.
+    pub async fn first_behind(
+        &self,
+        given_up: Option<Range<Offset>>,
+        history: Option<Range<Offset>>,
+        number: RecordNumber,
+    ) -> Result<Option<LossBehind>, Error> {
         if given_up.is_none() && history.is_none() {
             return Ok(None);
         }

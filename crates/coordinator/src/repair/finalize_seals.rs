@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use protocol::level::Feature;
 use protocol::messages::chunkserver_control::Leg;
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 use rpc::CallError;
@@ -83,6 +84,8 @@ async fn keep_finalizing(leader: Arc<Leader>, lease: LeaseId) {
         // Kafka's producers can append nothing until the seal is final (K2).
         if !leader.read(|catalog| catalog.has_kafka_writers(lease.file)) {
             runtime::sleep(leader.config.repair.finalize_delay).await;
+        } else if leader.read(|catalog| catalog.has(Feature::KnownCuts)) {
+            leader.spawn(leader.clone().keep_listing_provisional_batches(lease));
         }
         let permit = leader.repair.starting_seals.acquire().await;
         let mut finalizing = Box::pin(finalize_seal(leader.clone(), lease));

@@ -22,7 +22,7 @@ use protocol::{
 
 use super::Leader;
 use super::kafka_sessions::Admission;
-use crate::catalog::{Catalog, Command, Fold, Stage};
+use crate::catalog::{Catalog, Command, Fold, LastBatches, Row, Stage};
 
 /// A file is folded once it has this many unfolded chunks, or has had one for `FOLD_DELAY`.
 const FOLD_CHUNKS: usize = 16;
@@ -32,9 +32,10 @@ const FILES_FOLDED_AT_ONCE: usize = 16;
 const FOLD_TIMEOUT: Duration = Duration::from_millis(500);
 /// A holder that hasn't answered by then may be paused, so the next is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
+const WRITERS_PER_ENTRY: usize = 4096;
 const LIST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A prefix of a chunk that no seal can shorten, and who has it.
+/// A prefix of a chunk, and who has it.
 struct Prefix {
     handle: Handle,
     version: Version,
@@ -181,8 +182,17 @@ impl Leader {
     }
 
     fn unfolded_prefixes(&self, catalog: &Catalog, file: FileId) -> Vec<Prefix> {
+        self.prefixes_of(catalog, file, catalog.unfolded_rows(file))
+    }
+
+    fn prefixes_of<'a>(
+        &self,
+        catalog: &Catalog,
+        file: FileId,
+        rows: impl Iterator<Item = &'a Row>,
+    ) -> Vec<Prefix> {
         let registry = self.registry.read();
-        let prefixes = catalog.unfolded_rows(file).map(|row| {
+        let prefixes = rows.map(|row| {
             let mut disks = catalog.disks_of(file, row);
             disks.sort_by_key(|disk| registry.read_order(*disk));
             let holders = disks.into_iter().filter_map(|disk| catalog.holder(disk)).collect();
@@ -213,6 +223,38 @@ impl Leader {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Records whose batches a provisional seal has, since no disk can tell that once a second seal has cut them (S13).
+    pub async fn keep_listing_provisional_batches(self: Arc<Self>, lease: LeaseId) {
+        let interval = self.config.heartbeat_interval;
+        // A seal with two holders is nearly always final before it could lose both.
+        if self
+            .read(|catalog| catalog.provisional_rows(lease).iter().all(|row| row.holders.iter().count() > 1))
+        {
+            runtime::sleep(interval).await;
+        }
+        for attempt in 0.. {
+            let state =
+                |it: &Catalog| it.provisional(lease).map(|seal| (seal.version, seal.kafka_batches.is_some()));
+            let Some((version, is_listed)) = self.read(state) else { return };
+            if !is_listed && let Some(batches) = self.list_provisional_batches(lease).await {
+                // The next attempt proposes it again if it is still needed.
+                let _ = self.propose(Command::NoteProvisionalBatches(Added, lease, version, batches)).await;
+            }
+            runtime::sleep(runtime::Backoff::new(interval / 64, LIST_TIMEOUT).delay(attempt)).await;
+        }
+    }
+
+    /// `None` unless the list is whole, and fits in a log entry.
+    async fn list_provisional_batches(&self, lease: LeaseId) -> Option<LastBatches> {
+        let mut batches = LastBatches::new();
+        for prefix in self.read(|it| self.prefixes_of(it, lease.file, it.provisional_rows(lease).iter())) {
+            let list = self.list_batches(&prefix, None).await.ok().filter(|list| !list.is_partial)?;
+            batches
+                .extend(list.writers.into_iter().filter_map(|(writer, mut own)| Some((writer, own.pop()?))));
+        }
+        Some(batches).filter(|batches| batches.len() <= WRITERS_PER_ENTRY)
     }
 
     pub(super) async fn keep_folding(self: Arc<Self>) {
@@ -283,7 +325,6 @@ fn committed_prefixes(lease: &Lease, mark: Offset, chunk_size: ChunkSize) -> imp
 
 /// Merges the lists that could be fetched into as few folds as keep each log entry small.
 fn folds_of(file: FileId, prefixes: &[Prefix], lists: Vec<Result<BatchList, Refusal>>) -> Vec<Fold> {
-    const WRITERS_PER_ENTRY: usize = 4096;
     let mut fetched = prefixes.iter().zip(lists).filter_map(|(prefix, list)| Some((prefix, list.ok()?)));
     let next_fold = || {
         let (mut fold, mut writers) = (Fold { file, ..Fold::default() }, BTreeMap::<_, Vec<_>>::new());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
-use protocol::messages::amendments::{Amendment, ListAmendments};
+use protocol::messages::amendments::{Amendment, ListAmendments, ListCuts, SealCut};
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::housekeeping::LocateInTrash;
 use protocol::messages::layout::{
@@ -82,6 +82,10 @@ impl Leader {
     /// This waits for no announcement, since a dead server in one lease would hide the others from followers.
     pub async fn list_leases(self: Arc<Self>, ListLeases { file }: ListLeases) -> Result<LeaseList, Refusal> {
         self.read(|catalog| catalog.lease_list(file))
+    }
+
+    pub async fn list_cuts(self: Arc<Self>, request: ListCuts) -> Result<Vec<SealCut>, Refusal> {
+        self.read(|catalog| Ok(catalog.readable_file(request.file)?.cuts.0.clone()))
     }
 
     pub async fn list_amendments(

@@ -9,6 +9,7 @@ use crate::{FileId, Offset, Rights, Version, WriterId};
 
 requests! {
     715: ListAmendments => Vec<Amendment>, |it| File(Rights::READ, it.file), reads 0;
+    716: ListCuts => Vec<SealCut>, |it| File(Rights::READ, it.file), reads 0;
 }
 
 /// Lists a file's amendments, oldest first.
@@ -16,6 +17,21 @@ requests! {
 pub struct ListAmendments {
     pub file: FileId,
     pub added: Added<1>,
+}
+
+/// Lists what second seals have cut from a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListCuts {
+    pub file: FileId,
+    pub added: Added<2>,
+}
+
+/// Offsets that a second seal has taken back, whose records a reader may have been given (S13).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealCut {
+    pub offsets: Range<Offset>,
+    /// The Kafka producers that had batches there, whose retries have no mark (K3). `None` if no holder ever listed them.
+    pub kafka_writers: Option<super::kafka_batches::NextSequences>,
 }
 
 /// A change to a part of a file that readers may already have passed.

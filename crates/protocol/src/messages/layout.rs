@@ -97,6 +97,8 @@ pub struct Layout {
     pub amended: Since<1, Version>,
     /// The offsets that second seals took back: those that reach into chunk `from`, and the nearest below it.
     pub cuts: crate::level::Hint<2, Vec<Range<Offset>>>,
+    /// The offsets of each provisional seal that begins in chunk `from` or below it, which may yet be cut.
+    pub provisional: crate::level::Hint<2, Vec<Range<Offset>>>,
 }
 
 impl Layout {

@@ -136,7 +136,7 @@ proptest! {
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
             namespace: Open Stat List ListFiles GetChunkSize ListDepartures MakeDirectory Rename Remove;
-            amendments: ListAmendments;
+            amendments: ListAmendments ListCuts;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch;
             places: FindTime FindFrame SetTimeBack;

@@ -70,6 +70,7 @@ mod tests {
             concurrent: Vec::new(),
             amended: Version(0).into(),
             cuts: Default::default(),
+            provisional: Default::default(),
         }
     }
 

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use protocol::frame::Header;
 use protocol::level::{Added, Level};
-use protocol::messages::amendments::ListAmendments;
+use protocol::messages::amendments::{ListAmendments, ListCuts};
 use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::coding::{self, CheckPieces, CodingRule, GetCoding};
@@ -152,6 +152,7 @@ pub fn all() -> Result<Vec<Flood>> {
         AwaitLease "new" => create_with_lease(it).await;
         Locate => it.call(Locate { file: data_file(it), from: ChunkIndex(0), limit: u32::MAX }).await;
         ListLeases => it.call(ListLeases { file: data_file(it) }).await;
+        ListCuts => it.call(ListCuts { file: data_file(it), added: Default::default() }).await;
         ListAmendments => it.call(ListAmendments { file: data_file(it), added: Default::default() }).await;
         ListRuns => it.call(runs_from(it, 0)).await;
         AwaitRuns => it.call(AwaitRuns(runs_from(it, 0), Version(0))).await;

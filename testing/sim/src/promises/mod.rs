@@ -43,6 +43,7 @@ mod same_bytes;
 mod saved_as_pieces;
 pub(crate) mod saved_on_three;
 pub(crate) mod stops;
+pub(crate) mod true_stops;
 
 use std::collections::BTreeMap;
 

@@ -44,12 +44,13 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
     }
 }
 
-/// Beyond a cut, a read from a bare offset may stop with no attack at all (W545). A seek must then get through.
+/// A read from a bare offset must stop at a resend whose first copy may be gone, and nobody can tell if that is a lie (X11).
+/// A seek must then get through.
 async fn read_from(cluster: &Cluster, file: &QueueFile, offset: Offset) -> Result<(), Error> {
     let client = cluster.operator_client();
     let reader = FileReader::new(cluster, &client, file.clone());
     match reader.scan(Start::Offset(offset), None).await {
-        Err(Error::MayRepeat { .. }) if reader.has_cut_below(offset) => {
+        Err(Error::MayRepeat { offset: resend }) if reader.may_repeat(resend) => {
             reader.scan(Start::Seek(offset), None).await
         }
         outcome => outcome,

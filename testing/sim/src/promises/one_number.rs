@@ -122,6 +122,14 @@ pub(crate) fn first_sent(cluster: &Cluster, file: FileId, offset: Offset) -> Off
     if let Some(&look_back_to) = cluster.wire_state.borrow_mut().file(file).stored_resends.get(&offset) {
         return look_back_to;
     }
+    match header_at(cluster, file, offset).map(|header| header.kind) {
+        Some(protocol::frame::Kind::Resent { look_back_to }) => look_back_to,
+        _ => offset,
+    }
+}
+
+/// The header of the frame that has this offset, if a secondary has answered for it.
+pub(crate) fn header_at(cluster: &Cluster, file: FileId, offset: Offset) -> Option<protocol::frame::Header> {
     let (wire_state, index) = (cluster.wire_state.borrow(), cluster.chunk_size().index_of(offset));
     let chunk =
         wire_state.chunks.iter().rfind(|(handle, _)| handle.lease.file == file && handle.index == index);
@@ -130,10 +138,7 @@ pub(crate) fn first_sent(cluster: &Cluster, file: FileId, offset: Offset) -> Off
         end = end + header.frame_bytes() as u64;
         offset < end
     });
-    match header.map(|(header, _)| header.kind) {
-        Some(protocol::frame::Kind::Resent { look_back_to }) => look_back_to,
-        _ => offset,
-    }
+    header.map(|(header, _)| header)
 }
 
 fn observe(cluster: &Cluster, member: &str, catalog: &Catalog, file: FileId) {

@@ -12,7 +12,7 @@ use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::numbers::LeapCause;
 
 use crate::history::{RecordId, RecordedRead};
-use crate::promises::read_once;
+use crate::promises::{read_once, true_stops};
 use crate::{Cluster, QueueFile};
 
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
@@ -71,6 +71,8 @@ pub(crate) struct FileReader<'a> {
     is_in_offset_order: Cell<bool>,
     /// The offsets of the records that its readers have given.
     delivered: RefCell<BTreeSet<Offset>>,
+    /// Its last reader takes it that some other has given all that is before this.
+    resumed_at: Cell<Offset>,
 }
 
 impl<'a> FileReader<'a> {
@@ -82,6 +84,7 @@ impl<'a> FileReader<'a> {
             give_up_after: ReadOptions::default().give_up_after,
             is_in_offset_order: Cell::new(false),
             delivered: RefCell::default(),
+            resumed_at: Cell::default(),
         }
     }
 
@@ -112,8 +115,8 @@ impl<'a> FileReader<'a> {
                 read_once::on_bare_offsets(self.cluster, self.file.id, &offsets, Some(offset));
                 self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
             }
-            // A read that ended just before may have given a first copy that was cut. A seek follows no other read.
-            Err(Error::MayRepeat { .. }) if self.has_cut_below(from) => {
+            // A read that ended just before may have given a first copy that is gone. A seek follows no other read.
+            Err(Error::MayRepeat { offset }) if self.may_repeat(offset) => {
                 self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
             }
             Err(error) => return Err(error),
@@ -121,8 +124,14 @@ impl<'a> FileReader<'a> {
         Ok(())
     }
 
-    pub fn has_cut_below(&self, offset: Offset) -> bool {
-        self.cluster.wire_state.borrow_mut().file(self.file.id).cuts.iter().any(|(start, _)| *start < offset)
+    pub fn may_repeat(&self, offset: Offset) -> bool {
+        true_stops::may_repeat(
+            self.cluster,
+            self.file.id,
+            offset,
+            &self.delivered.borrow(),
+            self.resumed_at.get(),
+        )
     }
 
     /// Splits together make one read, as they do for a batch job.
@@ -155,20 +164,8 @@ impl<'a> FileReader<'a> {
         let start = self.cluster.wire_state.borrow_mut().file(self.file.id).shown_start();
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
-            Error::MayRepeat { offset } => {
-                let mut wire_state = self.cluster.wire_state.borrow_mut();
-                let file = wire_state.file(self.file.id);
-                let (bound, delivered) = (file.look_back_bound(*offset), self.delivered.borrow());
-                // A second seal may have cut a record that this very reader gave, from where the first copy can have been.
-                let mut cut = file.cuts.iter().flat_map(|(start, end)| delivered.range(start..end));
-                bound < start || !file.given_up.is_empty() || cut.any(|it| (bound..*offset).contains(it))
-            }
-            // A second seal can also cut a copy from before the start of a reader that had the next record.
-            Error::OutOfOrder { .. } => {
-                let mut wire_state = self.cluster.wire_state.borrow_mut();
-                let file = wire_state.file(self.file.id);
-                released_below > Offset(0) || !file.given_up.is_empty() || !file.provisional.is_empty()
-            }
+            Error::MayRepeat { offset } => self.may_repeat(*offset),
+            Error::OutOfOrder { offset } => true_stops::may_be_late(self.cluster, self.file.id, *offset),
             // A follower in offset order is stopped even by a record that was never acknowledged. So is any
             // reader, if a trim takes that record before it has caught up.
             Error::Missed { from, to } => {
@@ -182,7 +179,7 @@ impl<'a> FileReader<'a> {
             Error::Lost { from, .. } => {
                 self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.contains(from)
             }
-            Error::WindowTrimmed | Error::NumberTrimmed { .. } => released_below > Offset(0),
+            Error::NumberTrimmed { .. } => released_below > Offset(0),
             Error::Leapt { cause, .. } => match cause {
                 LeapCause::GivenUp => {
                     !self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.is_empty()
@@ -202,6 +199,12 @@ impl<'a> FileReader<'a> {
 
     pub(super) async fn open(&self, options: ReadOptions) -> Result<Reader, Error> {
         self.is_in_offset_order.set(options.offset_order);
+        self.resumed_at.set(match (&options.from, &options.to) {
+            (Start::Offset(offset), _) => *offset,
+            (Start::Number(_), _) | (Start::Time(_), Some(Stop::Time(_))) => Offset(u64::MAX),
+            (Start::Cursor(_), _) => self.resumed_at.get(),
+            _ => Offset(0),
+        });
         self.client
             .reader(&self.file.path, ReadOptions { give_up_after: self.give_up_after, ..options })
             .await

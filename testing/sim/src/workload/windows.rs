@@ -8,6 +8,7 @@ use protocol::Offset;
 use protocol::level::Feature;
 
 use super::readers::FileReader;
+use crate::promises::true_stops;
 
 impl FileReader<'_> {
     /// Reads each window as soon as it may, while appends and faults go on. That is exact only if no leader's clock is
@@ -45,6 +46,8 @@ impl FileReader<'_> {
             return Ok(());
         }
         let read = self.begin(Read { name: "scan by windows of time", ..Read::FINAL });
+        let reopenings = self.count_reopenings();
+        let start = self.shown_start();
         let mut from = Start::Beginning;
         for until in times.into_iter().map(Some).chain([None]) {
             let options =
@@ -52,16 +55,20 @@ impl FileReader<'_> {
             let mut reader = match self.open(options).await {
                 // The time may be in the future of this leader.
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
+                Err(Error::WindowTrimmed) if self.may_be_trimmed(&from) => return Ok(()),
                 Err(error) => return self.end_with(error),
                 Ok(reader) => reader,
             };
             loop {
-                let has_record = reader.peek().await.map(|record| record.is_some());
-                let is_excused = should_stop() || self.may_repeat_between_windows(until.is_none());
-                match has_record {
+                let next = reader.peek().await.map(|record| record.map(|it| it.offset));
+                // A reopened seal can move a time that an earlier window has used.
+                let is_excused = should_stop() || self.count_reopenings() > reopenings;
+                match next {
                     Ok(_) | Err(Error::MayRepeat { .. }) if is_excused => return Ok(()),
-                    Ok(true) => _ = self.advance(read, &mut reader).await?,
-                    Ok(false) => break,
+                    Err(Error::MayRepeat { offset }) if self.may_repeat(offset) => return Ok(()),
+                    Ok(next) if until.is_none() && self.may_not_continue(start, next) => return Ok(()),
+                    Ok(Some(_)) => _ = self.advance(read, &mut reader).await?,
+                    Ok(None) => break,
                     Err(error) => return self.end_with(error),
                 }
             }
@@ -76,23 +83,36 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// A trim may stop a window even in a file at rest, though only with an error that is true.
+    /// A trim or an amendment may stop a window even in a file at rest, though only with an error that is true.
     fn end_with(&self, error: Error) -> Result<(), Error> {
-        let is_released = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below > Offset(0);
-        if !is_released || error.is_transient() {
+        if self.is_whole() || error.is_transient() {
             return Err(error);
         }
         self.check_error(&error);
         Ok(())
     }
 
-    /// A window delivers a resent record, or stops at it, if its first copy was lost or put back. Only a read with no stop
-    /// delivers one whose first copy was trimmed.
-    fn may_repeat_between_windows(&self, has_no_stop: bool) -> bool {
+    fn is_whole(&self) -> bool {
         let mut wire_state = self.cluster.wire_state.borrow_mut();
         let file = wire_state.file(self.file.id);
-        (has_no_stop && file.released_below > Offset(0))
-            || !file.given_up.is_empty()
-            || file.reopened().next().is_some()
+        file.released_below == Offset(0) && file.given_up.is_empty() && file.reopened().next().is_none()
+    }
+
+    fn may_be_trimmed(&self, from: &Start) -> bool {
+        matches!(*from, Start::Time(since) if true_stops::may_have_trimmed_since(self.cluster, self.file.id, since))
+    }
+
+    fn count_reopenings(&self) -> usize {
+        self.cluster.wire_state.borrow_mut().file(self.file.id).reopened().count()
+    }
+
+    /// A read with no stop follows no window. So it passes what has been trimmed since, and gives a resend whose first copy is gone.
+    fn may_not_continue(&self, first_start: Offset, next: Option<Offset>) -> bool {
+        let is_resent = |offset| true_stops::earliest_copy(self.cluster, self.file.id, offset).is_some();
+        first_start < self.shown_start() || (!self.is_whole() && next.is_some_and(is_resent))
+    }
+
+    fn shown_start(&self) -> Offset {
+        self.cluster.wire_state.borrow_mut().file(self.file.id).shown_start()
     }
 }

@@ -78,18 +78,17 @@ fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
 }
 
 #[test]
-fn a_cut_that_a_trim_has_passed_stops_only_a_read_that_resumes() {
+fn a_cut_batch_stops_a_read_from_an_offset_even_after_a_trim() {
     after_a_cut_batch(async |cluster, client, _, offset| {
         cluster.release(&cluster.files()[0], offset);
         let trim = client.prepare_trim(PATH, &client::Stop::Offset(offset)).await.unwrap();
         client.change(&trim).await.unwrap();
-        assert_eq!(first_letter(&client, offset, false).await, Ok('b'));
+        assert_eq!(first_letter(&client, offset, false).await, Err(client::Error::MayRepeat { offset }));
         assert_eq!(first_letter(&client, offset, true).await, Err(client::Error::MayRepeat { offset }));
     });
 }
 
 #[test]
-#[should_panic(expected = "a new batch is doubted")] // Known bug W545b
 fn a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after() {
     after_a_cut_batch(async |_, client, mut gateway, _| {
         for text in ["e", "f", "g", "h", "i", "j"] {
@@ -103,6 +102,9 @@ fn a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after() {
         let read = first_letter(&client, last, false).await;
         assert_ne!(read, Err(client::Error::MayRepeat { offset: last }), "a new batch is doubted");
         assert_eq!(read, Ok('j'));
+        let newcomer = tallyfs_sim::KafkaClaim { id: 8, epoch: 0, sequence: 0 };
+        gateway.produce(newcomer.batch(["N".into()])).await.unwrap();
+        assert_eq!(first_letter(&client, last + 1, true).await, Ok('N'));
     });
 }
 

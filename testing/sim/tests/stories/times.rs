@@ -294,6 +294,15 @@ fn a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_the_window_bef
             assert!(matches!(read, (_, Some(Error::MayRepeat { .. }))), "{read:?}");
             assert_eq!(read_with(&client, ReadOptions { to: None, ..options }).await, ("b".to_owned(), None));
         }
+
+        // So is a read that goes on from a bare offset or number.
+        let file = client.stat(PATH).await.unwrap().file.unwrap();
+        let read_from = async |from| read_with(&client, ReadOptions { from, ..ReadOptions::default() }).await;
+        for from in [Start::Offset(file.start), Start::Number(file.numbers.unwrap().first)] {
+            let read = read_from(from).await;
+            assert!(matches!(read, (_, Some(Error::MayRepeat { .. }))), "{read:?}");
+        }
+        assert_eq!(read_from(Start::Seek(file.start)).await, ("b".to_owned(), None));
     });
 }
 

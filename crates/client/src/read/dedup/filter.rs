@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
+use protocol::messages::amendments::SealCut;
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 
@@ -70,8 +71,8 @@ pub struct DuplicateFilter {
     provisional_deliveries: ProvisionalDeliveries,
     /// The last offsets of the deliveries that the earlier readers didn't list.
     inherited_last_offsets: BTreeSet<Offset>,
-    /// A second seal has cut a delivered record here, whose writer isn't known.
-    unlisted_cut: Option<Offset>,
+    /// The cuts that may have taken delivered records which nothing lists.
+    cuts: Vec<SealCut>,
     /// The latest questions about cuts, each with the floor of the lease that it was asked for.
     answered_cuts: VecDeque<(Offset, Vec<Offset>)>,
     /// What the earlier readers delivered of some writers, which counts where a look-back finds a hole.
@@ -231,7 +232,7 @@ impl DuplicateFilter {
             provenance: Provenance::default(),
             is_provisional: false,
             inherited_last_offsets: provisional_deliveries.last_offsets().clone(),
-            unlisted_cut: None,
+            cuts: Vec::new(),
             answered_cuts: VecDeque::new(),
             open_lease_start: None,
             provisional_deliveries,
@@ -403,12 +404,17 @@ impl DuplicateFilter {
         if !self.answered_cuts.contains(&question) {
             return Some(Classification::FindCuts(question.1));
         }
-        self.unlisted_cut.filter(is_unseen_since).map(|_| Classification::Unknown)
+        let may_have_had_it = |cut: &SealCut| match &cut.kafka_writers {
+            Some(writers) => writers.get(&writer).is_some_and(|next| sequence < *next),
+            None => is_unseen_since(&cut.offsets.start),
+        };
+        self.cuts.iter().any(may_have_had_it).then_some(Classification::Unknown)
     }
 
-    /// Takes the highest of the offsets in a [`Classification::FindCuts`] that has been cut.
-    pub fn handle_cuts(&mut self, asked: Vec<Offset>, last_cut: Option<Offset>) {
-        self.unlisted_cut = self.unlisted_cut.max(last_cut);
+    /// Takes the cuts up to the highest of the offsets in a [`Classification::FindCuts`] that has been cut.
+    pub fn handle_cuts(&mut self, asked: Vec<Offset>, cuts: Vec<SealCut>) {
+        self.cuts.retain(|known| !cuts.contains(known));
+        self.cuts.extend(cuts);
         self.answered_cuts.push_front((self.provenance.lease_floor, asked));
         self.answered_cuts.truncate(MAX_WIDTH as usize);
     }

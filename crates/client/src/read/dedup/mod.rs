@@ -19,6 +19,7 @@ pub(super) mod writer_run;
 use std::collections::{BTreeSet, VecDeque};
 
 use protocol::frame::{Header, Kind};
+use protocol::messages::amendments::SealCut;
 use protocol::{Offset, RecordNumber, Sequence, Version, WriterId};
 
 use self::filter::{Classification, DuplicateFilter};
@@ -268,19 +269,13 @@ impl<S: FrameSource> DedupReader<S> {
 
     /// Tells the filter which of these offsets a second seal has cut. If a follower can't find out yet, its filter asks again.
     async fn find_cuts(&mut self, offsets: Vec<Offset>) -> Result<(), Error> {
-        let mut last_cut = None;
-        for offset in &offsets {
-            match self.source.locate(self.source.chunk_size.index_of(*offset), 1).await {
-                Ok(layout) if layout.cuts.iter().any(|cut| cut.contains(offset)) => last_cut = Some(*offset),
-                Ok(_) => {}
-                Err(error) if self.follows() && error.is_transient() => {
-                    runtime::sleep(self.source.client.config().backoff_max).await;
-                    return Ok(());
-                }
-                Err(error) => return Err(error),
+        match cuts_up_to_any_of(&self.source, &offsets).await {
+            Ok(cuts) => self.filter.handle_cuts(offsets, cuts),
+            Err(error) if self.follows() && error.is_transient() => {
+                runtime::sleep(self.source.client.config().backoff_max).await;
             }
+            Err(error) => return Err(error),
         }
-        self.filter.handle_cuts(offsets, last_cut);
         Ok(())
     }
 
@@ -302,6 +297,17 @@ impl<S: FrameSource> DedupReader<S> {
             newest_lease: self.scan.newest_lease(),
         }
     }
+}
+
+/// What has been cut up to the highest of these offsets that has been cut itself. They are in order.
+async fn cuts_up_to_any_of(source: &SourceFile, offsets: &[Offset]) -> Result<Vec<SealCut>, Error> {
+    for offset in offsets.iter().rev() {
+        let layout = source.locate(source.chunk_size.index_of(*offset), 1).await?;
+        if layout.cuts.iter().any(|cut| cut.contains(offset)) {
+            return source.list_cuts_through(*offset).await;
+        }
+    }
+    Ok(Vec::new())
 }
 
 impl DedupReader {

@@ -28,7 +28,6 @@ use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
-use super::time::Bound;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
 use crate::{Client, Error, FileNumbers, Offset, Opened};
 
@@ -103,7 +102,7 @@ impl SourceFile {
     }
 
     /// Turns the read's stop into a number, and returns the cursor at its start. Unless repeats are allowed, it also
-    /// returns any loss that concerns a read by time, though its leap may be outside the read's numbers.
+    /// returns any loss that concerns a read by time or of the last records, though its leap may be outside the read's numbers.
     async fn resolve_numbers(
         &self,
         path: &str,
@@ -125,12 +124,12 @@ impl SourceFile {
             Some(Stop::Number(number)) => *number,
             Some(Stop::Cursor(cursor)) => number_of(cursor)?,
             Some(Stop::Time(time)) => {
-                let cut = self.cut_at_time(*time, Bound::Start).await?;
+                let (cut, number) = self.numbered_cut(*time).await?;
                 unchecked.insert_all(&cut.undated);
                 if cut.is_amended {
                     before_stop = self.position_at(&cut).passed();
                 }
-                self.number_at(&cut).await?
+                number
             }
             Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
         };
@@ -138,7 +137,7 @@ impl SourceFile {
         let mut cursor = match &options.from {
             Start::Cursor(cursor) => number_of(cursor).map(|_| cursor.clone())?,
             Start::Number(number) => Cursor {
-                origin: options.resumes.then_some(Origin::at(Offset(0))),
+                origin: (options.resumes || number.0 > 0).then_some(Origin::at(Offset(0))),
                 ..self.cursor_at_number(*number)
             },
             Start::Beginning => {
@@ -154,13 +153,16 @@ impl SourceFile {
                 options.to = Some(Stop::Number(if options.follow { to } else { to.min(end) }));
                 // The last records are those before the stop.
                 let end = if count > 0 { end.min(to.max(numbers.first)) } else { end };
-                self.cursor_at_number(self.start_of_last(count, numbers.first..end).await?)
+                let start = self.start_of_last(count, numbers.first..end).await?;
+                if start < end && !options.allow_repeats {
+                    loss = Box::pin(self.loss_among_last(start..end, end < to)).await?;
+                }
+                self.cursor_at_number(start)
             }
             Start::Time(time) => {
-                let cut = self.cut_at_time(*time, Bound::Start).await?;
+                let (cut, number) = self.numbered_cut(*time).await?;
                 unchecked.insert_all(&cut.undated);
                 unchecked.insert_all(&before_stop.without(&self.position_at(&cut).passed()));
-                let number = self.number_at(&cut).await?;
                 if !options.allow_repeats {
                     let stop = if is_window { before_stop.end() } else { Offset(u64::MAX) };
                     let behind = Box::pin(self.loss_behind(&cut, number)).await?;
@@ -209,19 +211,44 @@ impl SourceFile {
         Ok(end.max(numbers.start))
     }
 
-    /// The runs of these numbers that a reader returns. It unpacks nothing.
-    async fn delivered_numbers(
+    /// A loss that lies after the first of these records, though its leap comes before. Unless they `end_the_file`, it also lies
+    /// before the next record.
+    async fn loss_among_last(
         &self,
         numbers: Range<RecordNumber>,
-    ) -> Result<Vec<Range<RecordNumber>>, Error> {
+        end_the_file: bool,
+    ) -> Result<Option<Range<Offset>>, Error> {
+        if self.locate(Default::default(), 1).await?.amended.0 == Default::default() {
+            return Ok(None);
+        }
+        let offset_of = async |number| {
+            let mut reader = self.lenient_reader(number..RecordNumber(u64::MAX));
+            reader.fill().await?;
+            Ok::<_, Error>(reader.ready.front().map_or(Offset(u64::MAX), |first| first.frame.offset))
+        };
+        let start = offset_of(numbers.start).await?;
+        let end = if end_the_file { Offset(u64::MAX) } else { offset_of(numbers.end).await? };
+        let given_up = self.loss_among(&OffsetSet::from(start..end.max(start))).await?;
+        Ok(self.first_behind(given_up, None, numbers.start).await?.map(|loss| loss.offsets))
+    }
+
+    /// A reader that passes every trim and leap.
+    fn lenient_reader(&self, numbers: Range<RecordNumber>) -> Reader {
         let options = ReadOptions {
             to: Some(Stop::Number(numbers.end)),
             allow_repeats: true,
             skip_trimmed_below: RecordNumber(u64::MAX),
             ..ReadOptions::default()
         };
-        let mut reader =
-            Reader::new(self.clone(), self.cursor_at_number(numbers.start), Query::new(options, None, None));
+        Reader::new(self.clone(), self.cursor_at_number(numbers.start), Query::new(options, None, None))
+    }
+
+    /// The runs of these numbers that a reader returns. It unpacks nothing.
+    async fn delivered_numbers(
+        &self,
+        numbers: Range<RecordNumber>,
+    ) -> Result<Vec<Range<RecordNumber>>, Error> {
+        let mut reader = self.lenient_reader(numbers);
         let mut runs = Vec::<Range<RecordNumber>>::new();
         while reader.fill().await? {
             let frame = reader.ready.skip_front().expect("the reader has been filled").frame;

@@ -58,6 +58,7 @@ impl FakeCluster {
             cluster: CLUSTER,
             amended: Default::default(),
             cuts: Default::default(),
+            provisional: Default::default(),
             version: Version(1),
             start: Offset(0),
             trimmed_to: Offset(0),

@@ -272,6 +272,7 @@ impl WideFile {
             cluster: CLUSTER,
             amended: Default::default(),
             cuts: Default::default(),
+            provisional: Default::default(),
             version: self.version,
             start,
             trimmed_to: start,

@@ -133,7 +133,7 @@ fn look_backs_that_step_through_trimmed_chunks_do_not_cost_a_request_each() {
                 frames.map(|(id, n, kind, payload)| (WriterId(id.0 + 25 * chunk), n, kind, payload)).collect()
             });
         }
-        assert_eq!(cluster.read(Start::Offset(offset_of(1001, 0))).await, [99; 500]);
+        assert_eq!(cluster.read(Start::Seek(offset_of(1001, 0))).await, [99; 500]);
         assert!(cluster.script().layouts_served < 50);
     });
 }

@@ -26,7 +26,7 @@ fn a_writers_records_are_not_reordered_in_silence_after_an_operator_has_given_up
 fn a_reader_that_starts_after_a_void_does_not_reorder_in_silence() {
     on_fake_cluster(async |cluster| {
         add_void_and_resend(&cluster);
-        let read = read_past_late_record(&cluster, Start::Offset(offset_of(0, 3)), offset_of(1, 1)).await;
+        let read = read_past_late_record(&cluster, Start::Seek(offset_of(0, 3)), offset_of(1, 1)).await;
         assert_eq!(read, [&[3][..], &[2, 4]]);
     });
 }

@@ -50,7 +50,7 @@ fn needs(method: u16) -> Needs {
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
         160 | 280 | 281 => Needs::AnyRightSomewhere,
         161 | 240 | 310 => Needs::ReadTarget,
-        230..=233 | 236..=238 | 715 => Needs::ReadTarget,
+        230..=233 | 236..=238 | 715 | 716 => Needs::ReadTarget,
         234 | 235 => Needs::AdminTarget,
         239 => Needs::AppendTarget,
         632 => Needs::Coordinator,

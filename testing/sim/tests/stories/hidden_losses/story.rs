@@ -169,7 +169,7 @@ pub async fn read_between_losses(client: &Client) -> Vec<String> {
         stretches.push(letters);
         match error {
             None => return stretches,
-            Some(client::Error::Lost { from: lost, to }) if lost < to => from = Start::Offset(to),
+            Some(client::Error::Lost { from: lost, to }) if lost < to => from = Start::Seek(to),
             Some(error) => panic!("after {stretches:?}, a reader gets {error:?}"),
         }
     }

@@ -1,12 +1,13 @@
 //! A record that was given up on has no stamp, so each window of time that may have had it fails (T10, S16).
 
+use std::rc::Rc;
 use std::time::SystemTime;
 
 use client::{Client, Error, ReadOptions, Reader, Split, Start, Stop};
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::numbers::LeapCause;
 use runtime::sleep;
-use tallyfs_sim::Cluster;
+use tallyfs_sim::{Cluster, Node, Settings, Story};
 
 use super::old_images::{KNOWN_AGE, append_after_images, wipe};
 use super::story::*;
@@ -147,9 +148,12 @@ fn a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it() {
     usual().tell(async |cluster, client| {
         let time = lose_a_record_far_beyond_its_leap(cluster, &client).await;
         expect_a_loss_by_number(&client, Start::Time(time), "jklmo").await;
+        let last = ReadOptions { from: Start::Last(3), number_order: true, ..ReadOptions::default() };
+        assert!(matches!(client.reader(PATH, last).await, Err(Error::Lost { .. })));
         let later = quiet_time().await;
         append(cluster, &client, "A").await;
         expect_no_loss_by_number(&client, Start::Time(later), "A").await;
+        expect_no_loss_by_number(&client, Start::Last(2), "oA").await;
     });
 }
 
@@ -195,22 +199,92 @@ fn a_window_fails_for_a_loss_that_began_a_chunk_and_left_no_void() {
         let since = quiet_time().await;
         append(cluster, &client, "f").await;
         let until = quiet_time().await;
-        let second = lease.id.handle(lease.first + 1);
-        while_down(&servers, || {
-            for server in &servers {
-                let replica = server.stored_replica(second).unwrap();
-                replica.disk.remove_tree(replica.name.path(&server.disks[0].0));
-            }
-        });
-        for _ in 0..=servers.len() {
-            sleep(60 * SECOND).await;
-            for frame in client.call(&GetRepairInfo).await.unwrap().unreadable_frames {
-                client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
-            }
-        }
+        lose_a_whole_chunk(&client, lease.id.handle(lease.first + 1), &servers).await;
         let later = quiet_time().await;
         append(cluster, &client, "A").await;
         expect_window(&client, since, until, "", false).await;
         expect_window(&client, later, quiet_time().await, "A", true).await;
+    });
+}
+
+async fn lose_a_whole_chunk(client: &Client, handle: protocol::Handle, servers: &[Rc<Node>]) {
+    while_down(servers, || {
+        for server in servers {
+            let replica = server.stored_replica(handle).unwrap();
+            replica.disk.remove_tree(replica.name.path(&server.disks[0].0));
+        }
+    });
+    for _ in 0..=servers.len() {
+        sleep(60 * SECOND).await;
+        for frame in client.call(&GetRepairInfo).await.unwrap().unreadable_frames {
+            client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn readers_that_start_within_a_lost_end_or_at_the_last_records_are_told_of_it() {
+    usual().tell(async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "ab").await;
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        let first = reader.next().await.unwrap().unwrap().offset;
+        quiet_time().await;
+        lose_a_whole_chunk(&client, lease.id.handle(lease.first), &servers).await;
+        for letters in ["", "A"] {
+            if !letters.is_empty() {
+                append(cluster, &client, letters).await;
+            }
+            for from in [Start::Cursor(reader.cursor()), Start::Offset(first + 1), Start::Last(10)] {
+                let options = ReadOptions { from: from.clone(), ..ReadOptions::default() };
+                let read = async |options| letters_of(client.reader(PATH, options).await?).await;
+                let outcome = read(options.clone()).await;
+                assert!(matches!(outcome, Err(Error::Lost { .. })), "{from:?}: {outcome:?}");
+                assert_eq!(read(ReadOptions { allow_repeats: true, ..options }).await.unwrap(), letters);
+            }
+        }
+    });
+}
+
+/// "c" and "d" are only on a primary, whose seal is provisional until its disk is lost. Their writer then resends them.
+#[test]
+fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.chunkserver.replication.batch_bytes = 1;
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let (_, [primary, secondaries @ ..]) = append(cluster, &client, "a").await;
+        let others = Vec::from_iter(cluster.servers.iter().filter(|it| it.addr != primary.addr).cloned());
+        let patient = client::AppendOptions { give_up_after: 300 * SECOND, ..Default::default() };
+        let other = cluster.operator_client().appender_with(PATH, patient.clone()).await.unwrap();
+        cluster.append(&other, "b".into()).await.unwrap().await.unwrap();
+        let appender = client.appender_with(PATH, patient).await.unwrap();
+        cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
+        secondaries.iter().for_each(|node| node.machine.pause());
+        let _c = cluster.append(&appender, "c".into()).await.unwrap();
+        sleep(SECOND / 200).await;
+        let _d = cluster.append(&other, "d".into()).await.unwrap();
+        sleep(SECOND / 25).await;
+        others.iter().for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
+        sleep(5 * SECOND).await;
+        let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        for _ in 0..4 {
+            early.next().await.unwrap();
+        }
+        let last = early.next().await.unwrap().unwrap();
+        let time = last.time.unwrap();
+        let options = |from| ReadOptions { from, give_up_after: 300 * SECOND, ..ReadOptions::default() };
+        let by_offset = client.reader(PATH, options(Start::Offset(last.offset + 1))).await.unwrap();
+        let by_number = client.reader(PATH, ReadOptions { number_order: true, ..options(Start::Time(time)) });
+        let cutting = async {
+            sleep(2 * SECOND).await;
+            while_down(std::slice::from_ref(&primary), || wipe(&primary));
+            others.iter().for_each(|node| node.restart());
+            sleep(90 * SECOND).await;
+        };
+        let (by_number, ()) = tokio::join!(by_number, cutting);
+        let outcomes = (letters_of(by_number.unwrap()).await, letters_of(by_offset).await);
+        assert!(
+            matches!(&outcomes, (Ok(it), Err(Error::MayRepeat { .. })) if it == "cd" || it == "dc"),
+            "{outcomes:?}"
+        );
     });
 }

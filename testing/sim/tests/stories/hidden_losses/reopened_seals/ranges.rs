@@ -30,11 +30,11 @@ fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopene
 fn a_reader_from_a_bare_offset_drops_no_record_for_a_copy_that_was_put_back_before_it() {
     eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cd", true).await;
-        let from = Start::Offset(client.splits(PATH, 1).await.unwrap()[1].from);
+        let offset = client.splits(PATH, 1).await.unwrap()[1].from;
         late.mount().await;
-        expect(&client, ReadOptions { from: from.clone(), ..Default::default() }, "cd").await;
-        let mut reader =
-            client.reader(PATH, ReadOptions { from, resumes: true, ..Default::default() }).await.unwrap();
+        expect(&client, ReadOptions { from: Start::Seek(offset), ..Default::default() }, "cd").await;
+        let from = Start::Offset(offset);
+        let mut reader = client.reader(PATH, ReadOptions { from, ..Default::default() }).await.unwrap();
         assert!(matches!(reader.next().await, Err(Error::MayRepeat { .. })));
     });
 }
@@ -97,7 +97,7 @@ fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
         expect(&client, ReadOptions { to: Some(client::Stop::Offset(middle)), ..Default::default() }, "ab")
             .await;
         late.mount().await;
-        expect(&client, ReadOptions { from: Start::Offset(middle), ..Default::default() }, "c").await;
+        expect(&client, ReadOptions { from: Start::Seek(middle), ..Default::default() }, "c").await;
     });
 }
 
@@ -111,7 +111,7 @@ fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies
         expect(&client, ReadOptions { to, ..Default::default() }, "ab").await;
         late.mount().await;
 
-        let from = |offset| ReadOptions { from: Start::Offset(offset), ..Default::default() };
+        let from = |offset| ReadOptions { from: Start::Seek(offset), ..Default::default() };
         expect(&client, from(after_e), "cde").await;
         for (offset, in_place) in [(Offset(2500), "de"), (Offset(3000), "de"), (at_e, "e")] {
             let mut reader = client.reader(PATH, from(offset)).await.unwrap();

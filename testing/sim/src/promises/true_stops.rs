@@ -1,0 +1,90 @@
+//! Whether a reader's `MayRepeat`, `OutOfOrder` or `WindowTrimmed` has a cause, by what the wiretap has seen so far (S16, T10).
+
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
+use protocol::frame::Kind;
+use protocol::messages::places::SETTLING_DELAY;
+use protocol::{FileId, Offset, TimeOfDay};
+
+use super::one_number::header_at;
+use crate::Cluster;
+use crate::wire_state::WireState;
+
+/// How far back an earlier copy of the record at `offset` may be. `None` if its frame shows that it has none.
+pub(crate) fn earliest_copy(cluster: &Cluster, file: FileId, offset: Offset) -> Option<Offset> {
+    let Some(header) = header_at(cluster, file, offset) else { return Some(Offset(0)) };
+    match header.kind {
+        Kind::Resent { look_back_to } => Some(look_back_to),
+        // Kafka's batches are never marked as resent (K3).
+        _ => header.pack.filter(|pack| pack.is_kafka).map(|_| Offset(0)),
+    }
+}
+
+/// Whether a trim or a give-up may have taken a frame from `bound` on, and before `offset`.
+fn has_hole(state: &WireState, id: FileId, bound: Offset, offset: Offset) -> bool {
+    let file = &state.files[&id];
+    let starts = state.leases_of(id).map(|lease| state.chunk_size.start_of(lease.first));
+    // A give-up may take the whole rest of its lease.
+    let lease_start = starts.filter(|start| *start < bound).max().unwrap_or_default();
+    bound < file.shown_start() || file.given_up.iter().any(|it| (lease_start..offset).contains(it))
+}
+
+/// Judges a reader that has given `delivered`, and takes it that another has given all before `resumed_at`.
+pub(crate) fn may_repeat(
+    cluster: &Cluster,
+    id: FileId,
+    offset: Offset,
+    delivered: &BTreeSet<Offset>,
+    resumed_at: Offset,
+) -> bool {
+    let Some(bound) = earliest_copy(cluster, id, offset) else { return false };
+    let state = cluster.wire_state.borrow();
+    let file = &state.files[&id];
+    let is_inherited = |start, end| start < resumed_at.min(offset) && bound < end;
+    let mut cut = file.cuts.iter().flat_map(|(start, end)| delivered.range(start..end));
+    has_hole(&state, id, bound, offset)
+        || cut.any(|it| (bound..offset).contains(it))
+        || file.cuts.iter().any(|(start, end)| is_inherited(*start, *end))
+        || cuts_in_catalogs(cluster, id).iter().any(|cut| is_inherited(cut.start, cut.end))
+        || file
+            .reopened()
+            .any(|(put_back, _)| resumed_at > Offset(0) && put_back.start < offset && bound < put_back.end)
+        || (cluster.may_have_lost_history.get() && bound < resumed_at)
+}
+
+/// A reader that waited through a second seal finds the cut for itself, and no layout may have shown it.
+fn cuts_in_catalogs(cluster: &Cluster, id: FileId) -> Vec<std::ops::Range<Offset>> {
+    let catalogs = cluster.catalogs.all();
+    let files = catalogs.iter().filter_map(|(_, catalog)| catalog.file(id));
+    files.flat_map(|file| file.cuts.iter().map(|cut| cut.offsets.clone())).collect()
+}
+
+/// A second seal can also cut a copy from before the start of a reader that had the next record.
+pub(crate) fn may_be_late(cluster: &Cluster, id: FileId, offset: Offset) -> bool {
+    let state = cluster.wire_state.borrow();
+    let file = &state.files[&id];
+    let start_of = |index| state.chunk_size.start_of(index);
+    let reopened = || file.reopened().map(|(offsets, _)| offsets);
+    let provisional = file.provisional.keys().map(|&(first, end)| start_of(first)..start_of(end));
+    reopened().any(|it| it.contains(&offset))
+        || earliest_copy(cluster, id, offset).is_some_and(|bound| {
+            has_hole(&state, id, bound, offset)
+                || provisional.chain(reopened()).any(|it| it.start < offset && bound < it.end)
+        })
+}
+
+/// No trim has reached a window of a narrow file, if a record from well before the window has never been released.
+pub(crate) fn may_have_trimmed_since(cluster: &Cluster, id: FileId, since: SystemTime) -> bool {
+    let state = cluster.wire_state.borrow();
+    let file = &state.files[&id];
+    let is_earlier = |from: Offset| {
+        let header = file.acknowledged.range(from..).next().and_then(|(at, _)| header_at(cluster, id, *at));
+        header.and_then(|it| TimeOfDay::of(&it)).is_some_and(|stamp| stamp + SETTLING_DELAY < since.into())
+    };
+    let is_in_order = file.concurrent.is_empty()
+        && file.given_up.is_empty()
+        && !cluster.has_stepped_coordinators_clock.get()
+        && is_earlier(Offset(0));
+    file.released_below > Offset(0) && !(is_in_order && is_earlier(file.released_below))
+}
