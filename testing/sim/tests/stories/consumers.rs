@@ -473,3 +473,17 @@ fn a_pool_that_dropped_a_resend_is_told_when_a_trim_takes_the_first_copy_from_an
         cluster.run_liveness_phase().await;
     });
 }
+
+#[test]
+fn a_commit_waits_out_the_death_of_the_files_primary() {
+    Story::on(plain()).tell_each(0..4, async |cluster, client| {
+        let (_, [primary, ..]) = story::append(cluster, &client, "a").await;
+        let mut consumer = open(&client, story::PATH, false).await;
+        // The leader hasn't heard of this record, and so has to ask the primary.
+        append(&client, story::PATH, 1).await;
+        let batch = next(&mut consumer).await;
+        assert_eq!(batch.records.len(), 2);
+        primary.stop(tallyfs_sim::Stop::Crash);
+        assert_eq!(batch.commit().await, Ok(()));
+    });
+}

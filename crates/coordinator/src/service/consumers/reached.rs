@@ -2,16 +2,21 @@
 //!
 //! The catalog takes any number that a live lease has reserved (T4), since only the primary knows how many it has used.
 
+use protocol::messages::LONG_POLL;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::TailViaLeader;
 use protocol::{FileId, LeaseId, RecordNumber, Refusal};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::catalog::Catalog;
 use crate::service::Leader;
 
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
 impl Leader {
     /// A lease that has ended takes no more records, and its seal lowers any place that is beyond it.
+    /// While a live lease's primary doesn't answer, this waits, and then has the client ask again until its own timeout.
     pub(super) async fn check_reached(
         self: &Arc<Self>,
         file: FileId,
@@ -22,13 +27,17 @@ impl Leader {
             let lease = LeaseId { file, version: live.lease };
             Some((live.base, TailViaLeader { lease, from: catalog.lease(lease)?.commit, wait: false }))
         };
-        let Some((base, request)) = self.read(question) else { return Ok(()) };
-        match self.clone().tail_via_leader(request, Self::caller()).await {
-            Ok(CommitMark(_, count, ..)) if count.is_none_or(|count| number <= base + count) => Ok(()),
-            Ok(_) => Err(Refusal::Invalid(format!("number {number} is beyond the end of the file"))),
-            Err(cause) => {
-                Err(Refusal::Unavailable(format!("the file's primary hasn't said where it ends: {cause}")))
+        let deadline = runtime::now() + LONG_POLL;
+        while let Some((base, request)) = self.read(question) {
+            match self.clone().tail_via_leader(request, Self::caller()).await {
+                Ok(CommitMark(_, count, ..)) if count.is_none_or(|count| number <= base + count) => break,
+                Ok(_) => {
+                    return Err(Refusal::Invalid(format!("number {number} is beyond the end of the file")));
+                }
+                Err(_) if runtime::now() >= deadline => return Err(Refusal::InDoubt),
+                Err(_) => runtime::sleep(RETRY_DELAY).await,
             }
         }
+        Ok(())
     }
 }
