@@ -2485,3 +2485,45 @@ Each now runs at level 1, where the wait is still right, with the same faults an
 | `scan_by_windows` | Windows are now judged after a void, an earlier reopening or an earlier trim. Only the last read, which has no stop, is left at a resend. `WindowTrimmed` is false if a narrow file still has an earlier record |
 | `cause_of` | It allows `Lost` for a reader that starts within a lost end ([W722](bugs/W722-a-reader-within-a-lost-end.md)) |
 | The black box's `stopped_after_a_cut`, which also judges `read_split` | A leader must have logged a second seal or a reopening of that very chunk |
+
+## An independent check of the changes from 55bbf17e to bb0c238a
+
+Somebody who wrote none of them read these commits' changes to existing tests and checkers, which include those of the ten sections above. They also read four altered scripts of finds, and two allowances in `test_every_reader.py`.
+Nothing was built, and no test was run. The mends below have not been made.
+
+### Looser
+
+| Test | Was the old one wrong? | What the new one lets through | Mend |
+|---|---|---|---|
+| `test_every_reader.py`, which holds its consumers still for two trims | No. Without the hold it showed W790 | No consumer races a trim that may overtake it, so a skip there passes too. The marked test has only native consumers of a narrow file at rest | Remove the hold when W790 is fixed. Until then, let them run, and excuse only a repeat of a record that was stored twice, with a trimmed copy |
+| Its allowance for windows | Forbidding `WindowTrimmed` after an earlier trim would be wrong, since the guide allows it. That excuse ends once the reader has passed `Trim.settled` | The same condition excuses a window's `MayRepeat` after any earlier trim, however old. A needless `WindowTrimmed` passes for some seconds. A silent skip or repeat still fails | Demand that the offset in `MayRepeat` is a resend with a bound below the trim. Take `settled` from the last acknowledgement below the trim |
+| The tests that now seek (W720) | Only where they demanded a possible repeat. `adjacent_ranges_of_offsets_lose_no_record_to_a_reopening` and `a_range_that_begins_among_the_records_that_come_back…` demanded right answers | Most no longer read from a bare offset at all, though that takes other code than a seek. A silent skip between two plain ranges would pass these two | Read both ways, as the drill does. Demand of the plain read the same records, or `MayRepeat` at the resend |
+| `known_bugs.py` | Yes: it listed fixed bugs | The known issues link W720, which has no entry. So it counts against no promise, and the check exits with 2 at best. `open_bugs` can't match BH9, BP1, BP3, BP4 or BX4, which count only through their marked tests | Enter W720 against promise 27, with a marked test of what is left. Link those five, and allow two letters in a name |
+| `true_stops::earliest_copy` | No | For a frame that no secondary answered for, the bound is 0, so any trim excuses a stop. `look_back_bound` had that frame's true bound from `stored_resends` | Look in `stored_resends` first, as `first_sent` does |
+| `no_denial`, `scan_from`, `check_error` and `scan_by_windows` | Yes: they forbade stops that W720's fix needs. On the whole they are now stricter | `no_denial` excuses a stop at a faulty writer's false resend in any trimmed file, which breaks promise 89 (X11). A Kafka batch has the bound 0, so any earlier trim or cut excuses a stop at it, even W545b's. A scan by windows ends at an excused stop, and leaves the rest unjudged | Add a marked story of X11 from a bare offset. Excuse a Kafka batch only if its producer had a frame in the hole, or a cut's producers are unknown. Read on with repeats allowed, and demand every record |
+| The restore in `test_released_data.py`, and the simulator's `accept_loss` | Yes: they demanded L401 | The simulated operator obeys a needless refusal too. The story of a loss that level 0 does accept checks only the level | Have that story read and append afterwards. Have the operator check that a refusal has a cause |
+| `an_operator_codes_files_checks_their_pieces…` and `a_backup_finds_its_chunks…` | Yes: primaries now refuse their pack | 0.2.0 writes all of the first one's data, so it no longer damages and rebuilds pieces of chunks that this release wrote | Fill `/q/good` after the upgrade |
+| `test_short_replies_hold_no_more…[unread]` | No | On a slow machine it makes fewer appends against the same limit. The new simulated test counts only what a close frees, so memory that outlives the close can pass both | Have the simulated test bound what is held after the close too |
+| The find's script `unmounted_disk_is_not_named.py` | Yes: it waited for the false health that it reported | It ignores its wait's result, so ill health of any cause passes, though no disk is named | Demand the wait's success, and an alarm or a notice that names each disk |
+| The find's script `kafka_config_ends_a_suspension.py` | Yes: a refusal is a right answer | Any exception counts as that refusal, even a timeout | Catch only that refusal, and demand that the rule is still suspended |
+| The finds' scripts `restore_before_finalizing.py` and `old_images_before_upgrade.py` | Yes: a refusal is a right answer. Their last checks are the same | They finalize after any failure of `accept-loss`, which takes away the trigger. The first one's log does show the right refusal | Finalize only if the error says "was not accepted" and names `upgrade finalize` |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| The simulator's Kafka client (55bbf17e) | The old one was wrong, since it refused a sound batch. Whole packs are checked as before, and a part gets checks of its checksum and its offsets |
+| `saved_on_three`, `run_without_some_coordinators` and the black box's `stopped_after_a_cut` | The old ones excused too much, and these are stricter. The second draws its victims earlier, so a seed may now tell another story |
+| `a_paused_primary_costs…` | Stricter than 1 s, though still two hedges above the first limit of 500 ms |
+| `cause_of` | The old one forbade W722's true error. The new excuse needs a void at that very offset, and no record in the range |
+| `a_cut_batch_stops_a_read_from_an_offset_even_after_a_trim`, and the drill for promise 35 | The old ones demanded a possible repeat. The new ones demand the stop, and the drill also keeps its old demand for a seek |
+| The stories of replaced topics | The old ones demanded the error that made clients skip. The new ones demand every record, and keep the checks of the two that were removed |
+| The tests of consumers' owners, and of tokens in Kafka's groups | The old ones demanded X40. The new ones are stricter, and a new test keeps level 1's rule |
+| `test_log_mounts.py` | `replaced` demanded L206, and so did the removed test. It has two more cases, and its new wait removes a race from the set-up |
+| The three stories of a lone holder | The old ones demanded H461. They keep every demand at level 1, and each fault has a story at level 2 that allows no operator |
+| The Python tests of faulty packs | Their old set-up is now refused. The demands are the same, and X32's own test is stricter |
+| The tests that lost the marks of H461, H610, H611, L401, W422, W545b, W620, X10 and X40 | Stricter. L401's now follows the refusal's advice |
+| `test_a_removed_coordinator_that_knows_no_running_member…`, `be_refused_a_give_up`, `a_count_that_lacks_acknowledged_records…`, the lag of a wide file, and the detector's table | None was wrong. Each demands more |
+| `test_fsck_reports_two_replicas_on_one_server`, `the_successor_of_a_fast_leader…` and `disks_that_go_with_the_history…` | These are new, and were then changed in their set-up or in an error's words. They demand the same |
+| The mutant `accept-loss-without-suspending` | Only its anchor has changed |
+| The lab's floods and synthetic servers, the access matrix, the simulated network, and the tests that were moved or now share a helper | They follow new requests and signatures. Their faults, limits and demands are the same |
