@@ -37,4 +37,5 @@ A missing chunk at which the search leaves a lease now counts as undated too.
 From level 2 a file records when each loss was accepted, so that no read from a later time fails. For a loss from before then, such reads can fail until the file has a record, or for a give-up a chunk, from between the loss and their time.
 A read by number from before an untrimmed loss lists all the file's runs, which takes a request for each 4,096.
 
-The tests are `a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it`, `a_read_by_number_from_a_time_in_a_lost_history_is_told` and `a_window_fails_for_a_loss_that_began_a_chunk_and_left_no_void`.
+The tests are `a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it` and `a_read_by_number_from_a_time_in_a_lost_history_is_told`.
+No test shows the missing chunk. `a_window_fails_for_a_loss_of_a_whole_chunk` tried to, but its give-up leaves a void, so it passes without that fix too.

@@ -1,9 +1,10 @@
 # W722: A reader that started just beyond a given-up offset passed the loss
 
 - **Found by** an independent test of the core.
-- **How it showed.** A lease's last two records were given up on, and left no void. A cursor or an offset between them skipped the second with no error.
+- **How it showed.** A lease's last two records were given up on, and only the first left a void. A cursor or an offset between them skipped the second with no error.
   And `tail` gave too few records with no error if the loss lay before the file's first sound record.
 - **Cause.** An amendment has only the first lost offset, and a reader looked only for those from its start on.
-- **Fix.** A reader that starts in the middle of a chunk fails with `Lost` if nothing is stored between an earlier given-up offset and its start. So does a read from a bare offset within a void, which passed it too. `tail` fails for any earlier loss if the file has fewer records than it asked for.
+- **Fix.** A reader that starts in the middle of a chunk fails with `Lost` if no frame lies between an earlier given-up offset and its start. A void that ends a lease is reported as reaching the end of its chunk.
+  A read from a bare offset within a void passed it too, and now fails. `tail` fails for any earlier loss if the file has fewer records than it asked for.
 - **Test.** `readers_that_start_within_a_lost_end_or_at_the_last_records_are_told_of_it`.
 - **Cost.** In a file that has had a give-up, one more request as a reader starts. It stops even if it had read all that was lost, since nobody knows how much that was.

@@ -3,8 +3,9 @@
 use std::mem;
 use std::ops::Range;
 
+use futures::future::BoxFuture;
 use protocol::messages::layout::Layout;
-use protocol::{Offset, Version};
+use protocol::{Chunk, Offset, Version};
 
 use super::chunk_source::{ChunkSource, Piece};
 use super::decode::FrameDecoder;
@@ -296,6 +297,12 @@ impl LeaseStream {
             }
             self.pass_void(void);
         }
+        // A void that ends its lease may have been followed by frames that left no trace.
+        let chunk_end = self.locator.source().chunk_end(start);
+        let is_last = |void: &&mut Range<Offset>| {
+            extent.ending == ExtentEnd::EndOfChunk && void.end == start + u64::from(extent.to)
+        };
+        self.lost.as_mut().filter(is_last).into_iter().for_each(|void| void.end = chunk_end);
         if is_padded {
             self.chunks.handle_pad(handle);
             return true;
@@ -313,11 +320,27 @@ impl SourceFile {
         };
         let layout = self.locate(self.chunk_size.index_of(last.start), 2).await?;
         let is_between = |index, end| self.chunk_size.start_of(index) < place && last.start < end;
-        let has_chunk = layout.chunks.iter().any(|chunk| {
-            is_between(chunk.handle.index, self.chunk_size.end_of(chunk.handle.index, &chunk.digest))
-        });
+        for Chunk { handle, digest, .. } in &layout.chunks {
+            let end = self.chunk_size.end_of(handle.index, digest);
+            if is_between(handle.index, end) && (place < end || self.has_frame_in(last.start..end).await?) {
+                return Ok(None);
+            }
+        }
         let unsealed = first_lease(&Layout { chunks: Vec::new(), ..layout });
-        let has_frames = has_chunk || unsealed.is_some_and(|(_, first)| is_between(first, place));
+        let has_frames = unsealed.is_some_and(|(_, first)| is_between(first, place));
         Ok((!has_frames).then(|| last.start..self.chunk_end(place)))
+    }
+
+    /// It is boxed since a stream calls it.
+    fn has_frame_in(&self, offsets: Range<Offset>) -> BoxFuture<'_, Result<bool, Error>> {
+        Box::pin(async move {
+            let mut stream = LeaseStream::new(self, ReadMode::Snapshot, offsets.start, offsets.end);
+            while let Some(stretch) = stream.next().await? {
+                if !stretch.frames.is_empty() {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
     }
 }

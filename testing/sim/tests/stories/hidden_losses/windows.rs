@@ -193,7 +193,7 @@ fn a_read_by_number_from_a_time_in_a_lost_history_is_told() {
 }
 
 #[test]
-fn a_window_fails_for_a_loss_that_began_a_chunk_and_left_no_void() {
+fn a_window_fails_for_a_loss_of_a_whole_chunk() {
     usual().tell(async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcde").await;
         let since = quiet_time().await;
@@ -234,6 +234,12 @@ fn readers_that_start_within_a_lost_end_or_at_the_last_records_are_told_of_it() 
             if !letters.is_empty() {
                 append(cluster, &client, letters).await;
             }
+            let from_the_end = ReadOptions { from: Start::End, ..ReadOptions::default() };
+            let from = Start::Cursor(client.reader(PATH, from_the_end).await.unwrap().cursor());
+            assert_eq!(
+                read_with(&client, ReadOptions { from, ..ReadOptions::default() }).await,
+                (String::new(), None)
+            );
             for from in [Start::Cursor(reader.cursor()), Start::Offset(first + 1), Start::Last(10)] {
                 let options = ReadOptions { from: from.clone(), ..ReadOptions::default() };
                 let read = async |options| letters_of(client.reader(PATH, options).await?).await;
@@ -286,5 +292,28 @@ fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
             matches!(&outcomes, (Ok(it), Err(Error::MayRepeat { .. })) if it == "cd" || it == "dc"),
             "{outcomes:?}"
         );
+    });
+}
+
+/// Nothing on the disks says that "c" was the last record to be acknowledged.
+#[test]
+fn a_reader_that_resumes_just_after_a_void_that_ends_its_lease_is_told_of_it() {
+    usual().tell(async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "ab").await;
+        sleep(2 * SECOND).await;
+        stop_reports(cluster, &servers[0]);
+        append(cluster, &client, "c").await;
+        while_down(&servers, || servers.iter().for_each(|it| rot(it, lease.id.handle(lease.first), 2)));
+        heal_and_give_up(cluster, &client).await;
+        sleep(60 * SECOND).await;
+        let read = async |from| read_with(&client, ReadOptions { from, ..ReadOptions::default() }).await;
+        let at_the_end = ReadOptions { from: Start::End, ..ReadOptions::default() };
+        let later = client.reader(PATH, at_the_end).await.unwrap().cursor();
+        append(cluster, &client, "A").await;
+        let outcome = read(Start::Offset(protocol::Offset(3 * FRAME_BYTES as u64))).await;
+        let (_, Some(Error::Lost { to, .. })) = outcome else { panic!("{outcome:?}") };
+        for from in [Start::Offset(to), Start::Cursor(later)] {
+            assert_eq!(read(from).await, ("A".to_owned(), None));
+        }
     });
 }
