@@ -264,12 +264,16 @@ fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
         cluster.append(&other, "b".into()).await.unwrap().await.unwrap();
         let appender = client.appender_with(PATH, patient).await.unwrap();
         cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
+        // A successor would make even a read by offset wait for the seal.
+        let is_spare = |node: &&Rc<Node>| secondaries.iter().all(|it| it.addr != node.addr);
+        others.iter().filter(is_spare).for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
+        sleep(10 * SECOND).await;
         secondaries.iter().for_each(|node| node.machine.pause());
         let _c = cluster.append(&appender, "c".into()).await.unwrap();
-        sleep(SECOND / 200).await;
+        sleep(SECOND / 20).await;
         let _d = cluster.append(&other, "d".into()).await.unwrap();
         sleep(SECOND / 25).await;
-        others.iter().for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
+        secondaries.iter().for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
         sleep(5 * SECOND).await;
         let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
         for _ in 0..4 {
