@@ -4,8 +4,7 @@ import re
 
 ROOT = pathlib.Path(__file__).resolve().parents[3]
 BREAKS = {
-    "H787": [67],
-    "W790": [95, 96],
+    "H787": [67], "W720": [27], "W790": [95, 96],
     "H86": [82], "H107": [70], "H190": [77], "H191": [12], "H210": [67], "BP1": [67], "BP3": [67], "BP4": [117], "BX4": [89],
     "BH9": [12], "H98": [84],
     "W620": [140],
@@ -18,9 +17,9 @@ BREAKS = {
 
 
 def open_bugs():
-    """The names of the bugs whose files the README or the known issues link to."""
+    """The names of the bugs whose files the README or the known issues link to, and of the journal's rows that they cite."""
     text = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
-    return sorted(set(re.findall(r"journal/bugs/([A-Z]\d+[a-z]?)-", text)))
+    return sorted(set(re.findall(r"journal/bugs/([A-Z]\d+[a-z]?)-", text) + re.findall(r"\((B[A-Z]\d+)\)", text)))
 
 
 def against(promise):
