@@ -2527,3 +2527,7 @@ Nothing was built, and no test was run. The mends below have not been made.
 | `test_fsck_reports_two_replicas_on_one_server`, `the_successor_of_a_fast_leader…` and `disks_that_go_with_the_history…` | These are new, and were then changed in their set-up or in an error's words. They demand the same |
 | The mutant `accept-loss-without-suspending` | Only its anchor has changed |
 | The lab's floods and synthetic servers, the access matrix, the simulated network, and the tests that were moved or now share a helper | They follow new requests and signatures. Their faults, limits and demands are the same |
+
+## A blank disk beside a foreign one (H820)
+
+The case `blank` of `test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster` demanded that the server run on, which is [H820](bugs/H820-a-server-asked-one-coordinator-in-a-hurry.md). It now demands that it exit, and still that the foreign disk be unchanged. This has had no independent check.

@@ -85,5 +85,18 @@ def test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster(tmp_pat
                 eventually("a disk is refused", lambda: "another cluster" in log.read_text())
                 assert files_in(spare) == before
                 lock.close()
-                ours.run("append", "/g", input=b"two\n")
-                assert server.poll() is None
+                if own_disk == "blank":  # It may as well be their server, with a new disk and the wrong `--cluster`.
+                    assert server.wait(TIMEOUT) == 1
+                else:
+                    ours.run("append", "/g", input=b"two\n")
+                    assert server.poll() is None
+
+
+def test_a_server_with_a_new_disk_stays_in_its_cluster_though_another_clusters_coordinator_is_listed_first(tmp_path):
+    with Cluster.start(servers=3) as theirs, Cluster.start(servers=3) as ours:
+        ours.run("append", "/f", input=b"one\n")
+        stop(ours, servers_of(ours)[:1])
+        argv = list(servers_of(ours)[0]["argv"])
+        argv[argv.index("--cluster") + 1] = f"{theirs.addrs},{ours.addrs}"
+        with running([*argv, "--dir", tmp_path / "new"]):
+            ours.run("append", "/g", input=b"two\n")

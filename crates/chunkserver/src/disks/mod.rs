@@ -110,11 +110,14 @@ impl Disks {
             })
             .collect();
         let began = runtime::now();
-        let mut broken = None;
+        let (mut broken, mut foreign) = (None, None);
         let mut leave_out = |nth: usize, error: OpenError| {
             tracing::error!(%error, "carrying on without this disk");
             disks.0[nth].note_open_failure(&error);
-            broken = Some(error);
+            match error {
+                OpenError::OtherCluster { .. } => foreign = Some(error),
+                _ => broken = Some(error),
+            }
         };
         let mut opened = Vec::new();
         let mut outcomes: FuturesUnordered<_> = (openings.iter_mut().enumerate())
@@ -143,6 +146,12 @@ impl Disks {
             }
         }
         drop(outcomes);
+        // Otherwise a blank disk would take a server that has the wrong `--cluster` into that cluster.
+        let has_no_member =
+            opened.iter().all(|(_, store)| store.cluster().is_none()) && openings.iter().all(Option::is_none);
+        if let Some(error) = foreign.filter(|_| has_no_member) {
+            return Err(error.into());
+        }
         for (nth, store) in opened {
             disks.admit(nth, store, incarnation, identity, &options.config)?;
         }

@@ -45,12 +45,12 @@ impl store::Owner for Ownership {
                 async { drop(named.wait_for(|all| all.values().all(|it| *it == Some(of_disk))).await) };
             let asking = async {
                 runtime::sleep(ASKING_DELAY).await;
-                await_cluster_id(&self.coordinators, &self.identity).await
+                await_cluster_id(&self.coordinators, &self.identity, of_disk).await
             };
             tokio::select! {
                 biased;
                 () = agreeing, if !must_be_sure => of_disk,
-                cluster = asking => *self.confirmed.get_or_init(|| cluster),
+                cluster = asking => if cluster == of_disk { *self.confirmed.get_or_init(|| cluster) } else { cluster },
             }
         })
     }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use protocol::level::Level;
 use protocol::messages::chunkserver_control::{NotifyLease, NotifyLeases, Witness};
 use protocol::messages::data::Ping;
@@ -22,6 +24,9 @@ use crate::server::Server;
 
 /// The wait after a refusal, which asking again at once wouldn't change.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// It covers a new connection's handshakes, on a slow link or with a busy coordinator.
+const CLUSTER_ID_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// No heartbeat is sent while a registration waits for a disk.
 const REREAD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,30 +66,41 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
 
 /// Finds out whether the coordinators turn us away because the disks are from another cluster.
 async fn check_cluster(server: &Server) -> Result<(), StartError> {
-    let theirs = cluster_id_at(server.coordinators.likely_leader(), &server.identity).await;
+    let theirs = cluster_id_at(server.coordinators.likely_leader(), &server.identity, RETRY_DELAY).await;
     match (server.identity.cluster(), theirs) {
         (Some(ours), Some(theirs)) if ours != theirs => Err(StartError::OtherCluster { ours, theirs }),
         _ => Ok(()),
     }
 }
 
-async fn cluster_id_at(coordinator: Addr, identity: &Identity) -> Option<ClusterId> {
+async fn cluster_id_at(coordinator: Addr, identity: &Identity, timeout: Duration) -> Option<ClusterId> {
     let unjoined = Identity::client().with(identity.credentials()).to_coordinators();
     // Whatever the answer is, the handshake before it names their cluster.
-    let _ = Connection::open(coordinator, unjoined.clone()).call(&Ping, RETRY_DELAY).await;
+    let _ = Connection::open(coordinator, unjoined.clone()).call(&Ping, timeout).await;
     unjoined.cluster()
 }
 
-/// Asks the coordinators which cluster is theirs, for a server that can't take its disks' word for it.
-pub(crate) async fn await_cluster_id(coordinators: &[Addr], identity: &Identity) -> ClusterId {
+/// Asks the coordinators which cluster is theirs, for a server that can't take its disks' word for it. One address may have
+/// gone to another cluster, so the answer is `of_disk` if any of them names that.
+pub(crate) async fn await_cluster_id(
+    coordinators: &[Addr],
+    identity: &Identity,
+    of_disk: ClusterId,
+) -> ClusterId {
     tracing::warn!(
         "a log is to go to a new device, or not every disk has named the same cluster, so the server waits for a coordinator to name its cluster"
     );
     loop {
-        for coordinator in coordinators {
-            if let Some(cluster) = cluster_id_at(coordinator.clone(), identity).await {
-                return cluster;
+        let ask = |coordinator: &Addr| cluster_id_at(coordinator.clone(), identity, CLUSTER_ID_TIMEOUT);
+        let (mut answers, mut other) = (FuturesUnordered::from_iter(coordinators.iter().map(ask)), None);
+        while let Some(answer) = answers.next().await {
+            if answer == Some(of_disk) {
+                return of_disk;
             }
+            other = other.or(answer);
+        }
+        if let Some(other) = other {
+            return other;
         }
         runtime::sleep(runtime::jitter(RETRY_DELAY)).await;
     }
