@@ -1,5 +1,7 @@
 """A consumer belongs to one token, on a secured cluster of real processes."""
 
+import subprocess
+
 import pytest
 import tallyfs
 import wire
@@ -95,3 +97,19 @@ def test_a_stranger_cant_take_a_consumer_whose_token_has_ended(secured, path):
     with pytest.raises(tallyfs.Denied):
         stranger.take_one(path)
     assert Reader(secured).given(path).take_one(path) == [b"b"]
+
+
+def test_consumers_of_several_tokens_are_not_given_together(secured, path, capfd):
+    ours, theirs, prepared = (f"{path}/{name}" for name in ["ours", "theirs", "prepared"])
+    for file in [ours, theirs, prepared]:
+        secured.run("append", file, input=b"a\nb\n")
+    old, other, heir = Reader(secured), Reader(secured), Reader(secured)
+    assert old.take_one(ours) == other.take_one(theirs) == [b"a"]
+    with pytest.raises(subprocess.CalledProcessError):
+        heir.given(path)
+    refusal = capfd.readouterr().err
+    assert other.take_one(theirs) == [b"b"]
+    assert all(it in refusal for it in [ours, theirs, other.token["id"]])
+    secured.run("rm", theirs)
+    secured.run("consumer", "seek", "job", prepared, "--to-beginning", "--create")
+    assert [heir.given(path).take_one(it) for it in [ours, prepared]] == [[b"b"], [b"a"]]

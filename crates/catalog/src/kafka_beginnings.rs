@@ -58,7 +58,7 @@ impl Catalog {
             let name = name_of(group, &topic);
             let Some(mut entry) = self.kafka_beginnings.remove(name) else { continue };
             let mut partitions = self.partitions_of(node);
-            if partitions.iter().any(|it| self.consumer(*it, group).is_ok_and(|it| it.is_some())) {
+            if partitions.iter().any(|it| self.has_offset(group, *it)) {
                 partitions.retain(|it| *it == file || entry.value.partitions.contains(it));
                 entry.value.partitions = partitions;
                 self.kafka_beginnings.insert(name, entry);
@@ -66,16 +66,52 @@ impl Catalog {
         }
     }
 
+    /// Takes away the start that a group is given in a file where it has no consumer. Its other partitions keep theirs.
+    pub(super) fn remove_implied_offset(
+        &mut self,
+        group: &ConsumerName,
+        file: FileId,
+    ) -> Result<(), Refusal> {
+        let mut notes = Vec::new();
+        for (topic, node) in self.possible_topics_of(file) {
+            let name = name_of(group, &topic);
+            let entry = self.kafka_beginnings.entries().get(&name);
+            let Some(entry) = entry.filter(|it| !it.value.partitions.contains(&file)) else { continue };
+            if !self.may_change_beginning(entry) {
+                let reason = "that offset is another token's, so removing it needs admin";
+                return Err(Refusal::Forbidden(reason.to_owned()));
+            }
+            notes.push((name, self.partitions_of(node)));
+        }
+        for (name, mut partitions) in notes {
+            let Some(mut entry) = self.kafka_beginnings.remove(name) else { continue };
+            let is_noted = |it: &FileId| *it == file || entry.value.partitions.contains(it);
+            if partitions.iter().any(|it| !is_noted(it) || self.has_offset(group, *it)) {
+                partitions.retain(is_noted);
+                entry.value.partitions = partitions;
+                self.kafka_beginnings.insert(name, entry);
+            }
+        }
+        Ok(())
+    }
+
+    fn has_offset(&self, group: &ConsumerName, file: FileId) -> bool {
+        self.consumer(file, group).is_ok_and(|it| it.is_some())
+    }
+
+    fn may_change_beginning(&self, Entry { owner, value, .. }: &Entry<Beginning>) -> bool {
+        let administers =
+            |token| self.authorise_id(token, Access::Path(Rights::ADMIN, &value.topic), self.now()).is_ok();
+        *owner == self.caller || self.caller.is_none_or(administers)
+    }
+
     pub(super) fn forget_group(
         &mut self,
         ForgetGroup { group, root, .. }: &ForgetGroup,
     ) -> Result<(), Refusal> {
         self.require(Feature::KafkaRosters)?;
-        let may_forget = |Entry { owner, value: Beginning { topic, .. }, .. }: &Entry<Beginning>| {
-            let administers =
-                |token| self.authorise_id(token, Access::Path(Rights::ADMIN, topic), self.now()).is_ok();
-            topic.is_within(root) && (*owner == self.caller || self.caller.is_none_or(administers))
-        };
+        let may_forget =
+            |it: &Entry<Beginning>| it.value.topic.is_within(root) && self.may_change_beginning(it);
         let all = self.kafka_beginnings.entries().range(Name::hashed(group.as_str().as_bytes()).children());
         for name in Vec::from_iter(all.filter(|(_, it)| may_forget(it)).map(|(name, _)| *name)) {
             self.kafka_beginnings.remove(name);

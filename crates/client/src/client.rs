@@ -334,6 +334,10 @@ impl Client {
         self.shared.file_tokens.is_some()
     }
 
+    pub(crate) fn token_id(&self) -> Option<protocol::TokenId> {
+        self.shared.file_tokens.as_ref().map(|it| it.token_id())
+    }
+
     /// Fetches the file token that a request about a file needs, and checks that it grants `access`. Chunkservers
     /// accept only file tokens, and a caller that asks the coordinator about a file is about to go to them.
     pub(crate) async fn prepare(

@@ -36,6 +36,10 @@ impl FileTokenCache {
         Arc::new(Self { token, coordinators, entries: Mutex::default() })
     }
 
+    pub fn token_id(&self) -> protocol::TokenId {
+        self.token.id
+    }
+
     /// A file token for the file, from the coordinator unless a valid one is cached.
     pub async fn get(&self, file: FileId, timeout: Duration) -> Result<FileToken, CallError> {
         self.get_as(Purpose::Query, file, timeout).await

@@ -76,6 +76,9 @@ impl Catalog {
             (None, ConsumerChange::OpenForGroup { place: Some(place), has_members }) => {
                 self.create_for_group(file, name, place, has_members)?
             }
+            (None, ConsumerChange::Remove) if self.has(Feature::KafkaRosters) => {
+                self.remove_implied_offset(name, file)?
+            }
             (None, _) => return Err(Refusal::Invalid("the file has no consumer of that name".to_owned())),
             (Some(key), ConsumerChange::Open { is_shared }) => self.open_consumer(key, is_shared)?,
             (Some(key), ConsumerChange::Give(_, heir)) => self.give_consumer(key, heir)?,

@@ -1,5 +1,7 @@
 //! Finding consumers by name, and opening, listing, moving and removing them.
 
+use std::collections::BTreeMap;
+
 use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
     ChangeConsumer, ConsumerChange, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
@@ -127,13 +129,19 @@ impl Client {
             }
         };
         if create && named.state().await?.is_none() {
-            named.change(ConsumerChange::Open { is_shared: false }).await?;
+            // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
+            let creation = match self.shared.identity.level().has(Feature::KafkaRosters) {
+                true => ConsumerChange::OpenForGroup { place: Some(RecordNumber(0)), has_members: false },
+                false => ConsumerChange::Open { is_shared: false },
+            };
+            named.change(creation).await?;
         }
         Ok(named.change(ConsumerChange::Seek(number)).await?.ok_or(Error::Fenced)?.place)
     }
 
     /// Gives a token the consumers of this name on a file, or on the files beneath a directory, and returns those files' paths.
     /// Their places stay, and whoever ran them can commit nothing more. It takes `admin`, and is safe to repeat.
+    /// It gives none if they belong to several tokens, not counting the caller's and `to`.
     pub async fn give_consumer(&self, name: &str, path: &str, to: TokenId) -> Result<Vec<String>, Error> {
         let parsed: FilePath = path.parse()?;
         let request =
@@ -143,6 +151,7 @@ impl Client {
             return Err(Error::NoConsumer { name: name.to_owned(), path: parsed });
         }
         self.shared.identity.level().require(Feature::OwnedConsumers)?;
+        self.check_one_owner(name, &paths, to).await?;
         for (given, path) in paths.iter().enumerate() {
             let giving = async {
                 NamedConsumer::new(self, name, path).await?.change(ConsumerChange::Give(Added, to)).await
@@ -154,6 +163,25 @@ impl Client {
             })?;
         }
         Ok(paths)
+    }
+
+    /// Two tokens' consumers may have nothing in common but their name.
+    async fn check_one_owner(&self, name: &str, paths: &[String], heir: TokenId) -> Result<(), Error> {
+        let mut owners = BTreeMap::new();
+        for path in paths {
+            let owner = NamedConsumer::new(self, name, path).await?.state().await?.and_then(|it| *it.owner);
+            if let Some(owner) = owner.filter(|it| *it != heir && Some(*it) != self.token_id()) {
+                owners.entry(owner).or_insert(path);
+            }
+        }
+        if owners.len() < 2 {
+            return Ok(());
+        }
+        let owners = Vec::from_iter(owners.iter().map(|(owner, path)| format!("{owner} has that of {path}")));
+        Err(Error::Invalid(format!(
+            "the consumers named {name} belong to several tokens ({}), so none was given; name a narrower path",
+            owners.join(", ")
+        )))
     }
 
     /// Removes a consumer, and forgets its place.

@@ -116,9 +116,9 @@ impl Unpacker {
         }
         if let Some(budget) = self.budget.as_ref().filter(|_| self.pack.is_none()) {
             self.charge = None;
-            // Only the header's bound is known until the work is done.
+            // The records take at least this. Their upper bound would refuse packs that fit.
             let room =
-                charge_for(frame.stored_pack().map_or(0, |it| it.unpacked_bytes_max()), budget.as_ref())?;
+                charge_for(frame.stored_pack().map_or(0, |it| it.appended_bytes as usize), budget.as_ref())?;
             let opened = open(frame);
             drop(room);
             if let Ok((unpacked, _)) = &opened {
@@ -187,9 +187,13 @@ fn a_pack_that_there_is_no_memory_for_is_not_decompressed() {
         }
     }
     // Decompressing it would give `Undecodable`.
-    let pack = Pack { codec: Codec::Zstd, records: 1, appended_bytes: 15 << 20, is_kafka: false };
-    let header = Header::of(protocol::WriterId(1), protocol::Sequence(0), Some(pack), b"no pack");
-    let frame = Frame::new(protocol::Offset(0), header, "no pack".into());
-    let delivery = Delivery { frame, kind: RecordKind::Record, is_resent: false };
-    assert!(matches!(Unpacker::new(vec![delivery], Some(Arc::new(Full))).peek(), Err(Error::Unavailable(_))));
+    let peek = |appended_bytes| {
+        let pack = Pack { codec: Codec::Zstd, records: 1, appended_bytes, is_kafka: false };
+        let header = Header::of(protocol::WriterId(1), protocol::Sequence(0), Some(pack), b"no pack");
+        let frame = Frame::new(protocol::Offset(0), header, "no pack".into());
+        let delivery = Delivery { frame, kind: RecordKind::Record, is_resent: false };
+        Unpacker::new(vec![delivery], Some(Arc::new(Full))).peek().map(drop)
+    };
+    assert!(matches!(peek(15 << 20), Err(Error::Unavailable(_))));
+    assert!(matches!(peek(3 << 20), Err(Error::Undecodable { .. })), "a small pack needs no charge");
 }

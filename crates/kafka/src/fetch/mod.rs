@@ -109,12 +109,10 @@ async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Resul
     let from = match partition.offsets.number_at(offset) {
         Some(number) => number,
         // The consumer is in an earlier file of the name, and an error would send most clients past all that this one has (K5).
-        None if offset > 0 => {
+        None if offset >= 0 => {
             let start = offsets::start_of(context, &partition).await;
             context.session.topics.unless_moved(&partition.binding(topic, asked.partition), start).await?
         }
-        // A consumer at 0 has read nothing of any file.
-        None if offset == 0 => RecordNumber(0),
         None => return Err(ResponseError::OffsetOutOfRange),
     };
     Ok(Wanted { is_renumbered: offset < partition.offsets.offset_of(from), partition, from })

@@ -171,7 +171,8 @@ impl GroupRef<'_> {
                 return Err(failed(Error::Fenced));
             }
             if place.is_none() {
-                return self.remove(file, stored).await.map_err(failed);
+                let is_implied = stored.is_none() && self.is_new(topic, file).await?;
+                return self.remove(file, stored, is_implied).await.map_err(failed);
             }
             let change = ConsumerChange::OpenForGroup { place, has_members };
             *open = self.change(file, stored, change).await.map_err(failed)?.as_ref().map(OpenConsumer::new);
@@ -191,9 +192,10 @@ impl GroupRef<'_> {
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let stored = self.read_unused(topic, file).await?;
+        let is_implied = stored.is_none() && self.is_new(topic, file).await?;
         self.update_existing(|group| check_slot(group, file, &slot))?;
         *open = None;
-        self.remove(file, stored).await.map_err(|it| for_group(&it))
+        self.remove(file, stored, is_implied).await.map_err(|it| for_group(&it))
     }
 
     /// The consumer, unless its topic is wanted by members of the caller's token, or of the token that owns it.
@@ -215,8 +217,14 @@ impl GroupRef<'_> {
         Ok(stored)
     }
 
-    async fn remove(&self, file: FileId, stored: Option<ConsumerState>) -> Result<(), Error> {
-        if stored.is_some() {
+    /// An offset is implied if the group would be given the file's start (K7).
+    async fn remove(
+        &self,
+        file: FileId,
+        stored: Option<ConsumerState>,
+        is_implied: bool,
+    ) -> Result<(), Error> {
+        if stored.is_some() || is_implied {
             self.change(file, stored, ConsumerChange::Remove).await?;
         }
         self.context.broker.groups.lock().known_offsets.remove(&self.key, file);

@@ -1,5 +1,6 @@
 //! Where a Kafka group begins in a partition that has been added or replaced (K7).
 
+use client::Start;
 use kafka_protocol::messages::DeleteGroupsRequest;
 use protocol::level::Level;
 use runtime::sleep;
@@ -147,4 +148,32 @@ fn a_group_that_a_native_client_or_another_gateway_has_removed_is_new_to_a_repla
             assert_eq!(Member::join(cluster).await.committed().await, Ok(-1));
         });
     }
+}
+
+#[test]
+fn a_group_that_a_seek_has_prepared_begins_at_the_start_of_an_added_partition() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        write_each(&client, PATH, "a").await;
+        client.seek_consumer("group", PATH, Start::Beginning, true).await.unwrap();
+        assert_eq!(gateway.grow("0", 2).await, Ok(()));
+        write_each(&client, "/queues/0/1", "b").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(Member::join(cluster).await.committed_on("0", 1).await, Ok(0));
+    });
+}
+
+#[test]
+fn the_start_that_a_group_is_given_in_a_replaced_topic_can_be_removed_from_one_partition() {
+    tell_of_member(async |_, client, mut member| {
+        assert_eq!(member.commit(3).await, None);
+        member.leave().await;
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, "/queues/0/0", "x").await;
+        write_each(&client, "/queues/0/1", "y").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(member.committed().await, Ok(STRIDE as i64));
+        assert_eq!(member.commit_in(-1, -1).await, None);
+        assert_eq!(member.committed().await, Ok(-1));
+        assert_eq!(member.committed_on("0", 1).await.map(|it| it % STRIDE as i64), Ok(0));
+    });
 }

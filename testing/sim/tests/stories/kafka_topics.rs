@@ -134,6 +134,51 @@ fn a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one() {
 }
 
 #[test]
+fn a_consumer_at_zero_gets_all_of_a_trimmed_file_that_replaces_its_topic() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        assert_eq!(gateway.watermarks().await, [0, 0]);
+        let appender = client.appender("/next").await.unwrap();
+        for letter in *b"abcdef" {
+            appender
+                .append(vec![letter; cluster.chunk_size().max_payload_bytes() * 9 / 10])
+                .await
+                .unwrap()
+                .await
+                .unwrap();
+        }
+        sleep(5 * SECOND).await;
+        let second_chunk = cluster.chunk_size().start_of(protocol::ChunkIndex(1));
+        let id = client.open("/next", false).await.unwrap().file;
+        cluster.release(&tallyfs_sim::QueueFile { id, path: "/next".to_owned() }, second_chunk);
+        client.trim("/next", &client::Stop::Offset(second_chunk)).await.unwrap();
+        client.rename(PATH, "/rotated", false).await.unwrap();
+        client.rename("/next", PATH, false).await.unwrap();
+        sleep(5 * SECOND).await;
+        let trimmed = (gateway.watermarks().await[0] - STRIDE) as usize;
+        assert!((1..6).contains(&trimmed));
+        assert_eq!(gateway.consume(0, STRIDE + 6).await.unwrap(), "abcdef"[trimmed..]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the file is read again")] // Known bug W815
+fn a_consumer_keeps_its_place_in_a_file_that_returns_after_another_has_had_its_name() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("abc").await;
+        assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
+        client.rename(PATH, "/away", false).await.unwrap();
+        write_each(&client, PATH, "x").await;
+        gateway.metadata().await;
+        assert_eq!(gateway.consume(3, STRIDE + 1).await.unwrap(), "x");
+        client.remove(PATH, false).await.unwrap();
+        client.rename("/away", PATH, false).await.unwrap();
+        write_each(&client, PATH, "d").await;
+        gateway.metadata().await;
+        assert_eq!(gateway.consume(STRIDE + 1, 2 * STRIDE + 4).await.unwrap(), "d", "the file is read again");
+    });
+}
+
+#[test]
 fn a_consumer_that_reconnects_as_its_topic_is_replaced_skips_none_of_the_new_one() {
     tell(async |_, client, [mut gateway, mut other]| {
         gateway.produce_each("ab").await;
