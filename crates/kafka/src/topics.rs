@@ -79,7 +79,7 @@ pub struct Binding {
 /// The topics, as one token sees them.
 pub struct Topics {
     client: Client,
-    root: FilePath,
+    pub(crate) root: FilePath,
     cache: Mutex<Cache>,
     /// The cluster is known to have reached this.
     level: Mutex<Level>,

@@ -57,7 +57,7 @@ async fn check_retention(leader: &Leader, change: SetRetention) -> Result<Comman
     if !catalog.has(Feature::InheritedLimits)
         && let Ok(Some(rule)) = retention_at(&catalog, &change.path)
     {
-        rule.check_revives_no_limit(&change)?;
+        rule.check_revives_no_limit(change.retention)?;
     }
     Ok(Command::Housekeeping(Housekeeping::SetRetention(change)))
 }
@@ -72,7 +72,7 @@ pub async fn get_retention(
 fn retention_at(catalog: &Catalog, path: &FilePath) -> Result<Option<RetentionInfo>, Refusal> {
     Ok(catalog.retention_of(catalog.resolve(path)?).map(|(node, retention)| RetentionInfo {
         retention,
-        is_suspended: catalog.is_rule_suspended(node).into(),
+        is_suspended: catalog.is_retention_suspended(node).into(),
         set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
     }))
 }

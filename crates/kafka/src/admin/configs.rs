@@ -13,9 +13,10 @@ use kafka_protocol::messages::{
     IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
     incremental_alter_configs_response,
 };
+use protocol::FilePath;
 use protocol::level::Feature;
 use protocol::messages::housekeeping::RetentionLimit::{self, Age, Bytes};
-use protocol::messages::housekeeping::{GetRetention, Retention, SetRetention};
+use protocol::messages::housekeeping::{GetRetention, Retention, RetentionInfo, SetRetention};
 use protocol::messages::upgrade::GetLevel;
 
 use super::{Failure, outcome};
@@ -130,12 +131,19 @@ impl Changes {
             retention = retention.map(|rule| Retention::new(rule.age, rule.bytes));
         }
         let change = SetRetention { path: path.clone(), node: *node, retention };
-        // Even a limit that the request names may be a copy, since tools send back what they have described.
-        if let Some(rule) = nearest {
-            let refusal = |reason| Failure::new(ResponseError::PolicyViolation, reason);
-            rule.check_revives_no_limit(&change).map_err(refusal)?;
-        }
+        check_revives_no_limit(nearest, retention)?;
         Ok(client.change_over(seen, change).await?)
+    }
+
+    /// Refuses before a topic is made in `directory` what `apply` would refuse afterwards.
+    pub(super) async fn check_for_new_topic(
+        &self,
+        client: &Client,
+        directory: FilePath,
+    ) -> Result<(), Failure> {
+        // The token may not cover the directory, and `apply` checks again.
+        let nearest = client.call(&GetRetention { path: directory }).await.unwrap_or_default();
+        check_revives_no_limit(nearest, self.applied(None))
     }
 
     /// The topic's own rule after the changes.
@@ -150,6 +158,12 @@ impl Changes {
         };
         Some(Retention { age: age.flatten(), bytes: bytes.flatten(), inherits: inherits.into() })
     }
+}
+
+/// Even a limit that a request names may be a copy, since tools send back what they have described.
+fn check_revives_no_limit(nearest: Option<RetentionInfo>, new: Option<Retention>) -> Result<(), Failure> {
+    let checked = nearest.map_or(Ok(()), |rule| rule.check_revives_no_limit(new));
+    checked.map_err(|reason| Failure::new(ResponseError::PolicyViolation, reason))
 }
 
 /// A topic's own rule, if that sets this limit.

@@ -51,6 +51,7 @@ async fn create_one(session: &Session, topic: &CreatableTopic, validate_only: bo
     if !changes.is_empty() {
         // Retention takes the right to administer, as this question does. Without it, no topic is made.
         client.call(&ListTrash { within: path.clone(), after: None }).await?;
+        changes.check_for_new_topic(client, topics.root.clone()).await?;
     }
     if validate_only {
         return client

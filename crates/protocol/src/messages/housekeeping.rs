@@ -347,18 +347,19 @@ pub struct GetRetention {
 pub struct RetentionInfo {
     pub retention: Retention,
     pub set_on: FilePath,
-    /// The rule on `set_on` is from before a loss of history, and has been neither resumed nor set again (S19).
+    /// The rule on `set_on`, or the one that it inherits a limit from, is from before a loss of history, and has been neither
+    /// resumed nor set again (S19).
     pub is_suspended: crate::level::Hint<2, bool>,
 }
 
 impl RetentionInfo {
-    /// Refuses a change that repeats a limit of the suspended rule that it replaces. A new rule is in force at once, and its
-    /// caller may only have copied that limit.
-    pub fn check_revives_no_limit(&self, change: &SetRetention) -> Result<(), crate::Refusal> {
-        let (path, old, new) = (&change.path, self.retention, change.retention.unwrap_or_default());
+    /// Refuses a rule that repeats a limit of the suspended one that it replaces or overrides. A new rule is in force at once,
+    /// and its caller may only have copied that limit.
+    pub fn check_revives_no_limit(&self, new: Option<Retention>) -> Result<(), crate::Refusal> {
+        let (path, old, new) = (&self.set_on, self.retention, new.unwrap_or_default());
         let repeats_a_limit =
             old.age.is_some() && old.age == new.age || old.bytes.is_some() && old.bytes == new.bytes;
-        if !(*self.is_suspended && self.set_on == *path && repeats_a_limit) {
+        if !(*self.is_suspended && repeats_a_limit) {
             return Ok(());
         }
         Err(crate::Refusal::Invalid(format!(

@@ -87,6 +87,27 @@ fn a_change_to_one_of_a_topics_limits_does_not_put_the_other_in_force() {
 }
 
 #[test]
+fn a_topics_configs_do_not_put_a_directorys_suspended_limit_in_force() {
+    for level in [Level(1), Level::NEWEST] {
+        tell_at(level, async move |cluster, client, [mut gateway, _]| {
+            let [copied, size] = [("retention.ms", Some("86400000")), ("retention.bytes", Some("900000"))];
+            set_retention(&client, "/", Some(86400)).await;
+            roll_back(cluster, false, set_retention(&client, "/", None)).await;
+            accept_loss(&client).await;
+            sleep(60 * SECOND).await;
+            assert!(!alter(&mut gateway, &[copied, size]).await);
+            assert!(alter(&mut gateway, &[size]).await);
+            if level == Level::NEWEST {
+                // The topic's own rule is new, but it inherits the suspended limit.
+                assert!(!alter(&mut gateway, &[copied, size]).await);
+            }
+            client.change(&Resume(Added, Suspended::Retention)).await.unwrap();
+            assert!(alter(&mut gateway, &[copied, size]).await);
+        });
+    }
+}
+
+#[test]
 fn the_old_trash_is_kept_until_it_is_resumed_and_later_entries_expire() {
     let mut settings = Settings::plain(1 << 20);
     settings.cluster.trash_retention = 60 * SECOND;
