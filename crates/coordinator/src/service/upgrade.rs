@@ -107,6 +107,9 @@ impl Leader {
             let pool = Pool::new(self.identity.clone());
             if let Ok(release) = pool.release_of(addr, self.config.heartbeat_timeout).await {
                 levels.lock().insert(*incarnation, release.level);
+                // Surveys know this address by the process that last registered there, which may have run another release.
+                let registered = self.read(|it| Some(it.server(it.server_at(addr)?)?.incarnation));
+                self.releases.of_servers.lock().extend(registered.map(|process| (process, release)));
             }
         }
     }
