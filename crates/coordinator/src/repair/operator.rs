@@ -274,8 +274,13 @@ async fn check_forget(
         let since_look = leader.clock.uptime().0.saturating_sub(seen.uptime);
         let (last_up, is_up) = {
             let registry = leader.registry.read();
-            let last_up = |disk| registry.state_of(number)?.disks_last_up.get(disk).copied();
-            (disks.iter().filter_map(last_up).max(), disks.iter().any(|disk| registry.is_running(*disk)))
+            let last_up = |disk| {
+                let state = registry.state_of(number)?;
+                state.disks_last_up.get(disk).max(state.disks_held_back.get(disk)).copied()
+            };
+            let held_back = registry.held_back_disks(number, runtime::now());
+            let is_up = |disk: &DiskNumber| registry.is_running(*disk) || held_back.contains(disk);
+            (disks.iter().filter_map(last_up).max(), disks.iter().any(is_up))
         };
         // A server's last heartbeat may have been on its way during the look.
         if last_up.is_some_and(|at| at.elapsed() + tick_interval < since_look) {

@@ -85,6 +85,8 @@ pub struct ServerState {
     pub last_heard: Option<Instant>,
     /// When a heartbeat last showed each of its disks to be up.
     pub disks_last_up: BTreeMap<DiskNumber, Instant>,
+    /// When each was last shown to work by a registration that the check of the history held back.
+    pub disks_held_back: BTreeMap<DiskNumber, Instant>,
     /// When this leader learned of the process.
     known_since: Instant,
     /// How long earlier leaders had not heard from it, or had found it out of reach.
@@ -223,6 +225,18 @@ impl ServerRegistry {
             let failed = entry.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
             !failed && !entry.is_left_out && !self.states[&entry.server].missing
         })
+    }
+
+    pub fn note_held_back(&mut self, server: ServerNumber, disk: DiskNumber, now: Instant) {
+        if let Some(state) = self.states.get_mut(&server) {
+            state.disks_held_back.insert(disk, now);
+        }
+    }
+
+    /// The disks of a server that work in a process which is waiting to be let in.
+    pub fn held_back_disks(&self, server: ServerNumber, now: Instant) -> Vec<DiskNumber> {
+        let shown = self.state_of(server).into_iter().flat_map(|state| &state.disks_held_back);
+        shown.filter(|(_, at)| now < **at + self.config.heartbeat_timeout).map(|(disk, _)| *disk).collect()
     }
 
     /// Whether the disk's server is up and reports it as failed. It takes no writes, but may still be read.
@@ -453,6 +467,7 @@ impl ServerState {
             predecessor: None,
             last_heard: None,
             disks_last_up: BTreeMap::new(),
+            disks_held_back: BTreeMap::new(),
             known_since: now,
             inherited_silence: Duration::ZERO,
             missing: false,

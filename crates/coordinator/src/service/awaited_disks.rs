@@ -56,7 +56,12 @@ fn silent_among(catalog: &Catalog, registry: &ServerRegistry, disks: &[DiskNumbe
     let awaited = left().filter(|(disk, _)| !registry.is_running(*disk)).filter_map(|(number, holder)| {
         let disk = catalog.disk(number);
         if registry.state_of(disk.server)?.missing {
-            return is_any_within_reach.then_some(Awaited::Server(holder.addr));
+            let held_back = registry.held_back_disks(disk.server, runtime::now());
+            let awaited = match held_back.is_empty() {
+                true => Awaited::Server(holder.addr),
+                false => Awaited::Disk(holder.addr, holder.disk),
+            };
+            return (is_any_within_reach && !held_back.contains(&number)).then_some(awaited);
         }
         let is_blamed = match registry.has_failed(number) {
             true => blames_failed,

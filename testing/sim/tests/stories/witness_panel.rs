@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use client::Client;
 use protocol::level::{Added, Level};
-use protocol::messages::housekeeping::{DrainDisk, ListServers, Mode, SetMode};
+use protocol::messages::housekeeping::{DrainDisk, Forget, ListServers, Mode, SetMode};
 use runtime::sleep;
 use sim_runtime::{Hang, Image};
 use tallyfs_sim::{Cluster, Node, Settings, Story};
@@ -281,6 +281,24 @@ fn disks_that_go_with_the_history_are_waited_for_by_each_leader_before_the_upgra
             assert!(has_lost_history(&client).await);
         });
     }
+}
+
+#[test]
+fn a_running_server_that_is_held_back_is_not_forgotten() {
+    with_disks_at_level(Level(1), vec![2; 4]).tell(async |cluster, client| {
+        cut_power(&cluster.coordinators);
+        restart_without_first_disks(&cluster.servers[..2]);
+        restart(&cluster.coordinators);
+        sleep(30 * SECOND).await;
+        let forget = Forget { addr: cluster.servers[0].addr.clone(), disk: None };
+        let error = client.change(&forget).await.expect_err("it was forgotten").to_string();
+        assert!(error.contains("is running"), "{error}");
+        for forget in tallyfs_sim::all_printed_forgets(&client).await {
+            assert!(forget.disk.is_some(), "{forget:?}");
+            let _ = client.change(&forget).await;
+        }
+        client.make_directory("/new").await.unwrap();
+    });
 }
 
 #[test]
