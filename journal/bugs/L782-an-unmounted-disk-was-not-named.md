@@ -10,3 +10,4 @@
 ## What is left
 
 Below level 2, or after `server resume`, the new disk is used. The alarm and the guide say to drain it before the mount.
+At level 0 the unmounted disk counts as replaced, not absent, so there is no alarm.

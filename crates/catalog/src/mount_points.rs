@@ -3,6 +3,7 @@
 //! Either way its server finds an empty directory, and shows a new disk. But a replacement is mounted where the old disk was,
 //! while a bare mount point is on a file system further up.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use consensus::{BadPart, PartId};
@@ -40,8 +41,12 @@ impl Catalog {
     }
 
     /// The new disks that a server has made on the bare mount points of its missing ones. A mount would hide whatever they
-    /// were given, so they begin drained.
+    /// were given, so they begin drained. `had` is the disks of its address, and it may have come from another.
     pub(super) fn new_stand_ins(&self, had: &[DiskNumber], shown: &[DiskDetails]) -> Vec<DiskId> {
+        let known =
+            shown.iter().filter_map(|it| self.disk_number(it.disk)).filter(|disk| !self.is_destroyed(*disk));
+        let homes = known.filter_map(|disk| self.server(self.disk(disk).server));
+        let had = BTreeSet::from_iter(homes.flat_map(|home| &home.disks).chain(had).copied());
         let is_missing = |disk: &&DiskNumber| shown.iter().all(|it| it.disk != self.disk(**disk).id);
         let stands_in = |details: &&DiskDetails| {
             self.has(Feature::DrainedStandIns)

@@ -11,6 +11,11 @@ fn register(log: &mut Log, server: u64, incarnation: u64, disks: &[u64]) {
     log.apply(Command::Register(registration(server, incarnation, disks))).unwrap();
 }
 
+fn mounted(id: u64, dir: &str, point: &str) -> DiskDetails {
+    let mount = Some(Mount { dir: dir.to_owned(), point: point.to_owned() });
+    DiskDetails { disk: DiskId(id), stamp: Stamp::default(), mount }
+}
+
 fn states<const N: usize>(log: &Log, disks: [u64; N]) -> [DiskState; N] {
     disks.map(|id| log.disk(log.disk_number(DiskId(id)).unwrap()).state)
 }
@@ -53,6 +58,27 @@ fn a_new_disk_begins_drained_only_on_a_bare_mount_point() {
         }
         assert_eq!(log.is_draining(log.disk_number(DiskId(11)).unwrap()), is_drained);
     }
+}
+
+#[test]
+fn a_disk_on_a_bare_mount_point_begins_drained_at_a_new_address_too() {
+    let mut log = Log::new(0, 1);
+    for (server, id, point) in [(0, 10, "/a"), (1, 11, "/")] {
+        let details = vec![mounted(id, "/a/data", point), mounted(20, "/b/data", "/b")].into();
+        log.apply(Command::Register(Register { details, ..registration(server, id, &[id, 20]) })).unwrap();
+    }
+    assert_eq!([11, 20].map(|id| log.is_draining(log.disk_number(DiskId(id)).unwrap())), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "the bare mount point is used")] // Known bug L803
+fn a_disk_on_a_bare_mount_point_begins_drained_at_a_new_address_with_no_known_disk() {
+    let mut log = Log::new(0, 1);
+    for (id, point) in [(10, "/disk"), (11, "/")] {
+        let details = vec![mounted(id, "/disk/data", point)].into();
+        log.apply(Command::Register(Register { details, ..registration(id, id, &[id]) })).unwrap();
+    }
+    assert!(log.is_draining(log.disk_number(DiskId(11)).unwrap()), "the bare mount point is used");
 }
 
 #[test]
