@@ -170,6 +170,10 @@ impl Machine {
         self.hardware.clock.set_drift(parts_per_million);
     }
 
+    pub fn wall_time(&self) -> std::time::SystemTime {
+        self.hardware.clock.wall_time()
+    }
+
     pub fn step_wall_time(&self, seconds: i64) {
         self.hardware.clock.step_wall_time(seconds);
     }

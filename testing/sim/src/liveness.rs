@@ -26,7 +26,7 @@ use crate::promises::stops::Hole;
 use crate::promises::{Contents, one_history, read_once, saved_on_three};
 use crate::wire_state::FileWireState;
 use crate::workload::readers::FileReader;
-use crate::{Cluster, Fault, QueueFile};
+use crate::{Cluster, Fault, Node, QueueFile};
 
 /// How long each step of the recovery may take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -79,6 +79,25 @@ struct LivenessPhase<'a> {
 }
 
 impl LivenessPhase<'_> {
+    /// A leader may doubt its time of day only if the clocks that are right are no majority (T10).
+    fn put_clocks_right(&self) {
+        let Cluster { servers, coordinators, .. } = self.cluster;
+        let error_s =
+            |node: &Rc<Node>| match node.machine.wall_time().duration_since(self.cluster.true_time()) {
+                Ok(ahead) => ahead.as_secs() as i64,
+                Err(behind) => -(behind.duration().as_secs() as i64),
+            };
+        let destroyed = &self.cluster.loss_budget.borrow().destroyed;
+        let right = servers.iter().filter(|it| error_s(it) == 0 && !destroyed.contains(&it.addr)).count();
+        let faulty = self.cluster.permanent_faults.borrow().len();
+        let voters = servers.len() + 1;
+        assert!(
+            right <= voters / 2 + faulty,
+            "the leader doubts its time though {right} servers' clocks are right"
+        );
+        servers.iter().chain(coordinators).for_each(|node| node.machine.step_wall_time(-error_s(node)));
+    }
+
     async fn run(&self) {
         if self.cluster.permanent_faults.borrow().is_empty() {
             eventually("the operator's last commands", async || self.finish_operator_work().await).await;
@@ -114,7 +133,11 @@ impl LivenessPhase<'_> {
         for (file, contents) in files.iter().zip(&contents) {
             saved_on_three::at_the_end(self.cluster, file.id, contents);
             eventually("a number for each record", async || self.cluster.check_numbers(file.id)).await;
-            let reads = self.read_every_way(file, contents).await;
+            let mut reads = self.read_every_way(file, contents).await;
+            if reads.as_ref().is_err_and(|error| error.to_string().contains("put any wrong clocks right")) {
+                self.put_clocks_right();
+                reads = self.read_every_way(file, contents).await;
+            }
             reads.unwrap_or_else(|error| panic!("a healthy cluster can't read file {}: {error}", file.id));
             let reader = FileReader::new(self.cluster, &self.client, file.clone());
             if let Err(error) = reader.scan_by_numbers().await {

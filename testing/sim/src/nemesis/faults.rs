@@ -150,7 +150,9 @@ impl Nemesis {
                 if node.role == Role::Coordinator {
                     self.cluster.has_stepped_coordinators_clock.set(true);
                 }
-                node.machine.step_wall_time(random.spread(1..=1_000_000) as i64 * random.pick(&[-1, 1]));
+                let seconds = random.spread(1..=1_000_000) as i64 * random.pick(&[-1, 1]);
+                tracing::info!("the clock of {} steps by {seconds} s", node.name());
+                node.machine.step_wall_time(seconds);
             }
             _ if node.role == Role::Client => {}
             Fault::StaleName => self.restart_with_stale_name(node, time).await,
