@@ -2531,3 +2531,8 @@ Nothing was built, and no test was run. The mends below have not been made.
 ## A blank disk beside a foreign one (H820)
 
 The case `blank` of `test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster` demanded that the server run on, which is [H820](bugs/H820-a-server-asked-one-coordinator-in-a-hurry.md). It now demands that it exit, and still that the foreign disk be unchanged. This has had no independent check.
+
+## Most clocks wrong in the liveness phase (W620)
+
+In seeds 2004, 2251 and 2619 the last reads by time failed, since too few clocks bore out the leader's. In the two that were traced, every server's clock had been stepped and left so. That refusal is the cost of W620's fix.
+The operator now does what the error says, but only after that error, and only if the right clocks really are no majority. The reads are then repeated with the same demands. This is **looser**, since those runs needed no operator before. It has had no independent check.

@@ -8,3 +8,7 @@
   A read from a bare offset within a void passed it too, and now fails. `tail` fails for any earlier loss if the file has fewer records than it asked for.
 - **Test.** `readers_that_start_within_a_lost_end_or_at_the_last_records_are_told_of_it`.
 - **Cost.** In a file that has had a give-up, one more request as a reader starts. It stops even if it had read all that was lost, since nobody knows how much that was.
+
+## What an independent test of the fix found
+
+If only the first of the two lost records becomes a void, a cursor between them still passes the second. `lost_end_around` appears to take the void for stored frames. No fix has been tried, and there is no marked test.
