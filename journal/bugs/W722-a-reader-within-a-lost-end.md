@@ -12,3 +12,5 @@
 ## What an independent test of the fix found
 
 If only the first of the two lost records becomes a void, a cursor between them still passes the second. `lost_end_around` appears to take the void for stored frames. No fix has been tried, and there is no marked test.
+
+The fix also stopped readers that began among sound records, many chunks beyond the loss, in seeds 33, 2735, 2838, 3140, 1000000450 and 1000000507. Reading on to the first frame didn't mend that. So the rule now covers only the chunk of the loss and the next, and a reader that starts further into a lost end isn't told, as before the fix.

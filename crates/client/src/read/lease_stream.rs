@@ -318,6 +318,10 @@ impl SourceFile {
         let Some(last) = given_up.ranges().last().filter(|_| self.chunk_start(place) < place) else {
             return Ok(None);
         };
+        // The two chunks that are listed say nothing of later ones, which may be another lease's.
+        if self.chunk_end(last.start) < self.chunk_start(place) {
+            return Ok(None);
+        }
         let layout = self.locate(self.chunk_size.index_of(last.start), 2).await?;
         let is_between = |index, end| self.chunk_size.start_of(index) < place && last.start < end;
         for Chunk { handle, digest, .. } in &layout.chunks {
