@@ -134,7 +134,7 @@ pub(crate) fn header_at(cluster: &Cluster, file: FileId, offset: Offset) -> Opti
     let chunk =
         wire_state.chunks.iter().rfind(|(handle, _)| handle.lease.file == file && handle.index == index);
     let mut end = cluster.chunk_size().start_of(index);
-    let header = chunk.into_iter().flat_map(|(_, chunk)| frames(&chunk.bytes)).find(|(header, _)| {
+    let header = chunk.into_iter().flat_map(|(_, chunk)| frames(chunk.stored())).find(|(header, _)| {
         end = end + header.frame_bytes() as u64;
         offset < end
     });

@@ -13,6 +13,9 @@ use crate::wire_state::WireState;
 
 /// How far back an earlier copy of the record at `offset` may be. `None` if its frame shows that it has none.
 pub(crate) fn earliest_copy(cluster: &Cluster, file: FileId, offset: Offset) -> Option<Offset> {
+    if let Some(&look_back_to) = cluster.wire_state.borrow_mut().file(file).stored_resends.get(&offset) {
+        return Some(look_back_to);
+    }
     let Some(header) = header_at(cluster, file, offset) else { return Some(Offset(0)) };
     match header.kind {
         Kind::Resent { look_back_to } => Some(look_back_to),
