@@ -13,7 +13,7 @@ use protocol::messages::amendments::Amendment;
 use protocol::{FileId, Offset};
 
 use super::stops::FileAtRest;
-use super::{Contents, same_bytes};
+use super::{Contents, same_bytes, true_stops};
 use crate::Cluster;
 use crate::history::{History, RecordId, RecordedRead};
 use crate::wire_state::FileWireState;
@@ -163,6 +163,22 @@ pub(crate) fn on_consumer_caught_up(
     let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
     let recorded = &history.reads[read];
     require_delivered(&history, wire_state.file(recorded.file), recorded, from, owed.range(from..));
+}
+
+/// A read of the whole file was stopped, and got the `rest` once it allowed repeats. It has had all that is `owed`, and still there.
+pub(crate) fn on_read_past_a_stop(
+    cluster: &Cluster,
+    read: usize,
+    rest: &BTreeSet<RecordId>,
+    owed: &BTreeMap<Offset, RecordId>,
+) {
+    let (history, wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow());
+    let recorded = &history.reads[read];
+    let file = &wire_state.files[&recorded.file];
+    let owed = owed.range(file.released_below..).filter(|(at, record)| {
+        !rest.contains(record) && !true_stops::may_have_void(&wire_state, recorded.file, **at + 1, **at + 1)
+    });
+    require_delivered(&history, file, recorded, Offset(0), owed);
 }
 
 /// The only excuse for a record is that its first copy may be before the reader's start.

@@ -67,11 +67,14 @@ fn earliest_kafka_copy(cluster: &Cluster, id: FileId, offset: Offset, batch: &He
 
 /// Whether a trim or a give-up may have taken a frame from `bound` on, and before `offset`.
 fn has_hole(state: &WireState, id: FileId, bound: Offset, offset: Offset) -> bool {
-    let file = &state.files[&id];
+    bound < state.files[&id].shown_start() || may_have_void(state, id, bound, offset)
+}
+
+pub(crate) fn may_have_void(state: &WireState, id: FileId, bound: Offset, offset: Offset) -> bool {
     let starts = state.leases_of(id).map(|lease| state.chunk_size.start_of(lease.first));
     // A give-up may take the whole rest of its lease.
     let lease_start = starts.filter(|start| *start < bound).max().unwrap_or_default();
-    bound < file.shown_start() || file.given_up.iter().any(|it| (lease_start..offset).contains(it))
+    state.files[&id].given_up.iter().any(|it| (lease_start..offset).contains(it))
 }
 
 /// Judges a reader that has given `delivered`, and takes it that another has given all before `resumed_at`.

@@ -1,5 +1,6 @@
 //! Reading a file in adjacent windows of time, which together must make one read (T10).
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use checker::Read;
@@ -8,7 +9,8 @@ use protocol::Offset;
 use protocol::level::Feature;
 
 use super::readers::FileReader;
-use crate::promises::true_stops;
+use crate::history::RecordId;
+use crate::promises::{read_once, true_stops};
 
 impl FileReader<'_> {
     /// Reads each window as soon as it may, while appends and faults go on. That is exact only if no leader's clock is
@@ -47,24 +49,78 @@ impl FileReader<'_> {
         }
         let read = self.begin(Read { name: "scan by windows of time", ..Read::FINAL });
         let reopenings = self.count_reopenings();
-        let start = self.shown_start();
+        // A reopened seal can move a time that an earlier window has used.
+        let is_excused = || should_stop() || self.count_reopenings() > reopenings;
         let mut from = Start::Beginning;
-        for until in times.into_iter().map(Some).chain([None]) {
+        self.read_windows(read, &mut from, &times, is_excused).await?;
+        if self.cluster.history.borrow().reads[read].reached_end || is_excused() {
+            return Ok(());
+        }
+        let owed = self.cluster.wire_state.borrow_mut().file(self.file.id).acknowledged.clone();
+        match self.read_windows_allowing_repeats(from, &times).await {
+            Ok(_) if is_excused() => {}
+            Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => {}
+            Ok(rest) => read_once::on_read_past_a_stop(self.cluster, read, &rest, &owed),
+            Err(error @ (Error::MayRepeat { .. } | Error::OutOfOrder { .. } | Error::Lost { .. })) => {
+                panic!("a window of file {} that allows repeats was told: {error}", self.file.id)
+            }
+            Err(error) => return self.end_with(error),
+        }
+        Ok(())
+    }
+
+    /// Goes on from the start of a window that was stopped, as its error advises.
+    async fn read_windows_allowing_repeats(
+        &self,
+        mut from: Start,
+        times: &[SystemTime],
+    ) -> Result<BTreeSet<RecordId>, Error> {
+        let done = times.partition_point(|time| matches!(from, Start::Time(since) if *time <= since));
+        let mut records = BTreeSet::new();
+        for until in times[done..].iter().copied().map(Some).chain([None]) {
+            let to = until.map(Stop::Time);
+            let options =
+                ReadOptions { from: from.clone(), to, allow_repeats: true, ..ReadOptions::default() };
+            let mut reader = match self.open(options).await {
+                Err(Error::Invalid(_))
+                    if until.is_some() && self.cluster.has_stepped_coordinators_clock.get() =>
+                {
+                    continue;
+                }
+                opened => opened?,
+            };
+            while let Some(record) = reader.next().await? {
+                read_once::on_delivery(self.cluster, self.file.id, &record);
+                records.insert(RecordId { writer: record.writer, sequence: record.sequence });
+            }
+            from = until.map_or(from, Start::Time);
+        }
+        Ok(records)
+    }
+
+    /// Reads to the end, or to a stop that has a cause. It leaves `from` at the start of the last window that it tried.
+    async fn read_windows(
+        &self,
+        read: usize,
+        from: &mut Start,
+        times: &[SystemTime],
+        is_excused: impl Fn() -> bool,
+    ) -> Result<(), Error> {
+        let start = self.shown_start();
+        for until in times.iter().copied().map(Some).chain([None]) {
             let options =
                 ReadOptions { from: from.clone(), to: until.map(Stop::Time), ..ReadOptions::default() };
             let mut reader = match self.open(options).await {
                 // The time may be in the future of this leader.
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
-                Err(Error::WindowTrimmed) if self.may_be_trimmed(&from) => return Ok(()),
+                Err(Error::WindowTrimmed) if self.may_be_trimmed(from) => return Ok(()),
                 Err(error) => return self.end_with(error),
                 Ok(reader) => reader,
             };
             loop {
                 let next = reader.peek().await.map(|record| record.map(|it| it.offset));
-                // A reopened seal can move a time that an earlier window has used.
-                let is_excused = should_stop() || self.count_reopenings() > reopenings;
                 match next {
-                    Ok(_) | Err(Error::MayRepeat { .. }) if is_excused => return Ok(()),
+                    Ok(_) | Err(Error::MayRepeat { .. }) if is_excused() => return Ok(()),
                     Err(Error::MayRepeat { offset }) if self.may_repeat(offset) => return Ok(()),
                     Ok(next) if until.is_none() && self.may_not_continue(start, next) => return Ok(()),
                     Ok(Some(_)) => _ = self.advance(read, &mut reader).await?,
@@ -73,7 +129,7 @@ impl FileReader<'_> {
                 }
             }
             match until {
-                Some(time) => from = Start::Time(time),
+                Some(time) => *from = Start::Time(time),
                 None => {
                     runtime::cover("a file is read in windows of time");
                     self.cluster.history.borrow_mut().reads[read].reached_end = true;
