@@ -87,13 +87,15 @@ impl LivenessPhase<'_> {
                 Ok(ahead) => ahead.as_secs() as i64,
                 Err(behind) => -(behind.duration().as_secs() as i64),
             };
-        let destroyed = &self.cluster.loss_budget.borrow().destroyed;
-        let right = servers.iter().filter(|it| error_s(it) == 0 && !destroyed.contains(&it.addr)).count();
-        let faulty = self.cluster.permanent_faults.borrow().len();
-        let voters = servers.len() + 1;
+        let (budget, faults) = (self.cluster.loss_budget.borrow(), self.cluster.permanent_faults.borrow());
+        let left = servers.iter().filter(|it| !budget.destroyed.contains(&it.addr));
+        let voters = Vec::from_iter(left.chain([self.cluster.leader()]));
+        let may_be_silent = |node: &Node| faults.iter().any(|(_, it)| it.addr == node.addr);
+        let right = voters.iter().filter(|it| error_s(it) == 0 && !may_be_silent(it)).count();
         assert!(
-            right <= voters / 2 + faulty,
-            "the leader doubts its time though {right} servers' clocks are right"
+            2 * right <= voters.len(),
+            "the leader doubts its time though {right} of {} clocks are right",
+            voters.len()
         );
         servers.iter().chain(coordinators).for_each(|node| node.machine.step_wall_time(-error_s(node)));
     }
