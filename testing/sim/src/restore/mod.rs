@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Client, Error};
-use protocol::level::Added;
+use protocol::level::{Added, Level};
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::GetRepairInfo;
 use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss, ReadBackup, Resume, Suspended};
@@ -21,7 +21,7 @@ use protocol::{FileId, Nonce, Offset, Role};
 
 use self::checks::{FileHistory, Snapshot};
 use crate::liveness::eventually;
-use crate::{Cluster, Stop, nemesis};
+use crate::{Cluster, QueueFile, Stop, nemesis};
 
 struct Run {
     cluster: Rc<Cluster>,
@@ -40,11 +40,24 @@ impl Cluster {
                 client.call(&GetLoss).await?.ok_or(Error::Unavailable("there is no alarm".to_owned()))?;
             let outcome = client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await;
             if outcome.as_ref().is_err_and(|error| error.to_string().contains("`tallyfs upgrade finalize`")) {
+                assert!(self.must_finalize_to_accept_a_loss(), "a loss was refused with nothing to suspend");
                 self.finalize().await?;
             }
             outcome
         })
         .await;
+    }
+
+    /// Level 0 can't suspend a retention rule, the trash or a token.
+    fn must_finalize_to_accept_a_loss(&self) -> bool {
+        self.catalogs.all().iter().any(|(_, catalog)| {
+            let has_rule =
+                |file: &QueueFile| catalog.retention_of(file.id).is_some_and(|(_, rule)| rule.has_limit());
+            catalog.level() == Level::OLDEST
+                && (self.files().iter().any(has_rule)
+                    || catalog.recoverable().next().is_some()
+                    || catalog.tokens().next().is_some())
+        })
     }
 
     pub(crate) async fn run_through_a_restore(self: &Rc<Self>) {
