@@ -38,4 +38,4 @@ A topic's first look-up takes one log entry. A topic that is made again doesn't 
 
 ## Test
 
-    cargo test --workspace --test stories kafka_topics
+    cargo test --workspace --test stories kafka_replaced_topics

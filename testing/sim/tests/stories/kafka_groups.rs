@@ -22,8 +22,8 @@ use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, KafkaConnection, Settings, Story};
 
 use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND};
+use crate::kafka_calls::{STRIDE, write_each};
 use crate::kafka_produce::{batch, tell, tell_at};
-use crate::kafka_topics::{STRIDE, write_each};
 
 /// Version 0, with the topic "0" and no data of the user's.
 const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x010\xff\xff\xff\xff";

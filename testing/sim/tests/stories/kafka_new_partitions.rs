@@ -6,9 +6,9 @@ use protocol::level::Level;
 use runtime::sleep;
 
 use crate::hidden_losses::story::{PATH, SECOND};
+use crate::kafka_calls::{STRIDE, write_each};
 use crate::kafka_groups::{Member, group, tell_of_member};
 use crate::kafka_produce::{tell, tell_at};
-use crate::kafka_topics::{STRIDE, write_each};
 
 #[test]
 fn a_group_begins_at_the_start_only_of_a_partition_that_was_added_after_its_first_commit() {

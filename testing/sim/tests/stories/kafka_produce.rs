@@ -250,14 +250,14 @@ fn a_producer_goes_on_in_a_topic_that_is_made_again_from_its_oldest_batch() {
     tell(async |_, client, [mut gateway, _]| {
         assert_eq!(gateway.produce(batch("a")).await, at(0));
         client.remove(PATH, false).await.unwrap();
-        crate::kafka_topics::write_each(&client, PATH, "").await;
+        crate::kafka_calls::write_each(&client, PATH, "").await;
         sleep(2 * SECOND).await;
         // The second batch has overtaken the first.
         for text in ["c", "b", "c"] {
             assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
         }
         for (text, number) in [("b", 0), ("c", 1), ("b", 0)] {
-            assert_eq!(gateway.produce(batch(text)).await, at(crate::kafka_topics::STRIDE + number));
+            assert_eq!(gateway.produce(batch(text)).await, at(crate::kafka_calls::STRIDE + number));
         }
         assert_eq!(gateway.produce(batch("a")).await, Err(OutOfOrderSequenceNumber));
         expect_stored(&client, "bc").await;

@@ -8,11 +8,21 @@ use protocol::messages::housekeeping::Undelete;
 use protocol::messages::width::WidthLimits;
 use protocol::{FilePath, LogIndex, Nonce};
 use runtime::sleep;
-use tallyfs_sim::KafkaClaim;
+use tallyfs_sim::{Cluster, KafkaClaim};
 
 use crate::hidden_losses::story::{PATH, SECOND};
-use crate::kafka_produce::{at, batch, expect_stored, letters, replicas, tell};
+use crate::kafka_produce::{Gateway, at, batch, expect_stored, letters, replicas, tell};
 use crate::numbered_reads::expect_by_number;
+
+async fn store_a_and_leave_b_and_c_in_doubt(cluster: &Cluster, gateway: &mut Gateway) {
+    assert_eq!(gateway.produce(batch("a")).await, at(0));
+    cluster.servers.iter().for_each(|it| it.machine.pause());
+    for text in ["b", "c"] {
+        assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
+    }
+    cluster.servers.iter().for_each(|it| it.machine.resume());
+    sleep(20 * SECOND).await;
+}
 
 #[test]
 fn what_we_cannot_store_is_refused_with_kafkas_own_error_and_uses_no_sequence_number() {
@@ -89,13 +99,7 @@ fn a_batch_for_a_removed_file_is_refused() {
 #[test]
 fn a_batch_behind_one_in_doubt_gets_an_error_that_keeps_the_epoch() {
     tell(async |cluster, client, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        cluster.servers.iter().for_each(|it| it.machine.pause());
-        for text in ["b", "c"] {
-            assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
-        }
-        cluster.servers.iter().for_each(|it| it.machine.resume());
-        sleep(20 * SECOND).await;
+        store_a_and_leave_b_and_c_in_doubt(cluster, &mut gateway).await;
         assert_eq!(gateway.produce(batch("d")).await, Err(RequestTimedOut));
         for text in ["b", "c", "d"] {
             gateway.produce(batch(text)).await.unwrap();
@@ -160,13 +164,7 @@ fn a_gap_behind_a_batch_that_failed_at_the_look_up_is_refused_only_if_its_client
 #[test]
 fn a_client_that_has_dropped_a_batch_in_doubt_is_told_of_the_gap() {
     tell(async |cluster, _, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("a")).await, at(0));
-        cluster.servers.iter().for_each(|it| it.machine.pause());
-        for text in ["b", "c"] {
-            assert_eq!(gateway.produce(batch(text)).await, Err(RequestTimedOut));
-        }
-        cluster.servers.iter().for_each(|it| it.machine.resume());
-        sleep(20 * SECOND).await;
+        store_a_and_leave_b_and_c_in_doubt(cluster, &mut gateway).await;
         for error in [RequestTimedOut, OutOfOrderSequenceNumber] {
             assert_eq!(gateway.produce(batch("d")).await, Err(error));
         }

@@ -16,9 +16,9 @@ use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Settings, Stop, Story};
 
 use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, read, while_down};
+use crate::kafka_calls::{outcome, topic, write_each};
 use crate::kafka_groups::group;
 use crate::kafka_produce::{Gateway, at, batch, expect_stored, letters, replicas, tell_as};
-use crate::kafka_topics::{outcome, topic, write_each};
 
 fn secured() -> Story {
     Story::on(Settings { clients: 2, secured: true, ..Settings::plain(CHUNK_BYTES) })

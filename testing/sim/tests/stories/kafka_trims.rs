@@ -37,7 +37,7 @@ fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed()
 async fn skip_lease(cluster: &Cluster, client: &Client) -> client::Stop {
     let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
     replicas(cluster).iter().for_each(|replica| replica.stop(Stop::PowerCut));
-    crate::kafka_topics::write_each(client, PATH, "X").await;
+    crate::kafka_calls::write_each(client, PATH, "X").await;
     client::Stop::Offset(cluster.chunk_size().start_of(limit))
 }
 
@@ -75,7 +75,7 @@ fn a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again() {
         [primary, far].iter().for_each(|it| it.stop(Stop::PowerCut));
         let network = cluster.world.network();
         cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &near.machine));
-        crate::kafka_topics::write_each(&client, PATH, "X").await;
+        crate::kafka_calls::write_each(&client, PATH, "X").await;
         assert_eq!(follower.next().await.unwrap().unwrap().data[0], b'X');
         client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
         for text in ["ab", "c"] {
