@@ -14,8 +14,7 @@ use super::Catalog;
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
 use super::snapshot::{FORMER_OFFSETS, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
 
-/// Ranges begin at multiples of this, so that an offset's last digits are its record's number.
-const STRIDE: u64 = 1_000_000_000_000;
+const STRIDE: u64 = OffsetRange::STRIDE;
 /// Kafka's offsets are signed. A name that has got this far, after four million replacements, begins again at 0.
 const BASE_MAX: u64 = 1 << 62;
 /// A lost history is taken to have given a name at most one range for this many skipped entries. That allows for over 1,000.

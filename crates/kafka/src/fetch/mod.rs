@@ -5,6 +5,7 @@ mod feed;
 pub mod offsets;
 mod places;
 mod response;
+mod trails;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ const RESPONSE_BYTES_MAX: usize = 16 << 20;
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
+    trails: Mutex<trails::Trails>,
 }
 
 struct Kept {
@@ -106,11 +108,12 @@ async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted
 async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Result<Wanted, ResponseError> {
     let offset = asked.fetch_offset;
     let partition = context.session.topics.partition_at(topic, asked.partition, offset).await?;
+    let left_at = context.feeds.trails.lock().handle_fetch(&partition.path, partition.offsets, offset);
     let from = match partition.offsets.number_at(offset) {
         Some(number) => number,
         // The consumer is in an earlier file of the name, and an error would send most clients past all that this one has (K5).
         None if offset >= 0 => {
-            let start = offsets::start_of(context, &partition).await;
+            let start = offsets::start_of(context, &partition).await.map(|it| it.max(left_at.unwrap_or(it)));
             context.session.topics.unless_moved(&partition.binding(topic, asked.partition), start).await?
         }
         None => return Err(ResponseError::OffsetOutOfRange),

@@ -110,6 +110,13 @@ async fn commit(
     let file = found.opened.file;
     let committing = async {
         let place = match found.offsets.number_at(offset) {
+            // The member is in a file that had the name while this one was away, so the group's place here stands.
+            None if offset >= 0
+                && found.offsets.earlier.is_some_and(|(_, end)| end <= offset.cast_unsigned())
+                && let Some(stored) = group.read(file).await? =>
+            {
+                Some(stored.place)
+            }
             // A member that is still in an earlier file of this name has read nothing of this one.
             None if offset >= 0 || offset == EARLIEST => {
                 Some(start_of(group.context, &found).await.map_err(for_coordinator)?)

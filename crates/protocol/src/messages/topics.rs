@@ -50,6 +50,9 @@ pub struct OffsetRange {
 }
 
 impl OffsetRange {
+    /// Ranges begin at multiples of this, so that an offset's last digits are its record's number.
+    pub const STRIDE: u64 = 1_000_000_000_000;
+
     pub fn offset_of(self, number: RecordNumber) -> i64 {
         self.base.saturating_add(number.0).try_into().unwrap_or(i64::MAX)
     }
