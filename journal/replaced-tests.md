@@ -2536,3 +2536,7 @@ The case `blank` of `test_a_foreign_disk_is_not_recovered_before_ours_has_named_
 
 In seeds 2004, 2251 and 2619 the last reads by time failed, since too few clocks bore out the leader's. In the two that were traced, every server's clock had been stepped and left so. That refusal is the cost of W620's fix.
 The operator now does what the error says, but only after that error, and only if the right clocks really are no majority. The reads are then repeated with the same demands. This is **looser**, since those runs needed no operator before. It has had no independent check.
+
+## Another token's sequence numbers (H761)
+
+`no_batch_is_called_stored_because_another_token_has_used_its_sequence_number` demanded `OUT_OF_ORDER_SEQUENCE_NUMBER`, which broke promise 88. `a_batch_is_stored_though_another_token_has_used_its_sequence_number` has the same rival, and demands that the batch be stored at a new offset and read back, before and after the fold. This has had no independent check.

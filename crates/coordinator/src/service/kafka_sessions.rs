@@ -13,6 +13,8 @@ use runtime::Instant;
 const SESSIONS_MAX: usize = 500_000;
 /// A session keeps its lease for this long against another token's, so that two can't keep each other from appending.
 const TURN: Duration = Duration::from_secs(1);
+/// A writer that has stopped asking for this long loses its place among those that await a turn.
+const WAITING_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct KafkaSessions {
     /// The latest session of each stored writer id.
@@ -21,6 +23,8 @@ pub struct KafkaSessions {
     order: VecDeque<(FileId, WriterId)>,
     /// The leases that may have sessions which aren't in `latest`.
     unknown: BTreeSet<LeaseId>,
+    /// When each writer that awaits its turn first asked for it, and when it last did.
+    waiting: BTreeMap<(FileId, WriterId), (Instant, Instant)>,
     sessions_max: usize,
 }
 
@@ -41,7 +45,7 @@ pub enum Admission {
     Alone,
     /// The session may begin, once the producer has been searched for under the other tokens too.
     SearchAliases,
-    /// A session under another token has only just begun.
+    /// A session under another token has only just begun, or has been awaited for longer.
     Wait,
     /// The producer may have a session on this lease under another token.
     EndLease,
@@ -54,6 +58,7 @@ impl KafkaSessions {
             latest: BTreeMap::new(),
             order: VecDeque::new(),
             unknown: inherited,
+            waiting: BTreeMap::new(),
             sessions_max: SESSIONS_MAX,
         }
     }
@@ -70,12 +75,28 @@ impl KafkaSessions {
         let key = (lease.file, writer);
         let on_lease =
             |id: &WriterId| self.latest.get(&(lease.file, *id)).filter(|it| it.lease == lease.version);
-        if let Some(rival) = aliases.iter().find_map(on_lease) {
-            return if now < rival.began + TURN { Admission::Wait } else { Admission::EndLease };
+        let waiting_since = |id: &WriterId| {
+            self.waiting
+                .get(&(lease.file, *id))
+                .filter(|(_, last)| now < *last + WAITING_TIMEOUT)
+                .map(|it| it.0)
+        };
+        let since = waiting_since(&writer).unwrap_or(now);
+        let is_behind =
+            on_lease(&writer).is_none() && aliases.iter().filter_map(waiting_since).any(|it| it < since);
+        let rival = aliases.iter().find_map(on_lease);
+        if rival.is_some() || is_behind {
+            self.waiting.insert(key, (since, now));
+            return if rival.is_some_and(|it| it.began + TURN <= now) {
+                Admission::EndLease
+            } else {
+                Admission::Wait
+            };
         }
         if !aliases.is_empty() && self.unknown.contains(&lease) && on_lease(&writer).is_none() {
             return Admission::EndLease;
         }
+        self.waiting.remove(&key);
         let mut has_aliases = false;
         for alias in aliases {
             if let Some(other) = self.latest.get_mut(&(lease.file, *alias)) {
@@ -115,7 +136,8 @@ impl KafkaSessions {
         self.latest.get(&(file, writer)).map(|it| it.token)
     }
 
-    pub fn retain_leases(&mut self, is_unsealed: impl Fn(LeaseId) -> bool) {
+    pub fn prune(&mut self, now: Instant, is_unsealed: impl Fn(LeaseId) -> bool) {
+        self.waiting.retain(|_, (_, last)| now < *last + WAITING_TIMEOUT);
         self.unknown.retain(|lease| is_unsealed(*lease));
     }
 }
@@ -150,6 +172,17 @@ mod tests {
         assert_eq!(admit(sessions, Version(1), 1, 1), EndLease);
         assert_eq!(admit(sessions, Version(2), 1, 1), SearchAliases);
         assert_eq!(admit(sessions, Version(3), 0, 1), SearchAliases);
+    }
+
+    #[test]
+    fn the_next_lease_goes_to_the_token_that_waited_unless_it_has_stopped_asking() {
+        let sessions = &mut KafkaSessions::new(BTreeSet::new());
+        assert_eq!(admit(sessions, Version(1), 0, 0), SearchAliases);
+        assert_eq!(admit(sessions, Version(1), 1, 1), EndLease);
+        assert_eq!(admit(sessions, Version(2), 0, 2), Wait);
+        assert_eq!(admit(sessions, Version(2), 1, 2), SearchAliases);
+        assert_eq!(admit(sessions, Version(3), 1, 3), Wait);
+        assert_eq!(admit(sessions, Version(3), 1, 4), SearchAliases);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //!
 //! The leader asks the holders itself, since a token that may only append can't read, and no token may speak for another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,7 +48,8 @@ struct Prefix {
 struct Searched {
     batches: Vec<StoredBatch>,
     may_have_forgotten: bool,
-    has_other_tokens: bool,
+    /// One list for each other token that has stored any.
+    of_aliases: Vec<Vec<StoredBatch>>,
 }
 
 impl Leader {
@@ -79,21 +80,34 @@ impl Leader {
         let mark = self.ask_commit_mark(lease, runtime::now() + LONG_POLL).await;
         let mark =
             mark.ok_or_else(|| Refusal::Unavailable("the file's primary doesn't answer".to_owned()))?;
-        let Searched { mut batches, mut may_have_forgotten, has_other_tokens } =
+        let Searched { mut batches, mut may_have_forgotten, mut of_aliases } =
             self.search(lease, mark, stored, &aliases, from).await?;
         may_have_forgotten |= self.read(|catalog| catalog.may_have_lost_batches(file));
-        if !has_other_tokens {
+        if of_aliases.is_empty() {
             self.kafka_sessions.lock().handle_alone(file, stored);
         }
-        if batches.is_empty() && self.read(|it| it.has_too_many_kafka_writers(token, self.clock.uptime())) {
+        if batches.is_empty()
+            && of_aliases.is_empty()
+            && self.read(|it| it.has_too_many_kafka_writers(token, self.clock.uptime()))
+        {
             let reason = "too many Kafka producers have written lately; try again, and reuse producers";
             return Err(Refusal::Unavailable(reason.to_owned()));
         }
         let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
         batches.retain(|batch| from < batch.next_sequence());
-        let numbered = self.await_numbers(file, |catalog| catalog.number_batches(file, &batches)).await?;
-        let has_other_tokens = has_other_tokens.into();
-        Ok(numbered.map(|batches| FoundBatches { next, batches, may_have_forgotten, has_other_tokens }))
+        of_aliases.iter_mut().for_each(|listed| listed.retain(|batch| from <= batch.next_sequence()));
+        let number_all = |catalog: &Catalog| {
+            let lists = of_aliases.iter().map(|listed| catalog.number_batches(file, listed));
+            let numbered =
+                catalog.number_batches(file, &batches)?.zip(lists.collect::<Result<Option<Vec<_>>, _>>()?);
+            Ok(numbered.map(|(batches, others)| FoundBatches {
+                next,
+                batches,
+                may_have_forgotten,
+                of_other_tokens: others.into(),
+            }))
+        };
+        self.await_numbers(file, number_all).await
     }
 
     /// K2: gives the ids under which other tokens may have stored the producer's batches, or `None` if it needs another lease.
@@ -131,7 +145,7 @@ impl Leader {
     }
 
     /// Finds a producer's latest batches below `mark`. Its offsets rise (W2), so the search goes backwards, and ends at a batch
-    /// of `writer` that begins at or before `from`. No batch under an alias takes the place of one of `writer`'s own.
+    /// of `writer` that begins at or before `from`.
     async fn search(
         &self,
         lease: LeaseId,
@@ -153,7 +167,7 @@ impl Leader {
             Ok::<_, Refusal>((prefixes, folded, catalog.has_forgotten_kafka_writers(file)))
         })?;
         let mut batches = Vec::<StoredBatch>::new();
-        let mut of_aliases = Vec::new();
+        let mut by_alias = BTreeMap::<_, Vec<StoredBatch>>::new();
         // A busy producer's last batch is nearly always in one of the last two chunks.
         let (older, newest) = prefixes.split_at(prefixes.len().saturating_sub(2));
         for wave in std::iter::once(newest).chain(older.rchunks(FOLD_CHUNKS)) {
@@ -164,7 +178,11 @@ impl Leader {
             for list in try_join_all(listings).await? {
                 may_have_forgotten |= list.is_partial;
                 for (id, listed) in list.writers {
-                    if id == writer { batches.extend(listed) } else { of_aliases.extend(listed) }
+                    if id == writer {
+                        batches.extend(listed)
+                    } else {
+                        by_alias.entry(id).or_default().extend(listed)
+                    }
                 }
             }
             if batches.iter().any(|batch| batch.sequence <= from) || batches.len() >= FOUND_BATCHES_MAX {
@@ -172,13 +190,18 @@ impl Leader {
             }
         }
         for (id, listed) in folded {
-            if id == writer { batches.extend(listed) } else { of_aliases.extend(listed) }
+            if id == writer { batches.extend(listed) } else { by_alias.entry(id).or_default().extend(listed) }
         }
-        let has_other_tokens = !of_aliases.is_empty();
-        let own = BTreeSet::from_iter(batches.iter().map(|it| it.sequence));
-        batches.extend(of_aliases.into_iter().filter(|it| !own.contains(&it.sequence)));
         keep_latest(&mut batches, FOUND_BATCHES_MAX);
-        Ok(Searched { batches, may_have_forgotten, has_other_tokens })
+        let mut of_aliases = Vec::from_iter(by_alias.into_values().filter(|listed| !listed.is_empty()));
+        for listed in &mut of_aliases {
+            // The producer can't have stored a later batch ahead of its own last one.
+            listed.retain(|it| {
+                batches.last().is_none_or(|own| it.sequence < own.sequence || own.place < it.place)
+            });
+            keep_latest(listed, FOUND_BATCHES_MAX);
+        }
+        Ok(Searched { batches, may_have_forgotten, of_aliases })
     }
 
     fn unfolded_prefixes(&self, catalog: &Catalog, file: FileId) -> Vec<Prefix> {
@@ -260,7 +283,9 @@ impl Leader {
     pub(super) async fn keep_folding(self: Arc<Self>) {
         loop {
             runtime::sleep(self.config.heartbeat_interval).await;
-            self.read(|catalog| self.kafka_sessions.lock().retain_leases(|it| catalog.lease(it).is_some()));
+            self.read(|catalog| {
+                self.kafka_sessions.lock().prune(runtime::now(), |it| catalog.lease(it).is_some())
+            });
             if self.require_checked_history().is_ok() {
                 let due =
                     self.read(|catalog| catalog.files_to_fold(FOLD_CHUNKS, FOLD_DELAY, self.clock.uptime()));

@@ -56,6 +56,13 @@ struct Unanswered {
     is_oldest: bool,
 }
 
+impl Unanswered {
+    /// Whether its client may still await an earlier batch that isn't stored.
+    fn may_follow_failure(&self) -> bool {
+        !self.is_oldest && self.submission.follows_failure.load(Relaxed)
+    }
+}
+
 struct Session {
     lease: PinnedLease,
     /// `None` until the session's first batch.
@@ -111,6 +118,10 @@ impl Producer {
         while let Ok(Some(first)) = runtime::timeout(IDLE_TIMEOUT, submissions.recv()).await {
             self.enqueue(*first);
             while !self.unanswered.is_empty() {
+                // A copy that came before a batch was deferred must not count as its client's answer to that.
+                while let Ok(next) = submissions.try_recv() {
+                    self.enqueue(*next);
+                }
                 self.advance();
                 match &mut self.session {
                     _ if self.unanswered.is_empty() => {}
@@ -151,10 +162,10 @@ impl Producer {
             let sequence = self.sequences.extend(next.claim);
             let is_abandoned = self.own_claim.is_none() && answer.is_closed();
             match self.sequences.judge(sequence, batch.pack.records, batch.checksum) {
-                // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted. If
-                // not, that client will send it again.
+                // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted, or
+                // under another token. If not, that client will send it again.
                 Verdict::Next | Verdict::NewEpoch | Verdict::AfterUnknown
-                    if is_abandoned && self.sequences.may_have_forgotten() =>
+                    if is_abandoned && self.sequences.may_miss_copies() =>
                 {
                     if !session.in_flight.is_empty() {
                         return;
@@ -172,7 +183,8 @@ impl Producer {
                 }
                 _ if !next.was_looked_up => return self.session = None,
                 Verdict::AfterUnknown if next.is_oldest || self.own_claim.is_some() => session.writer = None,
-                Verdict::AfterUnknown => {
+                Verdict::AfterOtherToken if !next.may_follow_failure() => session.writer = None,
+                Verdict::AfterUnknown | Verdict::AfterOtherToken => {
                     self.defer_oldest();
                     continue;
                 }
@@ -272,30 +284,35 @@ impl Producer {
         for Unanswered { submission: Submission { batch, .. }, claim, was_compared, .. } in
             &mut self.unanswered
         {
-            let verdict =
-                self.sequences.judge(self.sequences.extend(*claim), batch.pack.records, batch.checksum);
+            let (sequence, records) = (self.sequences.extend(*claim), batch.pack.records);
+            let verdict = self.sequences.judge(sequence, records, batch.checksum);
             *was_compared = matches!(verdict, Verdict::Differs(_));
-            let Verdict::Differs(NumberedBatch { number: Some(number), checksum, .. }) = verdict else {
+            if matches!(verdict, Verdict::Stored(_)) {
                 continue;
-            };
-            let reading = async {
-                let options = ReadOptions {
-                    from: Start::Number(number),
-                    allow_repeats: true,
-                    ..ReadOptions::default()
+            }
+            for stored in Vec::from_iter(self.sequences.with_numbers(sequence, records)) {
+                let NumberedBatch { number: Some(number), checksum, .. } = stored else { continue };
+                let reading = async {
+                    let options = ReadOptions {
+                        from: Start::Number(number),
+                        allow_repeats: true,
+                        ..ReadOptions::default()
+                    };
+                    self.client
+                        .reader_of(self.file.clone(), &self.binding.topic, options)
+                        .await?
+                        .next_frames()
+                        .await
                 };
-                self.client
-                    .reader_of(self.file.clone(), &self.binding.topic, options)
-                    .await?
-                    .next_frames()
-                    .await
-            };
-            let frames = match reading.await {
-                Err(error) if error.is_transient() => return Err(error),
-                frames => frames.ok().flatten().unwrap_or_default(),
-            };
-            if frames.into_iter().next().is_some_and(|it| it.number == number && batch.has_records_of(it)) {
-                batch.checksum = checksum.unwrap_or(batch.checksum);
+                let frames = match reading.await {
+                    Err(error) if error.is_transient() => return Err(error),
+                    frames => frames.ok().flatten().unwrap_or_default(),
+                };
+                if frames.into_iter().next().is_some_and(|it| it.number == number && batch.has_records_of(it))
+                {
+                    batch.checksum = checksum.unwrap_or(batch.checksum);
+                    break;
+                }
             }
         }
         Ok(())
@@ -309,6 +326,10 @@ impl Producer {
 
     /// Sends back a batch that leaves a gap. If its client still awaits an earlier one, it will resend that first.
     fn defer_oldest(&mut self) {
+        // Another token's batch could otherwise let the next one overtake this.
+        if self.sequences.has_other_tokens() {
+            self.unanswered[0].submission.follows_failure.store(true, Relaxed);
+        }
         self.deferred.push_front(self.unanswered[0].claim);
         self.deferred.truncate(LATEST_BATCHES);
         let message = "the batch doesn't follow any that is known; send the oldest unanswered one again";
@@ -316,8 +337,7 @@ impl Producer {
     }
 
     fn refuse_oldest(&mut self, error: ResponseError) {
-        let Unanswered { submission, is_oldest, .. } = &self.unanswered[0];
-        let may_be_filled = !is_oldest && submission.follows_failure.load(Relaxed);
+        let may_be_filled = self.unanswered[0].may_follow_failure();
         runtime::cover("a Kafka batch is refused for its sequence number");
         let (error, message) = match error {
             // Its client knows nothing of sequence numbers, and needs only to hear that the batch is stored.

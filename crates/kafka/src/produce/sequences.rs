@@ -27,7 +27,10 @@ pub enum Verdict {
     Next,
     /// It begins a newer epoch, and so follows nothing.
     NewEpoch,
-    /// It leaves a gap, where batches may have been forgotten or lost. This holds only when `Refused` would.
+    /// It directly follows the last batch of another token. This holds only when `Refused` would.
+    AfterOtherToken,
+    /// It leaves a gap, where batches may have been forgotten or lost, or another token has gone past it with no copy of it.
+    /// So it is next only if its client awaits it, and none before it. This holds only when `Refused` would.
     AfterUnknown,
     /// It is committed already.
     Stored(Option<RecordNumber>),
@@ -49,26 +52,62 @@ pub struct Sequences {
     may_have_forgotten: bool,
     /// Another token has stored batches under this producer's id, so only a batch's own bytes show that it is stored.
     has_other_tokens: bool,
+    /// Each such token's batches, in order. Nothing tells the producer's other token from a stranger who knows its id.
+    of_other_tokens: Vec<Vec<NumberedBatch>>,
 }
 
 impl Sequences {
     /// The stored sequence number for a claim. Of those that wrap to the claim's, it is the nearest to the next that is expected.
     pub fn extend(&self, Claim { epoch, sequence }: Claim) -> Sequence {
         let first = u64::from(epoch) * RECORDS_PER_EPOCH + u64::from(sequence);
-        if u64::from(epoch) != epoch_of(self.sent) {
-            return Sequence(first);
+        if u64::from(epoch) != epoch_of(self.sent) || self.sent == Sequence(0) {
+            let edges =
+                self.of_other_tokens.iter().flatten().flat_map(|it| [it.sequence, it.next_sequence()]);
+            let wraps_to_claim =
+                |it: &Sequence| epoch_of(*it) == u64::from(epoch) && it.0 % WRAP == u64::from(sequence);
+            return edges.filter(wraps_to_claim).min().filter(|_| sequence > 0).unwrap_or(Sequence(first));
         }
         Sequence(first + (self.sent.0 + WRAP / 2).saturating_sub(first) / WRAP * WRAP)
     }
 
+    /// Other tokens' batches can show that this one is stored, or fill a gap before it. They never get one refused that follows
+    /// the last batch of any token.
     pub fn judge(&self, sequence: Sequence, records: u32, checksum: u32) -> Verdict {
+        let mut same_numbers = self.with_numbers(sequence, records);
+        if let Some(copy) = same_numbers.find(|it| it.checksum.is_none_or(|stored| stored == checksum)) {
+            return Verdict::Stored(copy.number);
+        }
+        let ends =
+            || self.of_other_tokens.iter().filter_map(|it| it.last()).map(NumberedBatch::next_sequence);
+        let is_passed = ends().any(|end| sequence < end);
+        let out_of_order = Verdict::Refused(ResponseError::OutOfOrderSequenceNumber);
+        let alone = self.judge_new(sequence, records);
+        let leaves_gap = self.sent < sequence && [Verdict::AfterUnknown, out_of_order].contains(&alone);
+        let verdict =
+            if leaves_gap && ends().any(|end| end == sequence) { Verdict::AfterOtherToken } else { alone };
+        match verdict {
+            Verdict::Next | Verdict::NewEpoch | Verdict::AfterOtherToken if is_passed => {
+                Verdict::AfterUnknown
+            }
+            Verdict::AfterUnknown if is_passed => out_of_order,
+            _ => verdict,
+        }
+    }
+
+    /// The committed batches that have exactly these sequence numbers, with this token's first.
+    pub fn with_numbers(&self, sequence: Sequence, records: u32) -> impl Iterator<Item = NumberedBatch> {
+        let all = self.batches.iter().chain(self.of_other_tokens.iter().flatten());
+        all.filter(move |it| (it.sequence, it.records) == (sequence, records)).copied()
+    }
+
+    /// Judges a batch of which no copy is known, by this token's batches alone.
+    fn judge_new(&self, sequence: Sequence, records: u32) -> Verdict {
         let end = sequence + records.into();
         let overlaps =
             |known: &&NumberedBatch| known.sequence < end && sequence < known.sequence + known.records.into();
         let error = match self.batches.iter().rfind(overlaps) {
             Some(known) if (known.sequence, known.records) == (sequence, records) => {
-                let is_same = known.checksum.is_none_or(|stored| stored == checksum);
-                return if is_same { Verdict::Stored(known.number) } else { Verdict::Differs(*known) };
+                return Verdict::Differs(*known);
             }
             // This asks the client for a new epoch.
             _ if epoch_of(end) > epoch_of(sequence) => ResponseError::UnknownProducerId,
@@ -94,14 +133,20 @@ impl Sequences {
         self.may_have_forgotten && (has_gap || self.batches.len() < LATEST_BATCHES)
     }
 
-    /// Whether the leader may have missed some of the file's stored batches (K4).
-    pub fn may_have_forgotten(&self) -> bool {
-        self.may_have_forgotten
+    /// Whether a batch that seems new may be stored, in a chunk that the leader has missed (K4) or under another token.
+    pub fn may_miss_copies(&self) -> bool {
+        self.may_have_forgotten || self.has_other_tokens
+    }
+
+    pub fn has_other_tokens(&self) -> bool {
+        self.has_other_tokens
     }
 
     pub fn handle_sent(&mut self, sequence: Sequence, records: u32) {
         assert!(self.sent <= sequence, "K3: a batch is appended only if it repeats nothing");
         self.sent = sequence + records.into();
+        // The producer had yet to store this batch, so no later one is its own.
+        self.of_other_tokens.iter_mut().for_each(|listed| listed.retain(|it| it.next_sequence() <= sequence));
     }
 
     pub fn handle_committed(&mut self, batch: NumberedBatch) {
@@ -112,7 +157,7 @@ impl Sequences {
     }
 
     /// Begins a session with what the leader has found (K2). Whatever was in flight and wasn't found is no longer in flight.
-    pub fn handle_found(&mut self, found: FoundBatches) {
+    pub fn handle_found(&mut self, mut found: FoundBatches) {
         // The leader may have forgotten what this gateway saw committed. If it can't have, a seal has lost those batches.
         if found.next >= self.committed || !found.may_have_forgotten {
             self.committed = found.next;
@@ -120,7 +165,8 @@ impl Sequences {
         }
         self.sent = self.committed;
         self.may_have_forgotten = found.may_have_forgotten;
-        self.has_other_tokens |= *found.has_other_tokens;
+        self.has_other_tokens |= !found.of_other_tokens.is_empty();
+        self.of_other_tokens = std::mem::take(&mut found.of_other_tokens);
     }
 }
 
@@ -185,6 +231,20 @@ mod tests {
         let nearly_full = after_batch(1, RECORDS_PER_EPOCH - 14);
         assert_eq!(judge(&nearly_full, 1, last.sequence, 3), Next);
         assert_eq!(judge(&nearly_full, 1, last.sequence, 4), Refused(UnknownProducerId));
+    }
+
+    #[test]
+    fn a_new_token_goes_on_from_the_old_ones_last_batch_even_past_a_wrap() {
+        for epoch in [0, 1] {
+            let of_other_tokens = vec![after_batch(epoch.into(), 3 * WRAP + 100).batches.into()].into();
+            let mut sequences = Sequences::default();
+            sequences.handle_found(FoundBatches { of_other_tokens, ..FoundBatches::default() });
+            assert_eq!(judge(&sequences, epoch, 100, 10), Stored(Some(RecordNumber(77))));
+            assert_eq!(judge(&sequences, epoch, 110, 1), Verdict::AfterOtherToken);
+            for (sequence, records) in [(90, 10), (100, 9), (111, 1)] {
+                assert_eq!(judge(&sequences, epoch, sequence, records), Refused(OutOfOrderSequenceNumber));
+            }
+        }
     }
 
     #[test]

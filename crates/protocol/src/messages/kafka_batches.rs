@@ -46,8 +46,8 @@ pub struct FoundBatches {
     pub batches: Vec<NumberedBatch>,
     /// Some of the file's batches may have been forgotten or lost (K4).
     pub may_have_forgotten: bool,
-    /// Some batches were found under other tokens than the caller's.
-    pub has_other_tokens: Hint<2, bool>,
+    /// For each other token that has batches under the writer's id, those that were wanted or end at `from`, in order.
+    pub of_other_tokens: Hint<2, Vec<Vec<NumberedBatch>>>,
 }
 
 /// A committed batch, as its producer is told of it.
@@ -59,6 +59,12 @@ pub struct NumberedBatch {
     pub number: Option<RecordNumber>,
     /// As in [`StoredBatch`].
     pub checksum: Hint<2, Option<u32>>,
+}
+
+impl NumberedBatch {
+    pub fn next_sequence(&self) -> Sequence {
+        Sequence(self.sequence.0.saturating_add(self.records.into()))
+    }
 }
 
 /// The leader asks a holder for the latest Kafka batches in the first `length` bytes of a chunk (K1).

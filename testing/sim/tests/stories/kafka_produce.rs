@@ -237,7 +237,7 @@ fn a_retry_with_a_new_time_that_arrives_together_with_its_first_try_is_still_a_r
     });
 }
 
-fn with_later_time(text: &str) -> Bytes {
+pub fn with_later_time(text: &str) -> Bytes {
     let mut later = batch(text).to_vec();
     later[34] += 1;
     let checksum = crc(&later[21..]);

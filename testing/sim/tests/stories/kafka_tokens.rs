@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use bytes::Bytes;
 use client::Client;
 use futures::future::join;
 use kafka_protocol::ResponseError::*;
@@ -13,12 +14,12 @@ use protocol::messages::tokens::RevokeToken;
 use protocol::messages::width::WidthLimits;
 use protocol::{RecordNumber, Rights, TokenKey};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Settings, Stop, Story};
+use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Produced, Settings, Stop, Story};
 
 use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, read, while_down};
 use crate::kafka_calls::{outcome, topic, write_each};
 use crate::kafka_groups::group;
-use crate::kafka_produce::{Gateway, at, batch, expect_stored, letters, replicas, tell_as};
+use crate::kafka_produce::{Gateway, at, batch, expect_stored, letters, replicas, tell_as, with_later_time};
 
 fn secured() -> Story {
     Story::on(Settings { clients: 2, secured: true, ..Settings::plain(CHUNK_BYTES) })
@@ -84,19 +85,103 @@ fn a_producer_goes_back_and_forth_between_two_tokens() {
     });
 }
 
+/// As a client would, it sends the batch again if it is told to.
+async fn insist(gateway: &mut Gateway, batch: Bytes) -> Produced {
+    match gateway.produce(batch.clone()).await {
+        Err(RequestTimedOut) => gateway.produce(batch).await,
+        produced => produced,
+    }
+}
+
+fn foreign_batch(epoch: i16, sequence: i32) -> Bytes {
+    letters(KafkaClaim { id: 7, epoch, sequence }, "X")
+}
+
 #[test]
-fn no_batch_is_called_stored_because_another_token_has_used_its_sequence_number() {
-    tell(async |cluster, _, [own, foreign]| {
+fn a_batch_is_stored_though_another_token_has_used_its_sequence_number() {
+    tell(async |cluster, client, [own, foreign]| {
         let mut producer = log_in(cluster, 0, own).await;
         let mut rival = log_in(cluster, 1, foreign).await;
         assert_eq!(producer.produce(batch("a")).await, at(0));
         for sequence in 1..20 {
-            rival.produce(letters(KafkaClaim { id: 7, epoch: 0, sequence }, "X")).await.unwrap();
+            rival.produce(foreign_batch(0, sequence)).await.unwrap();
         }
-        assert_eq!(producer.produce(batch("b")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(insist(&mut producer, batch("b")).await, at(20));
+        for sequence in 20..30 {
+            rival.produce(foreign_batch(0, sequence)).await.unwrap();
+        }
         // Once the chunks are folded, only the rival's last five batches are known.
         sleep(150 * SECOND).await;
-        assert_eq!(producer.produce(batch("b")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(insist(&mut producer, batch("c")).await, at(31));
+        assert_eq!(read(&client).await.0.replace('X', ""), "abc");
+    });
+}
+
+#[test]
+fn another_tokens_batches_stop_no_producer_as_it_begins_or_changes_its_token() {
+    for epoch in [0, 9] {
+        tell(async move |cluster, client, [old, new]| {
+            let mut rival = log_in(cluster, 1, cluster.create_token(Rights::APPEND, "/queues").await).await;
+            for (nth, (token, text)) in (0..).zip([(old, "a"), (old, "b"), (new, "c"), (old, "d")]) {
+                insist(&mut rival, foreign_batch(epoch, nth)).await.unwrap();
+                let produced = insist(&mut log_in(cluster, 0, token).await, batch(text)).await;
+                assert_eq!(produced, at(2 * nth as u64 + 1));
+            }
+            expect_stored(&client, "XaXbXcXd").await;
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_a_gateway_holds_until_its_copy_under_the_new_token_is_forgotten_is_not_stored_again() {
+    tell(async |cluster, client, [old, new]| {
+        let mut one = log_in(cluster, 0, old).await;
+        let mut other = log_in(cluster, 1, new).await;
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        other.produce_each("abcdefghijklm").await;
+        sleep(150 * SECOND).await;
+        for text in ["b", "c"] {
+            one.produce(batch(text)).await.unwrap_err();
+        }
+        expect_stored(&client, "abcdefghijklm").await;
+    });
+}
+
+#[test]
+fn another_tokens_batch_lets_none_overtake_one_that_is_in_doubt() {
+    tell(async |cluster, client, [own, foreign]| {
+        let mut producer = log_in(cluster, 0, own).await;
+        assert_eq!(producer.produce(batch("a")).await, at(0));
+        log_in(cluster, 1, foreign).await.produce(foreign_batch(0, 1)).await.unwrap();
+        for answers in [[Err(RequestTimedOut); 2], [at(2), at(3)]] {
+            producer.send(batch("b")).await;
+            producer.send(batch("c")).await;
+            assert_eq!([producer.answer().await, producer.answer().await], answers);
+        }
+        expect_stored(&client, "aXbc").await;
+    });
+}
+
+#[test]
+fn a_retry_with_a_new_token_and_new_times_is_recognised_if_the_token_can_read_and_is_otherwise_refused() {
+    tell(async |cluster, client, [old, new]| {
+        log_in(cluster, 0, old).await.produce_each("ab").await;
+        let reading = cluster.create_token(Rights::APPEND | Rights::READ, "/queues").await;
+        for (token, answer) in [(new, Err(OutOfOrderSequenceNumber)), (reading, at(1))] {
+            assert_eq!(log_in(cluster, 1, token).await.produce(with_later_time("b")).await, answer);
+        }
+        assert_eq!(log_in(cluster, 0, reading).await.produce(with_later_time("a")).await, at(0));
+        expect_stored(&client, "ab").await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the batch is stored twice")] // Known bug H761
+fn a_first_batch_that_is_retried_with_new_times_under_a_new_token_that_cannot_read_is_stored_once() {
+    tell(async |cluster, client, [old, new]| {
+        log_in(cluster, 0, old).await.produce_each("a").await;
+        _ = insist(&mut log_in(cluster, 1, new).await, with_later_time("a")).await;
+        assert_eq!(read(&client).await.0, "a", "the batch is stored twice");
     });
 }
 
