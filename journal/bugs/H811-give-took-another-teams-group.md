@@ -12,4 +12,8 @@
 
 **Test.** `test_consumers_of_several_tokens_are_not_given_together`.
 
-**What is left.** If the heir already has all of its own, a path that covers just one other token's consumers gives those, since that looks like the rest of an interrupted command.
+## An heir that already has its own
+
+A path that covered the heir's consumers and just one other token's still gave those, since that looked like the rest of an interrupted command. From level 2 each consumer records whom it was last taken from, and one of the heir's counts as that token's. One that the heir made counts as the heir's. Neither counts among the partitions of the one topic that the path names.
+
+So if the heir has begun on some files of a plain directory before it is given the rest, those must be named one by one. The tests are `test_a_token_that_has_its_consumers_is_not_given_a_strangers` and `test_the_rest_of_a_tokens_consumers_can_be_given_after_some`.

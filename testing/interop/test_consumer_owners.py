@@ -99,6 +99,27 @@ def test_a_stranger_cant_take_a_consumer_whose_token_has_ended(secured, path):
     assert Reader(secured).given(path).take_one(path) == [b"b"]
 
 
+@pytest.mark.parametrize("is_inherited", [True, False])
+def test_a_token_that_has_its_consumers_is_not_given_a_strangers(secured, path, is_inherited):
+    ours, theirs = f"{path}/ours", f"{path}/theirs"
+    for file in [ours, theirs]:
+        secured.run("append", file, input=b"a\nb\n")
+    old, other, heir = Reader(secured), Reader(secured), Reader(secured)
+    assert (old if is_inherited else heir).take_one(ours) == other.take_one(theirs) == [b"a"]
+    heir.given(ours)
+    with pytest.raises(subprocess.CalledProcessError):
+        heir.given(path)
+    assert other.take_one(theirs) == [b"b"]
+
+
+def test_the_rest_of_a_tokens_consumers_can_be_given_after_some(secured, path):
+    old, heir = Reader(secured), Reader(secured)
+    for name in ["first", "rest"]:
+        secured.run("append", f"{path}/{name}", input=b"a\nb\n")
+        assert old.take_one(f"{path}/{name}") == [b"a"]
+    assert heir.given(f"{path}/first").given(path).take_one(f"{path}/rest") == [b"b"]
+
+
 def test_consumers_of_several_tokens_are_not_given_together(secured, path, capfd):
     ours, theirs, prepared = (f"{path}/{name}" for name in ["ours", "theirs", "prepared"])
     for file in [ours, theirs, prepared]:

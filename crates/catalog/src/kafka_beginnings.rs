@@ -8,11 +8,11 @@ use protocol::messages::topics::{ForgetGroup, IsNewToGroup};
 use protocol::{Access, FileId, FilePath, Refusal, Rights};
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
 use super::evicting_table::{Entry, Evictable, EvictingTable};
 use super::kafka_offsets::Name;
 use super::quotas::Owner;
 use super::snapshot::KAFKA_BEGINNING;
+use super::{Catalog, Uptime};
 
 pub(super) type KafkaBeginnings = EvictingTable<Beginning>;
 
@@ -49,6 +49,22 @@ impl Catalog {
             let earlier = self.kafka_beginnings.remove(name).map(|it| it.value);
             let value = earlier.unwrap_or_else(|| Beginning { topic, partitions: self.partitions_of(node) });
             self.kafka_beginnings.insert(name, Entry { owner, saved: self.uptime(), value });
+        }
+    }
+
+    /// Notes a consumer that a group may run later, if its file looks like a partition. Such notes count as their owner's oldest,
+    /// so that they give way to those of groups that have run.
+    pub(super) fn begin_possible_group(&mut self, group: &ConsumerName, file: FileId, owner: Owner) {
+        let topics = self.possible_topics_of(file);
+        if topics.len() < 2 && !self.is_served_to_kafka(file) {
+            return;
+        }
+        for (topic, node) in topics {
+            let name = name_of(group, &topic);
+            if !self.kafka_beginnings.entries().contains_key(&name) {
+                let value = Beginning { topic, partitions: self.partitions_of(node) };
+                self.kafka_beginnings.insert(name, Entry { owner, saved: Uptime::default(), value });
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use protocol::messages::consumers::{ChangeConsumer, CommitRange};
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::FindLeader;
 use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
@@ -347,8 +348,12 @@ impl Caller {
             match request.access() {
                 // A new leader gives a server only a moment to activate a lease, which it does by a heartbeat.
                 Access::Chunkserver => runtime::sleep(DISCOVERY_DELAY / 4).await,
-                // Appends are stalled for as long as this long poll lasts. Other long polls may wait with nothing wrong.
-                _ if R::METHOD == AwaitLease::METHOD => Box::pin(self.wait_while_leading(connection)).await,
+                // A user is stalled for as long as one of these lasts. Other long polls may wait with nothing wrong.
+                _ if [AwaitLease::METHOD, CommitRange::METHOD, ChangeConsumer::METHOD]
+                    .contains(&R::METHOD) =>
+                {
+                    Box::pin(self.wait_while_leading(connection)).await
+                }
                 _ => runtime::sleep(R::MAX_WAIT + DISCOVERY_DELAY).await,
             }
             Box::pin(self.discover_leader(connection)).await

@@ -42,6 +42,7 @@ impl Catalog {
             // The answer is remembered, and a snapshot at an older level would leave this out.
             owner: consumer.owner.filter(|_| self.has(Feature::OwnedConsumers)).into(),
             is_with_members: (*consumer.members_epoch == Some(consumer.place.epoch())).into(),
+            given_from: (*consumer.given_from).into(),
         }))
     }
 
@@ -72,7 +73,12 @@ impl Catalog {
             return Err(Superseded::Fenced.into());
         }
         match (before.map(|it| (file, it.handle.id)), change) {
-            (None, ConsumerChange::Open { is_shared }) => _ = self.create_consumer(file, name, is_shared)?,
+            (None, ConsumerChange::Open { is_shared }) => {
+                self.create_consumer(file, name, is_shared)?;
+                if self.has(Feature::KafkaRosters) {
+                    self.begin_possible_group(name, file, self.caller);
+                }
+            }
             (None, ConsumerChange::OpenForGroup { place: Some(place), has_members }) => {
                 self.create_for_group(file, name, place, has_members)?
             }
@@ -123,6 +129,7 @@ impl Catalog {
             runners: Runners::Any,
             metadata: String::new(),
             members_epoch: None.into(),
+            given_from: None.into(),
         };
         self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
         let key = (file, ConsumerId(self.head.applied.0));

@@ -53,8 +53,11 @@ impl Catalog {
         let theirs = consumers
             .iter_from((*files.start(), ConsumerId(0)))
             .take_while(|(key, _)| files.contains(&key.0));
-        for ((file, _), consumer) in theirs.filter(|(_, it)| it.runners != Runners::Any) {
-            self.begin_group(&consumer.name, file, consumer.owner);
+        for ((file, _), consumer) in theirs {
+            match consumer.runners {
+                Runners::Any => self.begin_possible_group(&consumer.name, file, consumer.owner),
+                _ => self.begin_group(&consumer.name, file, consumer.owner),
+            }
         }
     }
 
@@ -82,12 +85,16 @@ impl Catalog {
         }
         self.authorise_id(heir, Access::File(Rights::READ, file), self.now())
             .map_err(|why| Refusal::Invalid(format!("that token couldn't run the consumer: {why}")))?;
-        if self.consumers.get(key).is_some_and(|it| it.owner == Some(heir)) {
+        let owner = self.consumers.get(key).map(|it| it.owner);
+        if owner == Some(Some(heir)) {
             return Ok(());
         }
         self.set_consumer_owner(key, Some(heir))?;
         let epoch = self.new_consumer_epoch();
-        self.update_consumer(key, |it| it.place.fence(epoch))
+        self.update_consumer(key, |it| {
+            *it.given_from = owner;
+            it.place.fence(epoch)
+        })
     }
 
     fn runners(&self, consumer: &Consumer) -> Runners {

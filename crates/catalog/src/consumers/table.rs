@@ -30,6 +30,8 @@ pub(super) struct Consumer {
     pub metadata: String,
     /// The epoch under which a Kafka group's members last opened it.
     pub members_epoch: Since<2, Option<ConsumerEpoch>>,
+    /// The owner that it had before it was last given away.
+    pub given_from: Since<2, Option<Option<protocol::TokenId>>>,
 }
 
 /// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.

@@ -141,7 +141,7 @@ impl Client {
 
     /// Gives a token the consumers of this name on a file, or on the files beneath a directory, and returns those files' paths.
     /// Their places stay, and whoever ran them can commit nothing more. It takes `admin`, and is safe to repeat.
-    /// It gives none if they belong to several tokens, not counting the caller's and `to`.
+    /// It gives none if they belong to several tokens, not counting the caller's. One that has been given to `to` counts as its last owner's.
     pub async fn give_consumer(&self, name: &str, path: &str, to: TokenId) -> Result<Vec<String>, Error> {
         let parsed: FilePath = path.parse()?;
         let request =
@@ -151,7 +151,7 @@ impl Client {
             return Err(Error::NoConsumer { name: name.to_owned(), path: parsed });
         }
         self.shared.identity.level().require(Feature::OwnedConsumers)?;
-        self.check_one_owner(name, &paths, to).await?;
+        self.check_one_owner(name, &parsed, &paths, to).await?;
         for (given, path) in paths.iter().enumerate() {
             let giving = async {
                 NamedConsumer::new(self, name, path).await?.change(ConsumerChange::Give(Added, to)).await
@@ -166,18 +166,39 @@ impl Client {
     }
 
     /// Two tokens' consumers may have nothing in common but their name.
-    async fn check_one_owner(&self, name: &str, paths: &[String], heir: TokenId) -> Result<(), Error> {
+    async fn check_one_owner(
+        &self,
+        name: &str,
+        root: &FilePath,
+        paths: &[String],
+        heir: TokenId,
+    ) -> Result<(), Error> {
         let mut owners = BTreeMap::new();
+        let mut takes_from_nobody = true;
         for path in paths {
-            let owner = NamedConsumer::new(self, name, path).await?.state().await?.and_then(|it| *it.owner);
-            if let Some(owner) = owner.filter(|it| *it != heir && Some(*it) != self.token_id()) {
+            let Some(state) = NamedConsumer::new(self, name, path).await?.state().await? else { continue };
+            takes_from_nobody &= *state.owner == Some(heir) || *state.owner == self.token_id();
+            let is_partition = path
+                .parse::<FilePath>()?
+                .split_last()
+                .is_some_and(|(topic, name)| topic == *root && name.parse::<u32>().is_ok());
+            let owner = match *state.given_from {
+                _ if *state.owner != Some(heir) => *state.owner,
+                // The partitions of one topic have one group.
+                _ if is_partition => None,
+                // An interrupted command has left the rest with that owner.
+                Some(earlier) => earlier,
+                None => Some(heir),
+            };
+            if let Some(owner) = owner.filter(|it| Some(*it) != self.token_id()) {
                 owners.entry(owner).or_insert(path);
             }
         }
-        if owners.len() < 2 {
+        if takes_from_nobody || owners.len() < 2 {
             return Ok(());
         }
-        let owners = Vec::from_iter(owners.iter().map(|(owner, path)| format!("{owner} has that of {path}")));
+        let owners =
+            Vec::from_iter(owners.iter().map(|(owner, path)| format!("{owner} has or had that of {path}")));
         Err(Error::Invalid(format!(
             "the consumers named {name} belong to several tokens ({}), so none was given; name a narrower path",
             owners.join(", ")

@@ -13,10 +13,10 @@ use crate::{FileId, FilePath, Nonce, Offset, RecordNumber, Rights, TokenId};
 
 requests! {
     250: GetConsumer => Option<ConsumerState>, |it| File(Rights::READ, it.file), reads 0;
-    251: ChangeConsumer => Option<ConsumerState>, |it| File(Rights::READ, it.file), once nonce;
+    251: ChangeConsumer => Option<ConsumerState>, |it| File(Rights::READ, it.file), waits LONG_POLL, once nonce;
     252: ClaimRange => Claimed, |it| File(Rights::READ, it.consumer.file), waits LONG_POLL, once claim, cancellable true;
     253: RenewClaim => (), |it| File(Rights::READ, it.consumer.file), repeatable "it only decides when a claim lapses";
-    254: CommitRange => (), |it| File(Rights::READ, it.consumer.file), repeatable "a place never goes back within an epoch";
+    254: CommitRange => (), |it| File(Rights::READ, it.consumer.file), waits LONG_POLL, repeatable "a place never goes back within an epoch";
     255: ListConsumers => ConsumerPage, |it| Path(Rights::READ, &it.path), reads super::PATHS_BYTES;
     256: GetLagReport => LagReport, |_| Observer, reads super::REPORT_BYTES;
 }
@@ -103,6 +103,8 @@ pub struct ConsumerState {
     pub owner: Hint<2, Option<TokenId>>,
     /// Nobody has opened or moved it since a Kafka group's members did.
     pub is_with_members: Hint<2, bool>,
+    /// The owner that it had before it was last given away.
+    pub given_from: Hint<2, Option<Option<TokenId>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

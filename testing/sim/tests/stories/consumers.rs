@@ -487,3 +487,30 @@ fn a_commit_waits_out_the_death_of_the_files_primary() {
         assert_eq!(batch.commit().await, Ok(()));
     });
 }
+
+#[test]
+fn commits_that_wait_for_a_files_three_dead_servers_hold_up_no_other_call() {
+    Story::on(plain()).tell_each(0..2, async |cluster, client| {
+        let (_, replicas) = story::append(cluster, &client, "a").await;
+        let mut consumers = Vec::new();
+        for nth in 0..20 {
+            consumers.push(
+                client.consumer(&format!("c{nth}"), story::PATH, ConsumeOptions::default()).await.unwrap(),
+            );
+        }
+        append(&client, story::PATH, 1).await;
+        let batches = join_all(consumers.iter_mut().map(next)).await;
+        replicas.iter().for_each(|it| it.stop(tallyfs_sim::Stop::Crash));
+        let other_calls = async {
+            for _ in 0..20 {
+                runtime::sleep(SECOND / 4).await;
+                let began = runtime::now();
+                client.open(story::PATH, false).await.unwrap();
+                assert!(began.elapsed() < SECOND / 4, "a call took {:?}", began.elapsed());
+            }
+            replicas.iter().for_each(|it| it.restart());
+        };
+        let (commits, ()) = join(join_all(batches.iter().map(Batch::commit)), other_calls).await;
+        assert_eq!(commits, vec![Ok(()); 20]);
+    });
+}

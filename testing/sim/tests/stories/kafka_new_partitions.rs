@@ -1,6 +1,6 @@
 //! Where a Kafka group begins in a partition that has been added or replaced (K7).
 
-use client::Start;
+use client::{ConsumeOptions, Start};
 use kafka_protocol::messages::DeleteGroupsRequest;
 use protocol::level::Level;
 use runtime::sleep;
@@ -176,4 +176,53 @@ fn the_start_that_a_group_is_given_in_a_replaced_topic_can_be_removed_from_one_p
         assert_eq!(member.committed().await, Ok(-1));
         assert_eq!(member.committed_on("0", 1).await.map(|it| it % STRIDE as i64), Ok(0));
     });
+}
+
+#[test]
+fn a_group_whose_consumer_a_native_reader_made_begins_at_the_start_of_an_added_partition() {
+    for (level, is_served) in [Level(1), Level::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_at(level, async move |cluster, client, [mut gateway, _]| {
+            write_each(&client, PATH, "a").await;
+            if is_served {
+                gateway.metadata().await;
+            }
+            client.consumer("group", PATH, ConsumeOptions::default()).await.unwrap();
+            if level < Level::NEWEST {
+                cluster.finalize().await.unwrap();
+            }
+            assert_eq!(gateway.grow("0", 2).await, Ok(()));
+            write_each(&client, "/queues/0/1", "b").await;
+            sleep(5 * SECOND).await;
+            assert_eq!(Member::join(cluster).await.committed_on("0", 1).await, Ok(0));
+        });
+    }
+}
+
+/// Partition 1 is older than the group's consumer and partition 2 is newer. No gateway has seen either before the group runs.
+fn expect_the_start_of_only_the_later_partition(level: Level) {
+    tell_at(level, async move |cluster, client, _| {
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, "/queues/0/0", "a").await;
+        write_each(&client, "/queues/0/1", "b").await;
+        client.consumer("group", "/queues/0/0", ConsumeOptions::default()).await.unwrap();
+        write_each(&client, "/queues/0/2", "c").await;
+        if level < Level::NEWEST {
+            cluster.finalize().await.unwrap();
+        }
+        sleep(5 * SECOND).await;
+        let mut member = Member::join(cluster).await;
+        assert_eq!(member.committed_on("0", 1).await, Ok(-1));
+        assert_eq!(member.committed_on("0", 2).await, Ok(0), "the member would skip to the end");
+    });
+}
+
+#[test]
+fn a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_its_consumer() {
+    expect_the_start_of_only_the_later_partition(Level::NEWEST);
+}
+
+#[test]
+#[should_panic(expected = "the member would skip to the end")] // Known bug W810
+fn a_group_begins_at_the_start_of_a_partition_that_was_added_before_finalizing() {
+    expect_the_start_of_only_the_later_partition(Level(1));
 }

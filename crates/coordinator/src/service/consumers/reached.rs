@@ -29,7 +29,8 @@ impl Leader {
         };
         let deadline = runtime::now() + LONG_POLL;
         while let Some((base, request)) = self.read(question) {
-            match self.clone().tail_via_leader(request, Self::caller()).await {
+            let asking = self.clone().tail_via_leader(request, Self::caller());
+            match runtime::timeout_at(deadline, asking).await.unwrap_or(Err(Refusal::InDoubt)) {
                 Ok(CommitMark(_, count, ..)) if count.is_none_or(|count| number <= base + count) => break,
                 Ok(_) => {
                     return Err(Refusal::Invalid(format!("number {number} is beyond the end of the file")));
