@@ -7,6 +7,7 @@ mod known_offsets;
 mod membership;
 mod offset_requests;
 mod offsets;
+mod run;
 mod store;
 mod table;
 

@@ -8,7 +8,7 @@
 use std::sync::{Arc, Weak};
 
 use client::{Client, Error, ErrorKind, Opened};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use protocol::level::{Added, Feature};
@@ -25,6 +25,9 @@ use super::{GroupRef, TIMER_INTERVAL};
 use crate::fetch::log_start;
 use crate::topics::LOOK_UPS_MAX;
 use crate::{Broker, Context, errors};
+
+/// The metadata of an offset that a gateway has stored for members. Any commit or seek replaces it, and clients never see it.
+pub const UNCOMMITTED: &str = "tallyfs:uncommitted";
 
 /// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
 pub type Slot = tokio::sync::Mutex<Option<OpenConsumer>>;
@@ -86,8 +89,8 @@ impl GroupRef<'_> {
             self.update(0, |group| Ok((group.predates_loss, group.history_mark())))?;
         let was_seen =
             |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
-        let is_owed_all =
-            (predates_loss && is_followed) || mark.is_some_and(was_seen) || self.is_new(topic, file).await?;
+        let may_be_lost = (predates_loss && is_followed) || mark.is_some_and(was_seen);
+        let is_owed_all = may_be_lost || self.is_new(topic, file).await?;
         if !is_followed && !is_owed_all {
             return Ok(None);
         }
@@ -104,18 +107,62 @@ impl GroupRef<'_> {
         {
             return Ok(None);
         }
+        let is_uncommitted = !is_owed_all || (!may_be_lost && self.began_uncommitted(topic).await?);
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let change = ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: true };
         match self.change(file, None, change).await {
             Ok(made) => {
                 *open = made.as_ref().map(OpenConsumer::new);
+                if let Some(made) = made.filter(|_| is_uncommitted) {
+                    client
+                        .call(&commit_request(made.handle, made.place, UNCOMMITTED))
+                        .await
+                        .map_err(|it| for_group(&it))?;
+                }
                 Ok(Some(start))
             }
             // A token with no room for the consumer may still read, and learns of that when it commits.
             Err(Error::Invalid(_)) if !is_owed_all => Ok(None),
             Err(error) => Err(for_group(&error)),
         }
+    }
+
+    async fn began_uncommitted(&self, topic: &str) -> Result<bool, ResponseError> {
+        let first = self.context.session.topics.partition(topic, 0).await.map_err(for_coordinator)?;
+        Ok(self.read(first.opened.file).await?.is_some_and(|it| it.metadata == UNCOMMITTED))
+    }
+
+    /// Makes a group that has been started afresh new to a topic in which it has never committed.
+    pub async fn clear_earlier_run(&self, topic: &str) -> Result<(), ResponseError> {
+        let cleared = self.update(0, |group| Ok(group.run.handle_offset_fetch(&group.membership)))?;
+        let Some(cleared) = cleared else { return Ok(()) };
+        let mut cleared = cleared.lock().await;
+        if cleared.contains(topic) {
+            return Ok(());
+        }
+        let found = self.context.session.topics.uncached(topic).await.map_err(for_coordinator)?;
+        let files = Vec::from_iter((0..).map_while(|index| Some(found.partition(index)?.opened.file)));
+        let reads = stream::iter(files).map(|file| self.read(file)).buffered(LOOK_UPS_MAX);
+        let stored = Vec::from_iter(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        if stored.iter().all(|it| it.metadata == UNCOMMITTED) {
+            let removals = stream::iter(stored).map(|it| self.remove_uncommitted(it.handle.file));
+            removals.buffered(LOOK_UPS_MAX).try_collect::<()>().await?;
+        }
+        cleared.insert(topic.to_owned());
+        Ok(())
+    }
+
+    async fn remove_uncommitted(&self, file: FileId) -> Result<(), ResponseError> {
+        let slot = self.slot(file).await?;
+        let mut open = slot.lock().await;
+        let Some(stored) = self.read(file).await?.filter(|it| it.metadata == UNCOMMITTED) else {
+            return Ok(());
+        };
+        self.update_existing(|group| check_slot(group, file, &slot))
+            .or(Err(ResponseError::NotCoordinator))?;
+        *open = None;
+        self.remove(file, Some(stored), false).await.map_err(|it| for_group(&it))
     }
 
     async fn is_new(&self, topic: &str, partition: FileId) -> Result<bool, ResponseError> {
@@ -182,9 +229,7 @@ impl GroupRef<'_> {
         }
         let (open, place) = open.as_mut().zip(place).ok_or(ResponseError::UnknownServerError)?;
         open.highest = place;
-        let metadata = metadata.to_owned();
-        let commit =
-            CommitRange { added: Added, consumer: open.handle, numbers: place..place, claim: None, metadata };
+        let commit = commit_request(open.handle, place, metadata);
         self.context.session.client.call(&commit).await.map_err(failed)
     }
 
@@ -282,6 +327,10 @@ impl OpenConsumer {
     fn new(state: &ConsumerState) -> Self {
         Self { handle: state.handle, highest: state.place }
     }
+}
+
+fn commit_request(consumer: ConsumerHandle, place: RecordNumber, metadata: &str) -> CommitRange {
+    CommitRange { added: Added, consumer, numbers: place..place, claim: None, metadata: metadata.to_owned() }
 }
 
 fn change_request(

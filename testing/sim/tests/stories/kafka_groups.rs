@@ -73,6 +73,12 @@ impl<'a> Member<'a> {
         Some(member)
     }
 
+    /// Joins under a new id on the same connection, as librdkafka does once it has given its session up.
+    pub async fn join_again(&mut self) {
+        self.id = self.call(join_request(SUBSCRIPTION)).await.member_id;
+        self.subscribe(SUBSCRIPTION).await;
+    }
+
     async fn subscribe(&mut self, subscription: &'static [u8]) {
         let joined = self.call(join_request(subscription).with_member_id(self.id.clone())).await;
         assert_eq!((joined.error_code, joined.members.len()), (0, 1));

@@ -32,6 +32,7 @@ mod kafka_seals;
 mod kafka_tokens;
 mod kafka_topics;
 mod kafka_trims;
+mod kafka_uncommitted;
 mod known_faults;
 mod late_changes;
 mod leaps;
