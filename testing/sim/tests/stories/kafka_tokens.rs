@@ -185,27 +185,44 @@ fn a_first_batch_that_is_retried_with_new_times_under_a_new_token_that_cannot_re
     });
 }
 
+/// A seal lacks the first token's "b" while the other token stores `second`. A late disk then brings it back, and the file is read.
+async fn read_after_a_late_disk(
+    cluster: &Rc<Cluster>,
+    client: &Client,
+    [old, new]: [TokenKey; 2],
+    second: Bytes,
+) -> String {
+    let mut one = log_in(cluster, 0, old).await;
+    let mut other = log_in(cluster, 1, new).await;
+    assert_eq!(one.produce(batch("a")).await, at(0));
+    let [primary, secondaries @ ..] = replicas(cluster);
+    secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
+    one.send(batch("b")).await;
+    sleep(SECOND / 20).await;
+    [&cluster.clients[0], &primary].iter().for_each(|it| it.stop(Stop::PowerCut));
+    cluster.take_for_dead(&primary);
+    while_down(&secondaries, || cluster.world.network().heal());
+    sleep(30 * SECOND).await;
+    insist(&mut other, second).await.unwrap();
+    primary.restart();
+    sleep(90 * SECOND).await;
+    read(client).await.0
+}
+
 #[test]
 #[should_panic(expected = "the batch is read twice")] // Known bug W760
 fn a_batch_that_a_late_disk_brings_back_is_read_once_though_its_retry_had_another_token() {
-    tell(async |cluster, client, [old, new]| {
-        let mut one = log_in(cluster, 0, old).await;
-        let mut other = log_in(cluster, 1, new).await;
-        assert_eq!(one.produce(batch("a")).await, at(0));
-        let [primary, secondaries @ ..] = replicas(cluster);
-        secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
-        one.send(batch("b")).await;
-        sleep(SECOND / 20).await;
-        [&cluster.clients[0], &primary].iter().for_each(|it| it.stop(Stop::PowerCut));
-        cluster.take_for_dead(&primary);
-        while_down(&secondaries, || cluster.world.network().heal());
-        sleep(30 * SECOND).await;
-        other.produce(batch("b")).await.unwrap();
-        primary.restart();
-        sleep(90 * SECOND).await;
-        let (text, _) = read(&client).await;
+    tell(async |cluster, client, tokens| {
+        let text = read_after_a_late_disk(cluster, &client, tokens, batch("b")).await;
         assert_ne!(text, "abb", "the batch is read twice");
         assert_eq!(text, "ab");
+    });
+}
+
+#[test]
+fn a_batch_that_a_late_disk_brings_back_hides_no_other_tokens_batch_of_the_same_number() {
+    tell(async |cluster, client, tokens| {
+        assert_eq!(read_after_a_late_disk(cluster, &client, tokens, foreign_batch(0, 1)).await, "abX");
     });
 }
 
