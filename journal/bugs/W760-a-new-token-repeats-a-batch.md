@@ -19,4 +19,8 @@ The other design was one stored id for a producer under every token. It was not 
 
 A seal that lacks a batch makes its retry a second copy, which readers drop by its writer id if a late disk brings the first back (S11), or if they read the first before a second seal cut it (S13).
 If the token changed at that very retry, the copies have two ids, and both are read. `a_batch_that_a_late_disk_brings_back_is_read_once_though_its_retry_had_another_token` is the marked test.
-A fix needs amendments to tell readers which ids are one producer's, and the cluster stores nothing from which that could be worked out.
+
+One fix was built, in the commit "Try giving a late Kafka batch the writer id of its producer's next token". After such a seal the leader recorded which stored id each producer had gone on under, and the reopening's amendment gave the first copy that id, as it does for numbered batches (S23).
+The batch was then read once. But where the two tokens had stored different records under one number, readers dropped the acknowledged one, which breaks promise 88. `a_batch_that_a_late_disk_brings_back_hides_no_other_tokens_batch_of_the_same_number` shows that, so the fix was removed.
+
+A safe one must also compare the copies. The first is on an absent disk when the retry comes, so the catalog would have to keep the checksums of every producer's next batches, under each of the file's tokens, until that disk is forgotten. That would still miss a retry with new timestamps, and a copy that a second seal has cut. It was not built.

@@ -27,17 +27,10 @@ impl Catalog {
         id: FileId,
         offsets: Range<Offset>,
         kind: AmendmentKind,
-        mut kafka_writers: NextSequences,
+        kafka_writers: NextSequences,
     ) {
         if !self.has(Feature::Amendments) {
             return;
-        }
-        let mut inherited = Vec::new();
-        for (original, next) in kafka_writers.clone() {
-            if let Some(writer) = self.heir_of(id, original) {
-                kafka_writers.insert(writer, next);
-                inherited.push(RetriedBatch { offsets: offsets.clone(), original, writer });
-            }
         }
         let keeps_all = self.has(Feature::ShortSeals);
         let is_loss = matches!(kind, AmendmentKind::GivenUp | AmendmentKind::LostHistory);
@@ -51,12 +44,7 @@ impl Catalog {
                 |it: &&RetriedBatch| offsets.start < it.offsets.end && it.offsets.start < offsets.end;
             let writers =
                 BTreeSet::from_iter(file.retried_batches.iter().filter(overlaps).map(|it| it.writer));
-            file.retried_batches
-                .iter()
-                .filter(|it| writers.contains(&it.writer))
-                .cloned()
-                .chain(inherited)
-                .collect()
+            file.retried_batches.iter().filter(|it| writers.contains(&it.writer)).cloned().collect()
         } else {
             Vec::new()
         };

@@ -44,8 +44,6 @@ pub struct Fold {
     pub token: Since<2, Option<TokenId>>,
     /// The token of each of the list's writers, as far as the leader remembers.
     pub owners: Since<2, BTreeMap<WriterId, TokenId>>,
-    /// The stored id under which each of these has gone on.
-    pub heirs: Since<2, BTreeMap<WriterId, WriterId>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,7 +51,6 @@ struct KafkaFile {
     has_forgotten: bool,
     /// The tokens that have produced to the file, the newest first.
     tokens: Since<2, Vec<TokenId>>,
-    heirs: Since<2, BTreeMap<WriterId, WriterId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -238,9 +235,7 @@ impl Catalog {
         self.file(file).ok_or(Refusal::Removed)?;
         let (owner, now) = (self.ledgers.names.owner(&file), self.uptime());
         let spare = if self.has(Feature::KeptKafkaWriters) { SPARE_WRITERS } else { 0 };
-        let heirs = std::mem::take(&mut *fold.heirs);
         self.kafka_writers.add(fold, owner, now, WRITERS_MAX, spare);
-        self.kafka_writers.files[&file].heirs.extend(heirs);
         if self.has(Feature::KafkaTokens) {
             self.kafka_writers.expire_some(now);
         }
@@ -261,10 +256,6 @@ impl Catalog {
     /// Whether a gateway has asked about the file's Kafka producers. Until then it has none.
     pub fn has_kafka_writers(&self, file: FileId) -> bool {
         self.kafka_writers.files.contains_key(&file)
-    }
-
-    pub(super) fn heir_of(&self, file: FileId, writer: WriterId) -> Option<WriterId> {
-        self.kafka_writers.files.get(&file)?.heirs.get(&writer).copied()
     }
 
     pub fn has_forgotten_kafka_writers(&self, file: FileId) -> bool {
@@ -365,10 +356,7 @@ fn writers_count_against_the_token_that_produces_and_expire_without_it() {
     let file = FileId(1);
     let now = Uptime::default();
     let mut table = KafkaWriters::default();
-    table.files.insert(
-        file,
-        KafkaFile { has_forgotten: false, tokens: vec![flooding, quiet].into(), ..KafkaFile::default() },
-    );
+    table.files.insert(file, KafkaFile { has_forgotten: false, tokens: vec![flooding, quiet].into() });
     let list =
         BatchList { writers: (0..6).map(|id| (WriterId(id), Vec::new())).collect(), is_partial: false };
     let owners = BTreeMap::from([(WriterId(0), quiet), (WriterId(1), flooding)]).into();

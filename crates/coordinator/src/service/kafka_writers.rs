@@ -69,10 +69,6 @@ impl Leader {
         }
         let stored = self.stored_writer(file, writer, token);
         let Some(aliases) = self.admit_session(lease, writer, token).await? else { return Ok(None) };
-        if !aliases.is_empty() && self.read(|it| it.file(file).is_some_and(|it| !it.disk_seals.is_empty())) {
-            let heirs = BTreeMap::from_iter(aliases.iter().map(|it| (*it, stored))).into();
-            self.propose(Command::FoldKafkaBatches(Added, Fold { file, heirs, ..Fold::default() })).await?;
-        }
         let if_settled = |catalog: &Catalog| {
             serving(catalog, lease)?;
             Ok(catalog.are_predecessors_settled(lease).then_some(()))
