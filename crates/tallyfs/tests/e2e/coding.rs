@@ -36,24 +36,23 @@ fn with_a_faulty_pack(shape: Shape) -> Option<Cluster> {
         let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
         primary.send(&append, &[[&header.encode()[..], b"no pack"].concat().into()]).await.unwrap();
     });
-    fill(&cluster);
+    fill(&cluster, "/q/bad");
     cluster.stop();
     cluster.start(shape);
     eventually("the upgrade is finalized", || {
         cluster.tallyfs("upgrade finalize --yes").run().code.filter(|code| *code == 0)
     });
+    fill(&cluster, "/q/good");
     Some(cluster)
 }
 
-/// Gives `/q/good` and `/q/bad` two chunks and a half each.
-fn fill(cluster: &Cluster) {
+/// Gives a file two chunks and a half.
+fn fill(cluster: &Cluster, path: &str) {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = cluster.client();
-        for path in ["/q/good", "/q/bad"] {
-            let appender = client.appender_with(path, uncompressed()).await.unwrap();
-            for line in lines() {
-                appender.append(line).await.unwrap().await.unwrap();
-            }
+        let appender = client.appender_with(path, uncompressed()).await.unwrap();
+        for line in lines() {
+            appender.append(line).await.unwrap().await.unwrap();
         }
     });
 }
@@ -139,7 +138,8 @@ fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
 fn a_backup_finds_its_chunks_though_they_have_been_coded_since() {
     let mut cluster =
         Cluster::new(Shape { servers: 12, coordinators: 3, chunk_bytes: 1 << 20, ..Shape::default() });
-    fill(&cluster);
+    fill(&cluster, "/q/good");
+    fill(&cluster, "/q/bad");
     let backup = back_up(&cluster);
     cluster.tallyfs("coding /q --after 1s").run().ok();
     eventually("the first chunk has only pieces", || {

@@ -152,6 +152,38 @@ impl FakeCluster {
         self.client.reader("/file", ReadOptions { from, ..ReadOptions::default() }).await.unwrap()
     }
 
+    /// A seek to `from`. A plain read from there must give the same, until it stops with `MayRepeat` at one of those resends.
+    pub async fn checked_seek(&self, from: Offset) -> Start {
+        let (mut seeking, mut plain) =
+            (self.reader(Start::Seek(from)).await, self.reader(Start::Offset(from)).await);
+        loop {
+            let wanted = seeking.next().await.map(|it| it.map(|record| record.offset));
+            let got = plain.next().await.map(|it| it.map(|record| record.offset));
+            if let Err(Error::MayRepeat { offset }) = got
+                && got != wanted
+            {
+                assert!(
+                    wanted == Ok(Some(offset)) || wanted == Err(Error::OutOfOrder { offset }),
+                    "{got:?} for {wanted:?}"
+                );
+                assert!(self.is_resent(offset), "it stops at {offset}, which is no resend");
+            } else {
+                assert_eq!(got, wanted);
+            }
+            if !matches!(got, Ok(Some(_))) {
+                return Start::Seek(from);
+            }
+        }
+    }
+
+    fn is_resent(&self, offset: Offset) -> bool {
+        let (_, bytes) = &self.script().replicas[&(0, (offset.0 / CHUNK_BYTES) as u32)];
+        matches!(
+            Header::decode(&bytes[(offset.0 % CHUNK_BYTES) as usize..]).unwrap().kind,
+            Kind::Resent { .. }
+        )
+    }
+
     pub async fn read(&self, from: Start) -> Vec<u64> {
         let (sequences, end) = drain(&mut self.reader(from).await).await;
         end.map(|()| sequences).unwrap()

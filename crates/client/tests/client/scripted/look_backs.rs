@@ -135,5 +135,6 @@ fn look_backs_that_step_through_trimmed_chunks_do_not_cost_a_request_each() {
         }
         assert_eq!(cluster.read(Start::Seek(offset_of(1001, 0))).await, [99; 500]);
         assert!(cluster.script().layouts_served < 50);
+        cluster.checked_seek(offset_of(1001, 0)).await;
     });
 }

@@ -412,9 +412,9 @@ fn a_copy_that_is_damaged_or_lost_or_trimmed_does_not_hide_its_record() {
         add_failover(&cluster);
         let cursor = cluster.reader(Start::Beginning).await.cursor();
         (0..3).for_each(|server| cluster.corrupt(server, 0, |_, bytes| bytes.fill(0)));
-        assert_eq!(cluster.read(Start::Seek(offset_of(1, 0))).await, [2, 3, 4, 5]);
+        assert_eq!(cluster.read(cluster.checked_seek(offset_of(1, 0)).await).await, [2, 3, 4, 5]);
         cluster.script().layout.chunks[0].holders.clear();
-        assert_eq!(cluster.read(Start::Seek(offset_of(1, 0))).await, [2, 3, 4, 5]);
+        assert_eq!(cluster.read(cluster.checked_seek(offset_of(1, 0)).await).await, [2, 3, 4, 5]);
 
         let mut opened_before = cluster.reader(Start::Beginning).await;
         cluster.script().layout.chunks.remove(0);

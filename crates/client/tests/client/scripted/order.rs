@@ -26,7 +26,9 @@ fn a_writers_records_are_not_reordered_in_silence_after_an_operator_has_given_up
 fn a_reader_that_starts_after_a_void_does_not_reorder_in_silence() {
     on_fake_cluster(async |cluster| {
         add_void_and_resend(&cluster);
-        let read = read_past_late_record(&cluster, Start::Seek(offset_of(0, 3)), offset_of(1, 1)).await;
+        let read =
+            read_past_late_record(&cluster, cluster.checked_seek(offset_of(0, 3)).await, offset_of(1, 1))
+                .await;
         assert_eq!(read, [&[3][..], &[2, 4]]);
     });
 }
@@ -186,6 +188,19 @@ fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_trimmed_file
         trim_first_chunk(&cluster);
         add_backward_numbers(&cluster, 1);
         assert_eq!(cluster.read(Start::Beginning).await, [5, 2, 9]);
+    });
+}
+
+/// To a reader, this is an honest writer that was paused, and whose first copy an earlier read may have given.
+#[test]
+#[should_panic(expected = "MayRepeat")] // Known bug X11
+fn a_false_resend_stops_no_read_from_an_offset_of_a_trimmed_file() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(0)]);
+        trim_first_chunk(&cluster);
+        cluster.add_chunk(1, [first(1)]);
+        cluster.add_frames(2, |_| vec![frame(1, first(2)), frame(6, resent(0)), frame(1, first(3))]);
+        assert_eq!(cluster.read(Start::Offset(offset_of(2, 0))).await, [2, 0, 3]);
     });
 }
 

@@ -274,9 +274,10 @@ fn a_copy_that_is_gone_does_not_hide_its_record_though_a_later_copy_of_its_write
             cluster.add_chunk(1, (2..4).map(first));
             cluster.add_chunk(2, (1..4).map(resent).chain([first(4)]));
             take_first_chunk(&cluster);
-            let read = read_past_late_record(&cluster, Start::Seek(offset_of(1, 0)), offset_of(2, 0));
+            let read =
+                read_past_late_record(&cluster, cluster.checked_seek(offset_of(1, 0)).await, offset_of(2, 0));
             assert_eq!(read.await, [[2, 3], [1, 4]]);
-            assert_eq!(cluster.read(Start::Seek(offset_of(2, 0))).await, [1, 4]);
+            assert_eq!(cluster.read(cluster.checked_seek(offset_of(2, 0)).await).await, [1, 4]);
         });
     }
 }
@@ -337,7 +338,7 @@ fn a_trim_of_what_a_cursors_readers_never_read_or_of_what_came_before_the_first_
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, (0..2).map(first));
         cluster.add_chunk(1, (2..4).map(first));
-        let (_, from_middle) = poll(&cluster, Start::Seek(offset_of(1, 0))).await;
+        let (_, from_middle) = poll(&cluster, cluster.checked_seek(offset_of(1, 0)).await).await;
         let (_, from_start) = poll(&cluster, Start::Beginning).await;
         trim_first_chunk(&cluster);
         cluster.script().layout.trimmed_to = offset_of(0, 2);
@@ -354,7 +355,7 @@ fn a_copy_that_is_gone_does_not_hide_its_record_though_copies_on_both_sides_are_
         (0..3).for_each(|chunk| cluster.add_chunk(chunk as u32, (2 * chunk..2 * chunk + 2).map(first)));
         cluster.add_chunk(3, (1..6).map(resent).chain([first(6)]));
         cluster.script().layout.chunks[1].holders.clear();
-        assert_eq!(cluster.read(Start::Seek(offset_of(3, 0))).await, [2, 3, 6]);
+        assert_eq!(cluster.read(cluster.checked_seek(offset_of(3, 0)).await).await, [2, 3, 6]);
     });
 }
 
@@ -448,7 +449,7 @@ fn a_cursor_repeats_nothing_in_silence_after_an_operator_has_given_up_on_a_copy(
         cluster.add_chunk(1, (1..5).map(resent));
         let may_repeat = Err(Error::MayRepeat { offset: offset_of(1, 1) });
         assert_eq!(drain(&mut cluster.reader(from).await).await, (vec![], may_repeat));
-        assert_eq!(cluster.read(Start::Seek(offset_of(1, 0))).await, [2, 4]);
+        assert_eq!(cluster.read(cluster.checked_seek(offset_of(1, 0)).await).await, [2, 4]);
     });
 }
 
@@ -462,7 +463,7 @@ fn a_writer_with_many_holes_among_its_outstanding_records_has_none_of_them_repea
         cluster.add_chunk(2, (0..4).map(resent));
         let read = read_past_late_record(&cluster, Start::Beginning, offset_of(2, 1)).await;
         assert_eq!(read, [Vec::from_iter((0..40).step_by(2)), vec![1, 3]]);
-        assert_eq!(cluster.read(Start::Seek(offset_of(2, 0))).await, [1, 3]);
+        assert_eq!(cluster.read(cluster.checked_seek(offset_of(2, 0)).await).await, [1, 3]);
     });
 }
 

@@ -169,8 +169,34 @@ pub async fn read_between_losses(client: &Client) -> Vec<String> {
         stretches.push(letters);
         match error {
             None => return stretches,
-            Some(client::Error::Lost { from: lost, to }) if lost < to => from = Start::Seek(to),
+            Some(client::Error::Lost { from: lost, to }) if lost < to => {
+                from = checked_seek(client, PATH, to).await
+            }
             Some(error) => panic!("after {stretches:?}, a reader gets {error:?}"),
+        }
+    }
+}
+
+/// A seek to `from`. A plain read from there must give the same, until it stops with `MayRepeat` at one of those records.
+pub async fn checked_seek(client: &Client, path: &str, from: protocol::Offset) -> Start {
+    let open =
+        async |from| client.reader(path, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+    let (mut seeking, mut plain) = (open(Start::Seek(from)).await, open(Start::Offset(from)).await);
+    loop {
+        let wanted = seeking.next().await.map(|it| it.map(|record| record.offset));
+        let got = plain.next().await.map(|it| it.map(|record| record.offset));
+        if let Err(client::Error::MayRepeat { offset }) = got
+            && got != wanted
+        {
+            assert!(
+                wanted == Ok(Some(offset)) || wanted == Err(client::Error::OutOfOrder { offset }),
+                "{got:?} for {wanted:?}"
+            );
+        } else {
+            assert_eq!(got, wanted);
+        }
+        if !matches!(got, Ok(Some(_))) {
+            return Start::Seek(from);
         }
     }
 }

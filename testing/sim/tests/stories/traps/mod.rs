@@ -259,7 +259,8 @@ fn a_resend_that_was_never_acknowledged_is_late_after_a_void() {
         sleep(20 * SECOND).await;
         let mut reader = client.reader(&cluster.files()[0].path, Default::default()).await.unwrap();
         let Err(client::Error::Lost { to, .. }) = reader.next().await else { panic!("it passed the void") };
-        let options = client::ReadOptions { from: client::Start::Seek(to), ..Default::default() };
+        let from = crate::hidden_losses::story::checked_seek(&client, &cluster.files()[0].path, to).await;
+        let options = client::ReadOptions { from, ..Default::default() };
         let mut reader = client.reader(&cluster.files()[0].path, options).await.unwrap();
         assert_eq!(reader.next().await.unwrap().unwrap().sequence, Sequence(1));
         assert!(matches!(reader.next().await, Err(client::Error::OutOfOrder { .. })));

@@ -1,6 +1,7 @@
 //! Readers of a part of a file, and those that choose their order.
 
 use super::*;
+use crate::hidden_losses::story::checked_seek;
 
 #[test]
 fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
@@ -97,7 +98,8 @@ fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
         expect(&client, ReadOptions { to: Some(client::Stop::Offset(middle)), ..Default::default() }, "ab")
             .await;
         late.mount().await;
-        expect(&client, ReadOptions { from: Start::Seek(middle), ..Default::default() }, "c").await;
+        let from = checked_seek(&client, PATH, middle).await;
+        expect(&client, ReadOptions { from, ..Default::default() }, "c").await;
     });
 }
 
@@ -113,6 +115,12 @@ fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies
 
         let from = |offset| ReadOptions { from: Start::Seek(offset), ..Default::default() };
         expect(&client, from(after_e), "cde").await;
+        for (offset, in_place) in [(Offset(2500), "de"), (Offset(3000), "de"), (at_e, "e"), (after_e, "")] {
+            checked_seek(&client, PATH, offset).await;
+            let plain = ReadOptions { from: Start::Offset(offset), ..Default::default() };
+            let (letters, error) = drain(&mut client.reader(PATH, plain).await.unwrap()).await;
+            assert!(letters.starts_with(in_place), "it stops before the resends: {letters} {error:?}");
+        }
         for (offset, in_place) in [(Offset(2500), "de"), (Offset(3000), "de"), (at_e, "e")] {
             let mut reader = client.reader(PATH, from(offset)).await.unwrap();
             let (letters, error) = drain(&mut reader).await;
