@@ -52,6 +52,7 @@ struct Limits {
 pub struct LookBacks {
     source: SourceFile,
     pub(super) follows: bool,
+    pub(super) is_numbered: bool,
     /// Where this reader started.
     pub(super) start: Position,
     /// What `start` has passed from here on is delivered by the readers that this one was resumed from, or by earlier
@@ -74,6 +75,7 @@ impl LookBacks {
         Self {
             source: source.clone(),
             follows,
+            is_numbered: false,
             start,
             origin,
             delivered_mode: ReadMode::Delivered,
@@ -139,6 +141,10 @@ impl LookBacks {
         let wanted = found.wanted().clone();
         if resend.place.index_in_pack > 0 && wanted.end() == resend.place.offset {
             self.ends_in_packs.insert(resend.place.offset, resend.place);
+        }
+        if self.is_numbered {
+            // Such a reader passes the hidden frames, and judges their copies by itself. So their absence here shows no cut.
+            self.source.hidden.ranges().iter().for_each(|range| found.holes.confirm(range.clone()));
         }
         found.holes.expect_to_reach(&wanted);
         found.holes.expect_frames_at(&self.last_offsets.lock());

@@ -134,7 +134,8 @@ impl<S: FrameSource> DedupReader<S> {
         let start = scan.position();
         let scanned_from = origin.map_or(start.head.offset, |origin| origin.scanned_from);
         let delivered_from = origin.map(|origin| origin.delivered_from);
-        let look_backs = LookBacks::new(source, scan.follows(), start.clone(), scanned_from);
+        let mut look_backs = LookBacks::new(source, scan.follows(), start.clone(), scanned_from);
+        look_backs.is_numbered = scan.next_number().is_some();
         let limit = source.client.config().remembered_writers;
         let filter = DuplicateFilter::resume(start.passed(), delivered_from, provisional_deliveries, limit)
             .with_start(scanned_from)

@@ -1,7 +1,9 @@
 //! Readers of a part of a file, and those that choose their order.
 
+use protocol::frame::{Header, Kind};
+use protocol::messages::data::Append;
+
 use super::*;
-use crate::hidden_losses::story::checked_seek;
 
 #[test]
 fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
@@ -142,5 +144,24 @@ fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies
             job += &letters;
         }
         assert_eq!(job, "abcde");
+    });
+}
+
+/// The reader has room for one writer, so "z" makes it forget that of "c". Then a writer that was paused resends "r".
+#[test]
+fn a_reader_by_number_that_forgets_a_record_that_was_put_back_does_not_take_it_for_cut() {
+    eager().tell_twins(async |cluster, client| {
+        cut_with_letters_in_flight(cluster, &client, "c", false).await.mount().await;
+        let (lease, _) = append(cluster, &client, "z").await;
+        let (writer, data) = (WriterId(1), record(b'r'));
+        let kind = Kind::Resent { look_back_to: Offset(0) };
+        let header = Header { kind, ..Header::record(writer, Sequence(0), &data) };
+        let resend = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+        let primary = rpc::Connection::open(lease.primary().addr.clone(), rpc::Identity::client());
+        primary.send(&resend, &[[&header.encode()[..], &data].concat().into()]).await.unwrap();
+
+        let config = client::Config { remembered_writers: 1, ..client.config().clone() };
+        let forgetful = Client::new(cluster.coordinator_addrs(), config);
+        expect(&forgetful, ReadOptions { number_order: true, ..Default::default() }, "abczr").await;
     });
 }
