@@ -87,6 +87,10 @@ def test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster(tmp_pat
                 lock.close()
                 if own_disk == "blank":  # It may as well be their server, with a new disk and the wrong `--cluster`.
                     assert server.wait(TIMEOUT) == 1
+                    assert f"{spare} belongs to another cluster" in log.read_text().splitlines()[-1]
+                    assert files_in(spare) == before
+                    with running(argv):
+                        ours.run("append", "/g", input=b"two\n")
                 else:
                     ours.run("append", "/g", input=b"two\n")
                     assert server.poll() is None

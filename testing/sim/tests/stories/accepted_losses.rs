@@ -238,6 +238,9 @@ fn level_0_accepts_a_loss_only_with_no_trash_and_no_tokens() {
             roll_back(cluster, false, append_one(&cluster.client())).await;
             cluster.accept_loss(&client).await;
             assert_eq!(cluster.level() == Level::NEWEST, has_trash || secured);
+            if secured {
+                client.change(&Resume(Added, Suspended::Tokens)).await.unwrap();
+            }
             // The first record's lease was granted in the lost history.
             cluster.release(&cluster.files()[0], protocol::Offset(1));
             sleep(60 * SECOND).await;

@@ -182,7 +182,16 @@ fn no_record_follows_one_that_has_failed() {
 
 #[test]
 fn too_few_servers_is_given_as_the_reason_and_a_full_queue_pushes_back() {
-    on_cluster(async |cluster| {
+    fill_the_queue_with_too_few_servers(0);
+    fill_the_queue_with_too_few_servers(Config::default().pack_bytes);
+}
+
+fn fill_the_queue_with_too_few_servers(pack_bytes: usize) {
+    on_cluster(async move |mut cluster| {
+        cluster.client = Client::new(
+            cluster.coordinators.iter().map(nodes::addr),
+            Config { pack_bytes, ..Config::default() },
+        );
         // Two servers are too few to witness a new file (S19).
         cluster.client.open(FILE, true).await.unwrap();
         cluster.servers[..4].iter().for_each(Machine::crash);

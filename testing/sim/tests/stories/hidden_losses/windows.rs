@@ -252,11 +252,11 @@ fn readers_that_start_within_a_lost_end_or_at_the_last_records_are_told_of_it() 
 }
 
 /// "c" and "d" are only on a primary, whose seal is provisional until its disk is lost. Their writer then resends them.
-#[test]
-fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
+fn read_through_a_second_seal(level: protocol::level::Level, has_successor: bool) {
     let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = level.into();
     settings.chunkserver.replication.batch_bytes = 1;
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+    Story::on(settings).damaging_disks().tell(async move |cluster, client| {
         let (_, [primary, secondaries @ ..]) = append(cluster, &client, "a").await;
         let others = Vec::from_iter(cluster.servers.iter().filter(|it| it.addr != primary.addr).cloned());
         let patient = client::AppendOptions { give_up_after: 300 * SECOND, ..Default::default() };
@@ -264,16 +264,19 @@ fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
         cluster.append(&other, "b".into()).await.unwrap().await.unwrap();
         let appender = client.appender_with(PATH, patient).await.unwrap();
         cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
-        // A successor would make even a read by offset wait for the seal.
-        let is_spare = |node: &&Rc<Node>| secondaries.iter().all(|it| it.addr != node.addr);
-        others.iter().filter(is_spare).for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
-        sleep(10 * SECOND).await;
+        // A successor makes even a read by offset wait for the seal.
+        if !has_successor {
+            let is_spare = |node: &&Rc<Node>| secondaries.iter().all(|it| it.addr != node.addr);
+            others.iter().filter(is_spare).for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
+            sleep(10 * SECOND).await;
+        }
         secondaries.iter().for_each(|node| node.machine.pause());
         let _c = cluster.append(&appender, "c".into()).await.unwrap();
-        sleep(SECOND / 20).await;
+        sleep(SECOND / if has_successor { 200 } else { 20 }).await;
         let _d = cluster.append(&other, "d".into()).await.unwrap();
         sleep(SECOND / 25).await;
-        secondaries.iter().for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
+        let running = if has_successor { &others[..] } else { &secondaries[..] };
+        running.iter().for_each(|node| node.stop(tallyfs_sim::Stop::PowerCut));
         sleep(5 * SECOND).await;
         let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
         for _ in 0..4 {
@@ -292,11 +295,25 @@ fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
         };
         let (by_number, ()) = tokio::join!(by_number, cutting);
         let outcomes = (letters_of(by_number.unwrap()).await, letters_of(by_offset).await);
+        assert!(!matches!(&outcomes.1, Ok(it) if !it.is_empty()), "a cut record is read again: {outcomes:?}");
         assert!(
             matches!(&outcomes, (Ok(it), Err(Error::MayRepeat { .. })) if it == "cd" || it == "dc"),
             "{outcomes:?}"
         );
     });
+}
+
+#[test]
+fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
+    for has_successor in [false, true] {
+        read_through_a_second_seal(protocol::level::Level::NEWEST, has_successor);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a cut record is read again")] // Known bug W720
+fn a_read_from_an_offset_repeats_no_cut_record_before_the_upgrade_is_finalized() {
+    read_through_a_second_seal(protocol::level::Level(1), true);
 }
 
 /// Nothing on the disks says that "c" was the last record to be acknowledged.
