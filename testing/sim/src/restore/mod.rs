@@ -40,7 +40,7 @@ impl Cluster {
                 client.call(&GetLoss).await?.ok_or(Error::Unavailable("there is no alarm".to_owned()))?;
             let outcome = client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await;
             if outcome.as_ref().is_err_and(|error| error.to_string().contains("`tallyfs upgrade finalize`")) {
-                assert!(self.must_finalize_to_accept_a_loss(), "a loss was refused with nothing to suspend");
+                assert!(self.must_finalize_to_accept_a_loss(), "a loss was refused with no need to finalize");
                 self.finalize().await?;
             }
             outcome
@@ -48,13 +48,14 @@ impl Cluster {
         .await;
     }
 
-    /// Level 0 can't suspend a retention rule, the trash or a token.
+    /// Level 0 can't suspend a retention rule, the trash or a token. Nor does it know what numbers a lost level 1 gave.
     fn must_finalize_to_accept_a_loss(&self) -> bool {
         self.catalogs.all().iter().any(|(_, catalog)| {
             let has_rule =
                 |file: &QueueFile| catalog.retention_of(file.id).is_some_and(|(_, rule)| rule.has_limit());
             catalog.level() == Level::OLDEST
-                && (self.files().iter().any(has_rule)
+                && (self.level() == Level(1)
+                    || self.files().iter().any(has_rule)
                     || catalog.recoverable().next().is_some()
                     || catalog.tokens().next().is_some())
         })
