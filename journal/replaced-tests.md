@@ -2489,7 +2489,7 @@ Each now runs at level 1, where the wait is still right, with the same faults an
 ## An independent check of the changes from 55bbf17e to bb0c238a
 
 Somebody who wrote none of them read these commits' changes to existing tests and checkers, which include those of the ten sections above. They also read four altered scripts of finds, and two allowances in `test_every_reader.py`.
-Nothing was built, and no test was run. The mends below have not been made.
+Nothing was built, and no test was run. The mends in the repository [have since been made](#the-mends-of-that-check), except for `test_every_reader.py`, which this doesn't cover.
 
 ### Looser
 
@@ -2530,12 +2530,58 @@ Nothing was built, and no test was run. The mends below have not been made.
 
 ## A blank disk beside a foreign one (H820)
 
-The case `blank` of `test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster` demanded that the server run on, which is [H820](bugs/H820-a-server-asked-one-coordinator-in-a-hurry.md). It now demands that it exit, and still that the foreign disk be unchanged. This has had no independent check.
+The case `blank` of `test_a_foreign_disk_is_not_recovered_before_ours_has_named_a_cluster` demanded that the server run on, which is [H820](bugs/H820-a-server-asked-one-coordinator-in-a-hurry.md). It now demands that it exit, and still that the foreign disk be unchanged. It is checked below.
 
 ## Most clocks wrong in the liveness phase (W620)
 
 In seeds 2004, 2251 and 2619 the last reads by time failed, since too few clocks bore out the leader's. In the two that were traced, every server's clock had been stepped and left so. That refusal is the cost of W620's fix.
-The operator now does what the error says, but only after that error, and only if the right clocks really are no majority. The reads are then repeated with the same demands. This is **looser**, since those runs needed no operator before. It has had no independent check.
+The operator now does what the error says, but only after that error, and only if the right clocks really are no majority. The reads are then repeated with the same demands. This is **looser**, since those runs needed no operator before. It is checked below.
+
+## The mends of that check
+
+These carry out the check of 55bbf17e to bb0c238a. Each only adds demands, and none has had an independent check of its own.
+
+| Test | What it demands now |
+|---|---|
+| The tests that seek | `checked_seek` also reads from the bare offset. That read must give the same records, or `MayRepeat` exactly at the next one, which in the scripted tests must be a resend. The Python test demands the same |
+| `true_stops::earliest_copy` | It takes the bound from `stored_resends`, or from bytes that a server was seen to serve |
+| Stops at a Kafka batch | The hole must be at or above an earlier frame in which the producer had got that far, or a cut or a reopening that lists the batch, or a cut whose producers are unknown. A lost history still excuses any, and any earlier provisional seal still excuses `OutOfOrder` |
+| `scan_by_windows` | After an excused stop it reads the other windows with repeats allowed. It must then have had every acknowledged record that wasn't released, and doesn't follow a give-up in its lease |
+| `no_denial` | Its excuse stays, and `a_false_resend_stops_no_read_from_an_offset_of_a_trimmed_file` is marked for X11 |
+| The simulator's `accept_loss` | A refusal needs a catalog at level 0, with a rule, trash, a token or a lost level 1. The story of a loss that level 0 accepts reads and appends afterwards |
+| `an_operator_codes_files…` | This release fills `/q/good` |
+| `unread_replies_keep_nothing…` | After the close, under 1 MiB more is held than in the same run with no short replies |
+| `known_bugs.py` | 53b701ba entered W720 and the five names. What is left of W720 at level 1 now has a marked story |
+
+## An independent check of the changes from bb0c238a to f8779cfb
+
+Somebody who wrote none of them read every change to an existing test or checker, and then made and ran the mends.
+
+| Test | Was the old one wrong? | Verdict | Mend |
+|---|---|---|---|
+| The liveness phase's `put_clocks_right` | Yes: it demanded an answer by a time that no majority bore out | **Looser** than it need be. It left the leader's right clock out of the count, counted destroyed servers as voters, and allowed one more clock for a fault of any node | The right clocks, without those of faulty nodes, must be no majority of the leader and the remaining servers |
+| H820's case `blank` | Yes: that server can't be told from one with the wrong `--cluster` | **Looser.** Any exit with 1 passed, and nothing was appended | The last error must name the foreign disk, which must be unchanged after the exit. Started without it, the server must take an append |
+| `readers_that_wait_through_a_second_seal…` | No | **Narrower,** and unrecorded. Its faults and times changed so as to show W721, and the case with a successor went | It runs both cases |
+| `known_bugs.py` | Yes: it lacked open bugs | Stricter | |
+| `readers_that_start_within_a_lost_end…` and `a_pack_that_there_is_no_memory_for…` | No | Stricter: each keeps its demands and adds one | |
+| `a_window_fails_for_a_loss_of_a_whole_chunk`, and the fault `StepWallTime` | No | As strict: one has a new name, and the other logs the same draws | |
+
+## The 22 tests that were loosened between 0.1.0 and 0.2.0
+
+The same person looked at where each stands. A row with an asterisk rests on the independent checks above, and the rest on the source.
+
+| Tests | State |
+|---|---|
+| The verdict `LIMITED` | **Partly mended.** `two_new_images`, `two_clones` and `no_witness` fail on a miss. `third_loss`, `three_new_losses`, `three_clones`, `two_images_with_timeout`, `epochs` and `backup` still report theirs without failing the run |
+| The simulator's old images | As strict on the defaults. Runs under `third_disk_timeout` are **still held to one fresh image** |
+| `run_on_old_images`, the two mutants of seals, and `run_without_some_coordinators` | As strict again |
+| `kafka_once`, and the windows | As strict at level 2. A trim **below level 2** still excuses a second stored copy or a refusal, if the catalog admits that it forgot a producer. A consumer may never get a repeat |
+| The check of drains, and the readers' excuses | Replaced by narrower rules |
+| Reads past a void, the three Kafka and grace tests, `appends_go_on_past…`, `commit_once`, the lab's checker, the two restores, `operators` and `stale_replica` \* | As strict, or with a checked replacement |
+| Packs | The judges \* and `retry_storms` \* were mended, and the client's test of a full queue now runs with packs too. `slow_high_load` judges only speed, and still has none |
+| Random seeds | **Can't be put back:** an old seed's case is kept only where a story pins it. Half the drains of a server with several disks are now of one disk |
+| The four large scenarios | **Still not run** by the suite, and `50000-clients` keeps its 70 s and 144 servers |
+| The rolling upgrade's place, `sustained_slow_many_files`, the 40 s of `a_majority_serves_soon…`, the two hedges of `a_paused_primary_costs…`, `coding-and-back` and `packed-lines` | **Not put back.** What each lost concerns only time. The second was never changed, and H317 shortened its stall |
 
 ## Another token's sequence numbers (H761)
 
