@@ -113,7 +113,9 @@ class Logs:
         def sealed_end() -> int:
             with self._moving:
                 chunks = self.operator.json("locate", self.path(file)).get("chunks", [])
-            sealed = list(itertools.takewhile(lambda chunk: not chunk["open"], chunks))
+            # A failed lease is listed with a chunk even if it has stored nothing, and the next lease then fills that chunk.
+            unsealed_leases = {chunk["version"] for chunk in chunks if chunk["state"] in ("open", "unsealed")}
+            sealed = list(itertools.takewhile(lambda chunk: chunk["version"] not in unsealed_leases, chunks))
             end = (sealed[-1]["index"] + 1) * CHUNK_BYTES if sealed else 0
             return end if end > last else 0
 
