@@ -1,17 +1,19 @@
 """Reads by time, through the command line, Python and the gateway."""
 
 import json
+import os
 import pickle
 import re
 import subprocess
 import time
 from datetime import date, datetime, timedelta, timezone
+from pathlib import Path
 from urllib.parse import quote
 
 import pyarrow
 import pytest
 import tallyfs
-from harness import BINARY, ROOT, TIMEOUT
+from harness import BINARY, ROOT, TIMEOUT, Cluster, eventually, missing
 
 PATH = "/times/clicks"
 
@@ -99,3 +101,20 @@ def test_the_guides_nightly_job_counts_each_click_once(fs, periods):
     exec(job.replace("/queues/clicks", PATH), names)
     counts = [names["count_pages"](since, until) for since, until in zip(times, times[1:], strict=False)]
     assert counts == [[("a", 1500)], [("b", 1500)], [("c", 1500)]]
+
+
+def test_a_trim_by_age_stops_no_later_window_before_the_upgrade_is_finalized(tmp_path):
+    if "TALLYFS_RELEASES" not in os.environ:
+        missing("TALLYFS_RELEASES isn't set")
+    age_s = 4
+    with Cluster.start(servers=3, binary=Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0"), directory=tmp_path) as cluster:
+        cluster.run("append", PATH, input=b"old")
+    with Cluster.start(servers=3, directory=tmp_path) as cluster:
+        fs = tallyfs.connect(cluster.addrs, timeout=TIMEOUT)
+        eventually("the old lease has ended", lambda: fs.stat(PATH).width == 0)
+        time.sleep(age_s + 2)
+        with fs.appender(PATH) as out:
+            out.append(b"new")
+        cluster.run("trim", PATH, "--age", f"{age_s}s", "--yes", f"--timeout={TIMEOUT}s")
+        now = time.time()
+        assert [record.data for record in fs.read(PATH, since=now - age_s, until=now)] in ([b"new"], [])

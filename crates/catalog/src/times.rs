@@ -141,7 +141,8 @@ impl Catalog {
         if self.has(Feature::TimesOfTrims) {
             let was_wide = self.was_wide_at(id, index);
             let file = self.file_mut(id);
-            *file.has_undated_trims = may_have_undated_trims(file);
+            // Every earlier lease precedes an exclusive one, so this time then stands for the undated trims too.
+            *file.has_undated_trims = was_wide && may_have_undated_trims(file);
             *file.newest_trimmed = Some(finished).max(*file.newest_trimmed);
             *file.newest_trimmed_wide = was_wide.then_some(finished).max(*file.newest_trimmed_wide);
         }

@@ -2,8 +2,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use client::{Config, Stop};
+use client::{Client, Config, Stop};
+use protocol::level::Feature;
 use protocol::messages::housekeeping::{self, Keep, PreviewDrop, Retention};
+use protocol::messages::upgrade::GetLevel;
 use protocol::{FilePath, Nonce, Offset};
 use serde_json::json;
 
@@ -49,14 +51,29 @@ pub struct Trim {
 }
 
 impl Trim {
+    /// Where the catalog keeps no times of trims, a window knows that it is whole only if an earlier record is left (T10).
+    /// The trim goes ahead if that record can't be found, since it may be what gets rid of an unreadable chunk.
+    async fn limit_for_windows(&self, client: &Client) -> Option<Offset> {
+        let age = self.age.filter(|age| self.size.is_none() && !age.is_zero())?;
+        let level = client.call(&GetLevel).await.ok()?;
+        if !level.has(Feature::Times) || level.has(Feature::TimesOfTrims) {
+            return None;
+        }
+        let before = Stop::Time(runtime::wall_time().checked_sub(age)?);
+        let Keep::From(limit) = client.prepare_trim(self.path.as_str(), &before).await.ok()?.keep else {
+            return None;
+        };
+        Some(limit)
+    }
+
     pub async fn run(self, global: &Global) -> Result<()> {
         let cursor = self.cursor.as_deref().map(CursorFile::read).transpose()?;
         let usual = global.cluster.client().config().clone();
         let resend_window = self.resend_window.unwrap_or(usual.resend_window);
         let client = global.cluster.client_with(Config { resend_window, ..usual });
         client.reach().await?;
-        let saved_offset = cursor.as_ref().map(client::Cursor::offset);
-        let trim = match cursor.map(Stop::Cursor).or(self.before.map(|offset| self.seek.stop(offset))) {
+        let asked_offset = cursor.as_ref().map(client::Cursor::offset).or(self.before);
+        let mut trim = match cursor.map(Stop::Cursor).or(self.before.map(|offset| self.seek.stop(offset))) {
             Some(before) => {
                 let trim = client.prepare_trim(self.path.as_str(), &before).await;
                 trim.map_err(|error| advise(error, "trim to a reader's place with --cursor FILE"))?
@@ -67,10 +84,14 @@ impl Trim {
                 keep: Keep::Within(Retention::new(self.age, self.size)),
             },
         };
-        let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
+        let mut preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
+        if let Some(limit) = self.limit_for_windows(&client).await.filter(|it| *it < preview.start) {
+            trim.keep = Keep::From(limit);
+            preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
+        }
         let kept = match trim.keep {
-            Keep::From(offset) if Some(offset) < saved_offset => format!(
-                "what is from offset {offset} on, which the reader may need in order to recognise a resent record \
+            Keep::From(offset) if Some(offset) < asked_offset => format!(
+                "what is from offset {offset} on, which a reader may need in order to recognise a resent record \
                  (see --resend-window)"
             ),
             Keep::From(offset) | Keep::InOrderFrom(_, offset) => format!("what is from offset {offset} on"),

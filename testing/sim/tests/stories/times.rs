@@ -382,6 +382,22 @@ fn a_window_is_told_of_records_that_were_trimmed_before_the_upgrade_was_finalize
 }
 
 #[test]
+fn a_trim_after_the_finalizing_also_dates_the_earlier_trims_of_a_narrow_file() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level(1).into();
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        append(cluster, &client, "abcdef").await;
+        sleep(700 * SECOND).await;
+        trim_the_first_chunk(&client).await;
+        let times = append_across_steps(cluster, &client, &[(0, "gh")]).await;
+        cluster.finalize().await.unwrap();
+        client.trim(PATH, &Stop::Seek(protocol::Offset(2 * u64::from(CHUNK_BYTES)))).await.unwrap();
+        assert_eq!(read(&client).await, ("gh".to_owned(), None));
+        assert_eq!(read_every_way(&client, times[0], times[1], false).await.unwrap(), "gh");
+    });
+}
+
+#[test]
 fn a_job_that_trims_each_window_after_reading_it_is_never_stopped() {
     for trims_to_a_time in [false, true] {
         usual().tell(async move |cluster, client| {
