@@ -2586,3 +2586,13 @@ The same person looked at where each stands. A row with an asterisk rests on the
 ## Another token's sequence numbers (H761)
 
 `no_batch_is_called_stored_because_another_token_has_used_its_sequence_number` demanded `OUT_OF_ORDER_SEQUENCE_NUMBER`, which broke promise 88. `a_batch_is_stored_though_another_token_has_used_its_sequence_number` has the same rival, and demands that the batch be stored at a new offset and read back, before and after the fold. This has had no independent check.
+
+## The trims of the test of every reader, and consumers that stop (W790, W720)
+
+These have had no independent check.
+
+| Test | Why it changed | What it demands now |
+|---|---|---|
+| `plan_trim`, in `every_reader/logs.py` | It took any chunk that wasn't open for a sealed one. But `locate` lists a chunk for a failed lease that has stored nothing, and a narrow file's next lease fills that chunk. The trim then took records from long after `Trim.settled`, and the judge denied a true `WindowTrimmed`. This was found by reading, after one failure under load, and wasn't reproduced | It plans only over leases that are sealed. The judge is unchanged |
+| The simulator's consumers | They forbade any stop at a resend, and excused any repeat after a trim | A stop is judged as any reader's `MayRepeat` is. A trim excuses a repeat only for a client that allowed gaps |
+| The simulator's followers in offset order | They counted as new readers | Their stops are judged as those of a read from an offset are |

@@ -13,5 +13,6 @@
 
 If the holder is lost before it answers, the chunks have over 4,096 producers, or the lease has a void, nobody knows whose batches were cut. Reads then stop as before until the cut is trimmed, and afterwards only if they have `resumes` set.
 Hiding the seal from readers until it is listed would close that, but every failover of a Kafka file would then wait for it.
+`a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long_after` is marked as failing.
 
 A resend that lies about being from below the cut stops the read too. That is [X11](X11-backward-numbers.md).

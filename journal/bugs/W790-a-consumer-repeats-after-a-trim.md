@@ -1,17 +1,38 @@
-# W790: A consumer gets a committed record again after a trim
-
-This is open, and no fix has been tried.
+# W790: A consumer got a committed record again after a trim
 
 ## How it showed
 
 The test of every reader found it, with trims that raced with consumers just after failovers. Single consumers and pools, natively and over HTTP, committed a resent record's first copy, and then got its second with no error.
-One pool did so though both copies were in the part that was being trimmed. The guide states this as a limit, but a cursor or [a window](W323-silent-windows.md) stops with `MayRepeat` in the same place.
 
 ## Cause
 
-Consumers read with `at_least_once`, which gives a resent record whenever the look-back can't find its first copy.
+A consumer's place was a bare number. So it gave a resent record whenever the look-back couldn't find the first copy.
+
+## Fix
+
+From level 2, each commit lists its records as runs of one writer's sequence numbers, and the catalog keeps each consumer's latest 64 runs, with the offset below which it has forgotten some.
+A consumer whose look-back meets a hole fetches that list. It drops a resend that is listed, and gives one that it can't have committed. Otherwise it stops with `ConsumerMayRepeat`, which `allow_gaps` gets past.
+
+That alone would stop a queue with over 64 writers whose trims follow its consumers. So a trim to an offset, a time or a cursor keeps a failed lease of which a consumer has forgotten records, until that consumer is a resend window beyond it.
+A consumer that the trim overtakes holds nothing back.
+
+We considered three other fixes:
+
+- Stopping as a read from a bare number does would stop such a queue after many ordinary failovers, and every new consumer of a file that starts with resends.
+- A cursor's list has one run for each writer, and takes all before its end as settled. A pool commits in any order, so that would drop records. A set of runs doesn't depend on the order.
+- Holding back every trim for every consumer needs no list, but would keep minutes of appends that nearly no queue needs, and wouldn't cover retention.
 
 ## Test
 
-`test_a_consumer_gives_a_resent_record_once_though_its_first_copy_is_trimmed`, in `testing/interop/test_every_reader.py`, is marked as failing.
-The judge of that file's main test excuses no repeat, so its consumers are held still during the two trims that race with the other readers. A fix should let them run there too.
+`test_a_consumer_gives_a_resent_record_once_though_its_first_copy_is_trimmed` was marked as failing, and now allows no error either. The consumers of that file's main test run during its racing trims.
+The stories in `trimmed_first_copies.rs` cover the rest, and the simulator's checker no longer excuses a repeat by a trim, unless gaps were allowed.
+
+## Cost
+
+Each run adds about 20 bytes to a commit's log entry and 30 characters to a receipt, and every eight count as a name against the quota. A trim takes one more request. Speed was not measured.
+
+A consumer can now stop where it went on. That takes a resend whose first copy is gone, and one of these:
+
+- Its commits had no list: before finalizing, from a Kafka group, or of a batch that the gateway streamed.
+- It has forgotten records of the failed lease, and a retention rule, `trim --age`, `trim --size` or Kafka's `DeleteRecords` has cut just behind it.
+- A trim has overtaken another worker's unfinished batch.

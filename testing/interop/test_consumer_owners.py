@@ -35,7 +35,7 @@ class Reader:
         _cluster, file = opened.number(), opened.number()
         state = leader.call(GET_CONSUMER, wire.numbers(file) + wire.text("job"))
         _exists, *handle = (state.number() for _ in range(4))
-        leader.call(COMMIT_RANGE, wire.numbers(*handle, 0, end, 0) + wire.text(""))
+        leader.call(COMMIT_RANGE, wire.numbers(*handle, 0, end, 0) + wire.text("") + wire.numbers(0))
 
 
 @pytest.mark.parametrize("shared", [False, True])

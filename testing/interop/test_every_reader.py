@@ -6,16 +6,18 @@ import time
 from dataclasses import replace
 from functools import partial
 
+import pyarrow
 import pytest
 import tallyfs
 import tallyfs.spark
 from every_reader import native, over_http
 from every_reader.crowd import Crowd, Reader
-from every_reader.judge import is_may_repeat, is_overtaken, violations
+from every_reader.judge import is_overtaken, violations
 from every_reader.logs import WIDTHS, Logs
 from harness import TIMEOUT, eventually
 from operating import Operator
 from pyspark.sql import SparkSession
+from tallyfs.spark._offsets import Offset
 from test_spark import ENVIRONMENT
 
 pytestmark = pytest.mark.filterwarnings("ignore::tallyfs.WideFileWarning")
@@ -92,15 +94,12 @@ def disturb(operator, logs, crowd):
         logs.rotate()
     crowd.catch_up()
 
-    # A trim overtakes every reader, and two more race with those that begin again. Consumers sit those two out because of
-    # the known bug W790, which the next test shows.
-    consumers = [reader for reader in crowd.readers if reader.kind.endswith(("consumer", "pool"))]
-    with crowd.held(consumers):
-        with crowd.held([reader for reader in crowd.readers if reader not in consumers]), logs.busy():
+    # A trim overtakes every reader, and two more race with those that begin again.
+    with crowd.held(crowd.readers), logs.busy():
+        trim(logs, fail_every_lease(operator, logs))
+    for _ in range(2):
+        with logs.busy():
             trim(logs, fail_every_lease(operator, logs))
-        for _ in range(2):
-            with logs.busy():
-                trim(logs, fail_every_lease(operator, logs))
 
     for file in WIDTHS:
         with logs.busy(), dead(operator, logs.replicas(file)[0]):
@@ -152,34 +151,61 @@ def test_each_reader_gives_every_record_once_or_fails_aloud(monkeypatch, tmp_pat
             assert any(is_overtaken(reading.failure or "") for reading in reader.readings), f"no trim stopped {reader}"
 
 
-@pytest.mark.known_bug("W790", "a committed record came again")
-@pytest.mark.parametrize("shared", [False, True])
-def test_a_consumer_gives_a_resent_record_once_though_its_first_copy_is_trimmed(doomed, shared):
-    fs, paths, given = tallyfs.connect(doomed.addrs), map("/queue{}".format, itertools.count()), []
+def store_a_record_twice(cluster):
+    """Gives a file's path, and a function that trims its first copy."""
+    fs, paths = tallyfs.connect(cluster.addrs), map("/queue{}".format, itertools.count())
 
     def store_twice():
         with fs.appender(path := next(paths)) as out:
             out.append(b"first").result()
-            with doomed.paused(doomed.replicas(path)[-1]):
+            with cluster.paused(cluster.replicas(path)[-1]):
                 offset = out.append(b"resent").result()
         copies = [frame.data for frame in fs.read(path, frames=True) if frame.kind != "pad"]
         return copies == [b"first", b"resent", b"resent"] and (path, offset)
+
+    def trim_first_copy():
+        cluster.run("trim", path, "--before", str(second_copy), "--yes")
+        return fs.stat(path).start
+
+    path, second_copy = eventually("a record is stored twice", store_twice)
+    return path, partial(eventually, "the first copy is trimmed", trim_first_copy)
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_consumer_gives_a_resent_record_once_though_its_first_copy_is_trimmed(doomed, shared):
+    fs, given = tallyfs.connect(doomed.addrs), []
+    path, trim_first_copy = store_a_record_twice(doomed)
 
     def consume(batches):
         for batch in itertools.islice(fs.consumer("worker", path, shared=shared, batch=1), batches):
             batch.commit()
             given.extend(record.data for record in batch)
 
-    def trim_first_copy():
-        doomed.run("trim", path, "--before", str(second_copy), "--yes")
-        return fs.stat(path).start
-
-    path, second_copy = eventually("a record is stored twice", store_twice)
     consume(2)
-    eventually("the first copy is trimmed", trim_first_copy)
-    try:
-        consume(None)
-    except tallyfs.Error as error:
-        assert is_may_repeat(str(error)), error
-    assert given.count(b"resent") <= 1, "a committed record came again"
+    trim_first_copy()
+    consume(None)
     assert given == [b"first", b"resent"]
+
+
+def test_a_stream_stops_at_a_resend_only_if_it_may_have_had_the_trimmed_copy(doomed):
+    path, trim_first_copy = store_a_record_twice(doomed)
+    source = tallyfs.spark.TallyfsDataSource({"cluster": doomed.addrs, "path": path, "columns": "data"})
+    stream = source.streamReader(source.schema())
+
+    def batch_after(start):
+        def reaching_the_end():
+            end = stream.latestOffset(start, stream.getDefaultReadLimit())
+            return list(Offset.parse(end).places.values()) == [3] and end
+
+        end = eventually("both copies have numbers", reaching_the_end)
+        return end, [
+            data for part in stream.partitions(start, end) for rows in stream.read(part) for data in rows["data"].to_pylist()
+        ]
+
+    end, given = batch_after(stream.initialOffset())
+    assert given == [b"first", b"resent"]
+    between_copies = replace(Offset.parse(end), places=dict.fromkeys(Offset.parse(end).places, 2))
+    trim_first_copy()
+    with pytest.raises(pyarrow.ArrowInvalid, match="is a repeat: it was resent"):
+        batch_after(between_copies.to_json())
+    assert batch_after(stream.initialOffset())[1] == [b"resent"]

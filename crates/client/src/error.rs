@@ -204,6 +204,16 @@ pub enum Error {
         /// The consumer's name.
         name: String,
     },
+    /// [`MayRepeat`](Self::MayRepeat) for a consumer, whose list of committed records doesn't settle it (T11).
+    #[error(
+        "can't tell whether the record at offset {offset} is a repeat: it was resent, and an earlier batch may have had its \
+         first copy, from a part of the file that has been trimmed or lost; to get it and go on, run the consumer once with \
+         gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
+    )]
+    ConsumerMayRepeat {
+        /// Where the resent record is.
+        offset: Offset,
+    },
     /// A consumer has come to a leap in the file's numbers, at which records may have been lost (T5).
     #[error(
         "records may be missing or repeated from number {at} on, since {cause}; to go on, run the consumer once with \

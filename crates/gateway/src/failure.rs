@@ -66,6 +66,7 @@ impl From<Error> for Failure {
             Error::NotFound(_) | Error::NoRecord { .. } => StatusCode::NOT_FOUND,
             Error::Trimmed { .. }
             | Error::MayRepeat { .. }
+            | Error::ConsumerMayRepeat { .. }
             | Error::OutOfOrder { .. }
             | Error::Undecodable { .. }
             | Error::NumberTrimmed { .. }

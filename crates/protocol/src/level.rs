@@ -191,6 +191,10 @@ pub enum Feature {
     #[error("remembering who committed a batch")]
     KnownCommitters,
 
+    /// A consumer's place comes with a list of the latest records that it has committed (T11).
+    #[error("listing a consumer's committed records")]
+    CommittedRecords,
+
     /// A numbered batch's retry follows its file through a rename (S23).
     #[error("retries across a rename")]
     BatchAliases,
@@ -322,6 +326,7 @@ impl Feature {
             | Self::AwaitedSnapshots
             | Self::KnownCuts
             | Self::KnownCommitters
+            | Self::CommittedRecords
             | Self::BatchAliases
             | Self::Departures
             | Self::NumberingAfterFinalizing

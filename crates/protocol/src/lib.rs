@@ -6,6 +6,7 @@ mod access;
 mod authorization;
 mod chunk;
 pub mod coding;
+mod committed_records;
 pub mod frame;
 mod ids;
 pub mod inventory;
@@ -20,12 +21,14 @@ pub mod stats;
 mod time_of_day;
 mod walker;
 pub mod wire;
+mod writer_run;
 
 pub use access::{Access, Rights, Role};
 pub use authorization::{
     Authorization, BadToken, FileToken, FileTokenRules, Fingerprint, NodeKey, Secret, Token, TokenKey,
 };
 pub use chunk::{Chunk, ChunkDigest, ChunkSize, Coding, Handle, Holder};
+pub use committed_records::{COMMITTED_RUNS_MAX, CommittedRecords};
 pub use ids::{
     Addr, ChunkIndex, ClusterId, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex, LogPosition, Nonce,
     Offset, RecordNumber, Sequence, TokenId, Version, WriterId,
@@ -36,3 +39,4 @@ pub use principal::Principal;
 pub use refusal::Refusal;
 pub use time_of_day::TimeOfDay;
 pub use wire::Request;
+pub use writer_run::WriterRun;

@@ -74,6 +74,12 @@ pub fn followed_numbers(py: Python<'_>, session: &Session, file: &str) -> PyResu
 }
 
 #[pyfunction]
+pub fn start_offset(py: Python<'_>, session: &Session, file: &str) -> PyResult<u64> {
+    let opened = parse_file(file)?.opened;
+    session.run(py, async |client| Ok(client.start_offset_of(opened).await?.0))
+}
+
+#[pyfunction]
 pub fn end_number(py: Python<'_>, session: &Session, file: &str) -> PyResult<u64> {
     let opened = parse_file(file)?.opened;
     session.run(py, async |client| Ok(client.numbers_of(opened).await?.end.0))

@@ -31,7 +31,7 @@ mod _native {
     #[pymodule_export]
     use crate::found_file::{
         chunk_bytes_at, end_number, find_files, find_moved_file, followed_numbers, list_departures,
-        number_at_time, numbered_splits,
+        number_at_time, numbered_splits, start_offset,
     };
     #[pymodule_export]
     use crate::read::{Reader, Record};

@@ -317,6 +317,8 @@ pub struct ReadArguments {
     #[pyo3(default)]
     skip_trimmed_below: u64,
     #[pyo3(default)]
+    delivered_from: u64,
+    #[pyo3(default)]
     since: Option<String>,
     #[pyo3(default)]
     until: Option<String>,
@@ -341,6 +343,7 @@ impl ReadArguments {
             from_number,
             to_number,
             skip_trimmed_below,
+            delivered_from,
             since,
             until,
             number_order,
@@ -374,6 +377,7 @@ impl ReadArguments {
             allow_repeats,
             give_up_after,
             skip_trimmed_below: RecordNumber(skip_trimmed_below),
+            delivered_from: Offset(delivered_from),
             ..usual
         })
     }

@@ -130,6 +130,7 @@ impl Catalog {
             metadata: String::new(),
             members_epoch: None.into(),
             given_from: None.into(),
+            committed: self.no_committed_records().into(),
         };
         self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
         let key = (file, ConsumerId(self.head.applied.0));
@@ -158,7 +159,12 @@ impl Catalog {
         }
         self.check_reached(file, place)?;
         let epoch = self.new_consumer_epoch();
+        let no_records = self.no_committed_records();
         self.update_consumer(key, |consumer| {
+            // Whoever moves a consumer back wants its records again.
+            if place < consumer.place.next() || consumer.committed.is_none() {
+                *consumer.committed = no_records;
+            }
             consumer.place.seek(epoch, place);
             consumer.known_trim = known_trim;
             consumer.metadata = String::new();
@@ -224,7 +230,7 @@ impl Catalog {
 
     fn commit_range(
         &mut self,
-        CommitRange { consumer, numbers, claim, metadata, .. }: CommitRange,
+        CommitRange { consumer, numbers, claim, metadata, records, .. }: CommitRange,
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
         let ConsumerHandle { file, id, epoch } = consumer;
@@ -247,8 +253,9 @@ impl Catalog {
             if it.place.next() == end {
                 it.metadata = metadata;
             }
-            Ok(())
-        })?
+            Ok::<_, Refusal>(())
+        })??;
+        self.note_committed((file, id), records.0)
     }
 
     fn claim_range(

@@ -144,6 +144,7 @@ impl Catalog {
             consumer.place.seek(epoch, place);
             consumer.known_trim = if place < first { KnownTrim::default() } else { known_trim };
             consumer.metadata = String::new();
+            *consumer.committed = None;
         })
     }
 }

@@ -4,6 +4,7 @@
 //! quotas and its token, and [`lag`] says how far behind each consumer is.
 
 mod commands;
+mod committed;
 mod groups;
 mod lag;
 mod place;

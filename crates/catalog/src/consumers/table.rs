@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
-use protocol::FileId;
 use protocol::level::Since;
 use protocol::messages::consumers::{ConsumerEpoch, ConsumerId, ConsumerName, KnownTrim};
+use protocol::{CommittedRecords, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::ConsumerPlace;
@@ -16,6 +16,8 @@ use crate::snapshot::CONSUMER;
 
 /// This many claims take about as much memory as a name.
 const CLAIMS_PER_UNIT: usize = 8;
+/// So do this many runs of committed records.
+pub(super) const RUNS_PER_UNIT: usize = 8;
 
 pub(super) type Key = (FileId, ConsumerId);
 
@@ -32,6 +34,8 @@ pub(super) struct Consumer {
     pub members_epoch: Since<2, Option<ConsumerEpoch>>,
     /// The owner that it had before it was last given away.
     pub given_from: Since<2, Option<Option<protocol::TokenId>>>,
+    /// `None` if some commit didn't say which records it had.
+    pub committed: Since<2, Option<CommittedRecords>>,
 }
 
 /// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.
@@ -47,7 +51,8 @@ pub(super) enum Runners {
 
 impl Consumer {
     pub fn quota_units(&self) -> u64 {
-        quota_units(self.place.kept_claims())
+        let runs = self.committed.as_ref().map_or(0, |it| it.runs.len());
+        quota_units(self.place.kept_claims()) + (runs / RUNS_PER_UNIT) as u64
     }
 }
 

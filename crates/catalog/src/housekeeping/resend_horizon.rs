@@ -116,7 +116,7 @@ impl Catalog {
 
     /// A row below `end` that `is_old`, and that no such row follows directly. It is found by bisection, so where
     /// times don't rise with the index, it may not be the last one.
-    pub(super) fn last_row_below(
+    pub(crate) fn last_row_below(
         &self,
         file: FileId,
         end: ChunkIndex,

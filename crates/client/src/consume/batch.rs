@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use protocol::frame::crc;
 use protocol::level::Added;
 use protocol::messages::consumers::{CommitRange, ConsumerEpoch, ConsumerHandle, ConsumerId, RenewClaim};
-use protocol::{ClusterId, FileId, Nonce, RecordNumber};
+use protocol::{
+    ClusterId, CommittedRecords, FileId, Nonce, Offset, RecordNumber, Sequence, WriterId, WriterRun,
+};
 
 use super::claim::Claim;
 use super::{RETRY_DELAY, is_passing};
@@ -113,10 +115,18 @@ impl BatchReceipt {
         consumer: ConsumerHandle,
         numbers: Range<RecordNumber>,
         claim: Option<Nonce>,
+        records: Option<CommittedRecords>,
     ) -> Self {
         Self {
             cluster,
-            commit: CommitRange { added: Added, consumer, numbers, claim, metadata: String::new() },
+            commit: CommitRange {
+                added: Added,
+                consumer,
+                numbers,
+                claim,
+                metadata: String::new(),
+                records: records.into(),
+            },
         }
     }
 
@@ -132,7 +142,12 @@ impl fmt::Display for BatchReceipt {
         let fields = [self.cluster.0, file.0, id.0, epoch.0, numbers.start.0, numbers.end.0]
             .into_iter()
             .chain(claim.map(|it| it.0));
-        let text = Vec::from_iter(fields.map(|field| format!("{field:x}"))).join("-");
+        let mut text = Vec::from_iter(fields.map(|field| format!("{field:x}"))).join("-");
+        if let Some(CommittedRecords { runs, unlisted_below }) = &*self.commit.records {
+            let runs = runs.iter().flat_map(|run| [run.writer.0, run.first.0, run.last.0, run.last_offset.0]);
+            text.push('-');
+            text.extend([unlisted_below.0].into_iter().chain(runs).map(|number| format!("_{number:x}")));
+        }
         write!(f, "{text}-{:08x}", crc(text.as_bytes()))
     }
 }
@@ -142,9 +157,11 @@ impl FromStr for BatchReceipt {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
-            let fields: Vec<_> =
-                text.split('-').map(|it| u64::from_str_radix(it, 16).ok()).collect::<Option<_>>()?;
-            let &[cluster, file, id, epoch, start, end, ref claim @ .., _] = &fields[..] else { return None };
+            let hex = |it| u64::from_str_radix(it, 16).ok();
+            let mut parts = text.rsplit_once('-')?.0.split('_');
+            let fields: Vec<_> = parts.next()?.split_terminator('-').map(hex).collect::<Option<_>>()?;
+            let records: Vec<_> = parts.map(hex).collect::<Option<_>>()?;
+            let &[cluster, file, id, epoch, start, end, ref claim @ ..] = &fields[..] else { return None };
             let consumer =
                 ConsumerHandle { file: FileId(file), id: ConsumerId(id), epoch: ConsumerEpoch(epoch) };
             let receipt = Self::new(
@@ -152,11 +169,26 @@ impl FromStr for BatchReceipt {
                 consumer,
                 RecordNumber(start)..RecordNumber(end),
                 claim.first().copied().map(Nonce),
+                records_from(&records),
             );
             Some(receipt).filter(|receipt| receipt.to_string() == text)
         };
         parse().ok_or_else(|| Error::Invalid("that is not a batch's receipt, or only part of one".to_owned()))
     }
+}
+
+fn records_from(numbers: &[u64]) -> Option<CommittedRecords> {
+    let (&unlisted_below, runs) = numbers.split_first()?;
+    let run = |&[writer, first, last, last_offset]: &[u64; 4]| WriterRun {
+        writer: WriterId(writer),
+        first: Sequence(first),
+        last: Sequence(last),
+        last_offset: Offset(last_offset),
+    };
+    Some(CommittedRecords {
+        runs: runs.as_chunks().0.iter().map(run).collect(),
+        unlisted_below: Offset(unlisted_below),
+    })
 }
 
 impl Client {

@@ -90,6 +90,7 @@ impl NamedConsumer {
         match error {
             Error::NumberTrimmed { .. } | Error::Trimmed { .. } => self.overtaken(),
             Error::Leapt { from, cause, .. } => Error::ConsumerGap { at: from, cause },
+            Error::MayRepeat { offset } => Error::ConsumerMayRepeat { offset },
             other => other,
         }
     }

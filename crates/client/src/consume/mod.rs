@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use protocol::RecordNumber;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
+use protocol::{CommittedRecords, RecordNumber, WriterRun};
 use runtime::Instant;
 
 pub use self::batch::{Batch, BatchReceipt};
@@ -24,7 +24,7 @@ use self::claim::Claim;
 use self::filling::Filling;
 use self::manage::NamedConsumer;
 pub use self::rest::BatchRest;
-use crate::{Client, Error, ReadOptions, Reader, Start, Stop};
+use crate::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A consumer that hasn't looked for this long makes sure that it hasn't been fenced, before it gives out a batch.
@@ -81,6 +81,8 @@ pub struct Consumer {
     live_claims: Arc<()>,
     /// How far a lone consumer's batches have been committed.
     committed: Arc<AtomicU64>,
+    /// The records in the last batch's receipt. Until they are committed, a lone consumer's next batch commits them too.
+    last_records: CommittedRecords,
     fence_checked: Instant,
     /// No more of a pool's batch than this is held in memory.
     held_bytes_max: usize,
@@ -110,6 +112,7 @@ impl Client {
             claim: None,
             live_claims: Arc::default(),
             committed: Arc::new(state.place.0.into()),
+            last_records: CommittedRecords::default(),
             fence_checked: runtime::now(),
             held_bytes_max: usize::MAX,
             state,
@@ -177,18 +180,19 @@ impl Consumer {
             if !numbers.is_empty() {
                 self.check_state().await?;
             }
+            let stands_alone = self.options.shared || self.committed.load(Ordering::SeqCst) == self.from.0;
             let receipt = BatchReceipt::new(
                 self.named.opened.cluster,
                 self.state.handle,
                 numbers.clone(),
                 self.claim.as_ref().map(Claim::nonce),
+                self.records_to_commit(stands_alone),
             );
             if !self.filling.records.is_empty() || !self.filling.skipped.is_empty() {
                 return Ok(Some(self.take_batch(receipt)));
             }
             // Duplicates take numbers too, and nobody else would commit them (T1).
-            let is_caught_up = self.committed.load(Ordering::SeqCst) == self.from.0;
-            if !numbers.is_empty() && (self.options.shared || is_caught_up) {
+            if !numbers.is_empty() && stands_alone {
                 match self.named.client.commit(&receipt).await {
                     Ok(()) | Err(Error::ClaimLapsed) => self.take_batch(receipt).note_committed(),
                     Err(error) => return Err(error),
@@ -200,6 +204,24 @@ impl Consumer {
         }
     }
 
+    /// What a commit of the batch that has been filled would cover, if all of that has been read.
+    fn records_to_commit(&mut self, stands_alone: bool) -> Option<CommittedRecords> {
+        if stands_alone {
+            self.last_records = CommittedRecords::default();
+        }
+        let follows = |a: &Record, b: &Record| {
+            a.writer == b.writer && a.sequence.0.checked_add(1) == Some(b.sequence.0)
+        };
+        for run in self.filling.records.chunk_by(|a, b| follows(a, b) && a.offset < b.offset) {
+            self.last_records.add(WriterRun { first: run[0].sequence, ..run[run.len() - 1].as_run() });
+        }
+        (!self.is_partly_filled()).then(|| self.last_records.clone())
+    }
+
+    fn is_partly_filled(&self) -> bool {
+        self.options.shared && self.filling.payload_bytes >= self.held_bytes_max
+    }
+
     fn read_options(&self, from: Start, stop: Option<RecordNumber>) -> ReadOptions {
         ReadOptions {
             from,
@@ -207,6 +229,7 @@ impl Consumer {
             follow: self.options.follow && stop.is_none(),
             give_up_after: self.options.give_up_after,
             at_least_once: true,
+            consumer: Some(self.named.name.clone()),
             allow_repeats: self.options.allow_gaps,
             skip_trimmed_below: match self.options.allow_gaps {
                 true => RecordNumber(u64::MAX),
@@ -299,9 +322,9 @@ impl Consumer {
     }
 
     fn take_batch(&mut self, receipt: BatchReceipt) -> Batch {
-        let Filling { records, skipped, reservations, payload_bytes } = std::mem::take(&mut self.filling);
+        let is_partial = self.is_partly_filled();
+        let Filling { records, skipped, reservations, .. } = std::mem::take(&mut self.filling);
         self.from = receipt.numbers().end;
-        let is_partial = self.options.shared && payload_bytes >= self.held_bytes_max;
         let rest = self.reader.as_ref().filter(|_| is_partial).map(|reader| BatchRest {
             named: self.named.clone(),
             options: self.read_options(Start::Cursor(reader.cursor()), Some(self.from)),

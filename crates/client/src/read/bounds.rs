@@ -3,25 +3,29 @@
 use protocol::FileId;
 use protocol::Offset;
 use protocol::level::{Added, Feature};
+use protocol::messages::consumers::FindConsumersHorizon;
 use protocol::messages::housekeeping::{Keep, Trim};
 use protocol::messages::layout::{DEFAULT_RETRY_TIME, DeclareRetryTime, FindResendHorizon};
 
 use super::cursor::not_a_cursor;
 use super::position::Position;
 use super::source_file::SourceFile;
-use super::{Cursor, Stop};
+use super::{Cursor, ReadOptions, Start, Stop};
 use crate::{Client, Error};
 
 impl SourceFile {
-    /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start (W7).
+    /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start or a seek's (W7).
     ///
     /// This gives the last offsets before it that second seals have taken back or yet may, since the caller may have read those.
     /// A cut whose Kafka producers aren't known stops every later one, so after a trim it counts only for a read that `resumes`.
-    pub async fn check_offset(&self, offset: Offset, resumes: bool) -> Result<Vec<Offset>, Error> {
+    pub async fn check_offset(&self, offset: Offset, options: &ReadOptions) -> Result<Vec<Offset>, Error> {
         let index = self.chunk_size.index_of(offset);
         let layout = self.locate(index, 1).await?;
         let is_start = offset == layout.start || offset == Offset(0);
-        if !is_start && layout.concurrent.iter().any(|lease| lease.chunks.contains(&index)) {
+        if !is_start
+            && !matches!(options.from, Start::Seek(_))
+            && layout.concurrent.iter().any(|lease| lease.chunks.contains(&index))
+        {
             runtime::cover("a bare offset is refused");
             return Err(Error::AmbiguousOffset { offset });
         }
@@ -29,7 +33,7 @@ impl SourceFile {
         let mut ends =
             Vec::from_iter(layout.provisional.iter().filter(|it| it.start < offset).map(|it| it.end));
         if let Some(end) = layout.cuts.iter().filter(|cut| cut.start < offset).map(|cut| cut.end).max() {
-            let counts = resumes
+            let counts = options.resumes
                 || offset <= end
                 || layout.start < end
                 || self
@@ -63,7 +67,7 @@ impl SourceFile {
     pub async fn resolve_stop(&self, stop: &Stop, path: &str) -> Result<Position, Error> {
         match stop {
             Stop::Offset(offset) => {
-                self.check_offset(*offset, false).await.map(|_| Position::before(*offset))
+                self.check_offset(*offset, &ReadOptions::default()).await.map(|_| Position::before(*offset))
             }
             Stop::Seek(offset) => Ok(Position::before(*offset)),
             Stop::Time(time) => self.position_at_time(*time, super::time::Bound::Stop).await,
@@ -87,7 +91,8 @@ impl Client {
     /// Drops a file's oldest chunks for good, and returns where it now starts. Only whole chunks go, and none with a
     /// record that a reader starting at `before` would return. A trim to a cursor also keeps what that reader may have
     /// to look back to, which is about [`Config::resend_window`](crate::Config::resend_window) of appends. A trim to
-    /// a time keeps any chunk that was still open a few seconds before then.
+    /// a time keeps any chunk that was still open a few seconds before then. After a failover, any of them may keep as much
+    /// for a consumer that has more writers than it can list, unless it overtakes that consumer.
     ///
     /// # Errors
     ///
@@ -117,6 +122,10 @@ impl Client {
         let window = self.config().resend_window;
         if matches!(before, Stop::Cursor(_)) && !window.is_zero() {
             offset = offset.min(self.call(&FindResendHorizon { file: source.file, offset, window }).await?);
+        }
+        if !window.is_zero() && self.shared.identity.level().has(Feature::CommittedRecords) {
+            offset =
+                self.call(&FindConsumersHorizon { added: Added, file: source.file, offset, window }).await?;
         }
         let keep = Keep::From(offset);
         Ok(Trim { path: path.parse()?, file: source.file, keep })

@@ -60,7 +60,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::messages::consumers::KnownTrim;
 use protocol::messages::layout::Layout;
-use protocol::{Offset, RecordNumber, Version};
+use protocol::{Offset, RecordNumber, Version, WriterRun};
 use runtime::Task;
 
 pub use self::cursor::Cursor;
@@ -68,7 +68,6 @@ use self::cursor::Origin;
 use self::dedup::RecordBatch;
 use self::dedup::provisional::ProvisionalDeliveries;
 use self::dedup::recent_writers::RecentWriters;
-use self::dedup::writer_run::WriterRun;
 pub(crate) use self::fetch::ReplicaSelector;
 use self::frame::Frame;
 pub use self::options::{ReadOptions, Start, Stop};
@@ -233,7 +232,7 @@ impl Reader {
         let record = self.ready.next()?;
         self.origin = Some(origin);
         if record.kind == RecordKind::Record {
-            self.handle_delivery(WriterRun::one(&record), is_resent);
+            self.handle_delivery(record.as_run(), is_resent);
         }
         Some(record)
     }

@@ -67,8 +67,9 @@ impl Client {
         let mut may_skip_below = Offset(0);
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
-            Start::Offset(offset) => {
-                let doubtful = source.check_offset(offset, options.resumes).await?;
+            Start::Seek(offset) if !options.offset_order => cursor_at(Position::new(source.place_at(offset))),
+            Start::Offset(offset) | Start::Seek(offset) => {
+                let doubtful = source.check_offset(offset, &options).await?;
                 let place = source.place_at(offset);
                 let scanned_from = source.boundary_at_or_after(place);
                 let origin =
@@ -80,7 +81,6 @@ impl Client {
                 cursor
             }
             Start::Number(_) => unreachable!("such a read is numbered"),
-            Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
             Start::Time(at) => {
                 let cut = source.cut_at_time(at, Bound::Start).await?;
                 undated.insert_all(&cut.undated);

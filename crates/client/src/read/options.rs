@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use protocol::messages::consumers::ConsumerName;
 use protocol::{Offset, RecordNumber};
 
 use super::Cursor;
@@ -23,8 +24,8 @@ pub enum Start {
     Offset(Offset),
     /// Like [`Offset`](Self::Offset), but never refused, and it follows no other reader: the caller wants no record at a
     /// lower offset, whenever it was appended.
-    /// Use it to look into a file, or to resume from an offset that a follower in
-    /// [`offset_order`](ReadOptions::offset_order) gave.
+    /// Use it to look into a file. A follower in [`offset_order`](ReadOptions::offset_order) resumes with it, and so may
+    /// follow another after all.
     Seek(Offset),
     /// Just after the last record that an earlier reader of the same file returned. See
     /// [`Reader::cursor`](crate::Reader::cursor).
@@ -102,12 +103,19 @@ pub struct ReadOptions {
     /// A follower of a wide file then lags by about a second. Offsets can't bound such a read.
     pub number_order: bool,
     /// Look back as far as it takes, but return a resent record whose first copy is gone, and not
-    /// [`Error::MayRepeat`](crate::Error::MayRepeat) or [`Error::OutOfOrder`](crate::Error::OutOfOrder). Consumers read so.
+    /// [`Error::MayRepeat`](crate::Error::MayRepeat) or [`Error::OutOfOrder`](crate::Error::OutOfOrder).
     #[doc(hidden)]
     pub at_least_once: bool,
+    /// With `at_least_once`, such a record is judged by what this consumer has committed, and gives
+    /// [`Error::MayRepeat`](crate::Error::MayRepeat) only if that can't tell.
+    #[doc(hidden)]
+    pub consumer: Option<ConsumerName>,
     /// A numbered read passes trimmed numbers in silence, as long as none has been trimmed from this one on.
     #[doc(hidden)]
     pub skip_trimmed_below: RecordNumber,
+    /// Splits from a number may follow other jobs. None of those delivered a record below this offset.
+    #[doc(hidden)]
+    pub delivered_from: Offset,
 }
 
 impl Default for ReadOptions {
@@ -124,7 +132,9 @@ impl Default for ReadOptions {
             allow_repeats: false,
             number_order: false,
             at_least_once: false,
+            consumer: None,
             skip_trimmed_below: RecordNumber(0),
+            delivered_from: Offset(0),
         }
     }
 }

@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use protocol::frame::Pack;
-use protocol::{RecordNumber, Version};
+use protocol::{RecordNumber, Version, WriterRun};
 
 use super::Reader;
-use super::dedup::writer_run::WriterRun;
 use super::unpack::Delivery;
 use crate::{Client, Error, FileNumbers, Opened};
 

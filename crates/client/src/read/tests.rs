@@ -5,14 +5,13 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use protocol::frame::{Header, Kind};
 use protocol::{
-    ChunkIndex, ChunkSize, ClusterId, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId,
+    ChunkIndex, ChunkSize, ClusterId, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId, WriterRun,
 };
 
 use super::Cursor;
 use super::cursor::Origin;
 use super::decode::FrameDecoder;
 use super::dedup::filter::{Classification, DuplicateFilter};
-use super::dedup::writer_run::WriterRun;
 use super::frame::Frame;
 use super::offset_set::OffsetSet;
 use super::position::{LeasePosition, Place, Position};

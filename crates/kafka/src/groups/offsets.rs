@@ -330,7 +330,14 @@ impl OpenConsumer {
 }
 
 fn commit_request(consumer: ConsumerHandle, place: RecordNumber, metadata: &str) -> CommitRange {
-    CommitRange { added: Added, consumer, numbers: place..place, claim: None, metadata: metadata.to_owned() }
+    CommitRange {
+        added: Added,
+        consumer,
+        numbers: place..place,
+        claim: None,
+        metadata: metadata.to_owned(),
+        records: None.into(),
+    }
 }
 
 fn change_request(

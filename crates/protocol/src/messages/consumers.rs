@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
 use crate::level::{Added, Hint};
-use crate::{FileId, FilePath, Nonce, Offset, RecordNumber, Rights, TokenId};
+use crate::{CommittedRecords, FileId, FilePath, Nonce, Offset, RecordNumber, Rights, TokenId};
 
 requests! {
     250: GetConsumer => Option<ConsumerState>, |it| File(Rights::READ, it.file), reads 0;
@@ -19,6 +19,8 @@ requests! {
     254: CommitRange => (), |it| File(Rights::READ, it.consumer.file), waits LONG_POLL, repeatable "a place never goes back within an epoch";
     255: ListConsumers => ConsumerPage, |it| Path(Rights::READ, &it.path), reads super::PATHS_BYTES;
     256: GetLagReport => LagReport, |_| Observer, reads super::REPORT_BYTES;
+    830: GetCommittedRecords => Option<CommittedRecords>, |it| File(Rights::READ, it.consumer.file), reads 0;
+    831: FindConsumersHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
 }
 
 /// A claim that hasn't been renewed for this long may be given to another worker (T12).
@@ -114,6 +116,23 @@ pub struct GetConsumer {
     pub name: ConsumerName,
 }
 
+/// The answer is `None` if some commit didn't say which records it had.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetCommittedRecords {
+    pub added: Added<2>,
+    pub consumer: ConsumerHandle,
+}
+
+/// Asks how far a trim to `offset` may go, if the consumers that it leaves ahead of it are to recognise every resend (W8).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindConsumersHorizon {
+    pub added: Added<2>,
+    pub file: FileId,
+    pub offset: Offset,
+    /// How long after its first send a record may be stored again.
+    pub window: Duration,
+}
+
 /// Changes a consumer, and answers with what it then is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeConsumer {
@@ -189,6 +208,8 @@ pub struct CommitRange {
     pub claim: Option<Nonce>,
     /// Text that is kept with the place, as Kafka's clients expect.
     pub metadata: String,
+    /// The records that this commits, if the caller knows them.
+    pub records: Hint<2, Option<CommittedRecords>>,
 }
 
 /// Why a consumer or a worker may no longer commit.

@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use tallyfs_protocol::level::Level;
 use tallyfs_protocol::messages::changes::{self, Once};
 use tallyfs_protocol::messages::{
-    admin, amendments, batches, chunkserver_control, data, heartbeat, housekeeping, layout, namespace,
-    places, replication, tokens, width,
+    admin, amendments, batches, chunkserver_control, consumers, data, heartbeat, housekeeping, layout,
+    namespace, places, replication, tokens, width,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -139,6 +139,7 @@ proptest! {
             amendments: ListAmendments ListCuts;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch;
+            consumers: CommitRange GetCommittedRecords FindConsumersHorizon;
             places: FindTime FindFrame SetTimeBack;
             width: GetWidth;
             changes: GetRevision;

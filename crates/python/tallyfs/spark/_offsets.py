@@ -24,6 +24,8 @@ class Offset:
     """How far each file that is new in this batch had been trimmed when the stream found it."""
     next_move: int | None = None
     """Every file that an earlier move took out of the directory has a place. It is None while the cluster numbers no moves."""
+    origins: Places = field(default_factory=dict)
+    """The offset at which each trimmed file started when the stream found it. No batch has had a record below that."""
 
     @staticmethod
     def parse(saved: Json) -> Offset:
@@ -31,11 +33,13 @@ class Offset:
             ids = ((key.removeprefix(prefix), value) for key, value in saved.items() if key.startswith(prefix))
             return {id: number for id, number in ids if id.isdecimal()}
 
-        return Offset(saved.get("cluster"), section(""), section("from "), section("trimmed "), saved.get("next move"))
+        return Offset(
+            saved.get("cluster"), section(""), section("from "), section("trimmed "), saved.get("next move"), section("origin ")
+        )
 
     def to_json(self) -> Json:
         """Spark takes only a flat dictionary, and compares two as text."""
-        sections = {"": self.places, "from ": self.starts, "trimmed ": self.known_trims}
+        sections = {"": self.places, "from ": self.starts, "trimmed ": self.known_trims, "origin ": self.origins}
         numbers = {prefix + id: number for prefix, places in sections.items() for id, number in sorted(places.items())}
         others = {"cluster": self.cluster, "next move": self.next_move}
         return {**numbers, **{key: value for key, value in others.items() if value is not None}}

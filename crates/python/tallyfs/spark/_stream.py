@@ -38,6 +38,9 @@ class _File:
     def numbers(self) -> "_Numbers":
         return _Numbers(*_native.followed_numbers(self.session, self.found))
 
+    def start_offset(self) -> int:
+        return _native.start_offset(self.session, self.found)
+
     def end(self) -> int:
         return _native.end_number(self.session, self.found)
 
@@ -85,15 +88,17 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         departures = self._departures(Offset())
         files = self._at_path(Offset())
         places: Places = {}
+        origins: Places = {}
         if (number := self.options.from_number) is not None:
             if self.fs.stat(self.options.path).is_directory:
                 raise Invalid("each file has its own numbers, so a directory takes no option from_number")
             places = {file.id: number for file in files}
         elif (since := self.options.since) is not None:
             places = _for_each_left(files, lambda file: file.number_at(since))
+            origins = _origins(files)
         if departures:
-            return Offset(departures.cluster, places, next_move=departures.next_move).to_json()
-        return Offset(files[0].cluster if files else None, places).to_json()
+            return Offset(departures.cluster, places, next_move=departures.next_move, origins=origins).to_json()
+        return Offset(files[0].cluster if files else None, places, origins=origins).to_json()
 
     def prepareForTriggerAvailableNow(self) -> None:
         self.final_ends = _for_each_left(self._at_path(Offset()), _File.end)
@@ -118,7 +123,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
                 return start if after.next_move is None else after.to_json()
             return start if 0 <= after.next_move - before.next_move < _UNSAVED_MOVES_MAX else after.to_json()
         known_trims = {id: it.trimmed_below for id, it in new.items() if it.trimmed_below > it.first}
-        batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims, after.next_move)
+        origins = before.origins | _origins([file for file in files if file.id in new])
+        batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims, after.next_move, origins)
         if isinstance(limit, ReadMaxBytes):
             smallest = _for_each([file for file in files if file.id in stops], lambda file: self._splits(file, batch, 1))
             stops |= _ends_within(smallest, limit.max_bytes)
@@ -156,7 +162,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             if self.final_move is not None:
                 next_move = min(next_move, max(self.final_move, offset.next_move or 0))
             known |= {id for id, move in departures.moves.items() if move < next_move}
-            after = Offset(departures.cluster, offset.places, next_move=next_move)
+            after = Offset(departures.cluster, offset.places, next_move=next_move, origins=offset.origins)
         moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
         is_replaced = (moved or offset.places) and len(found) == 1 and found[0].id not in offset.places
         if is_replaced and not self.options.allow_gaps and not self.fs.stat(self.options.path).is_directory:
@@ -235,7 +241,12 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
                     "set the option allow_gaps to go on without those records"
                 )
             bounds |= {"from_number": start, "skip_trimmed_below": trimmed_below}
+            bounds["delivered_from"] = batch.origins.get(file.id, 0)
         return file.splits(bounds, target_bytes)
+
+
+def _origins(files: list[_File]) -> Places:
+    return {id: start for id, start in _for_each_left(files, _File.start_offset).items() if start}
 
 
 def _check_cluster(offset: Offset, cluster: str) -> None:

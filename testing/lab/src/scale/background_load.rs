@@ -138,8 +138,14 @@ impl BackgroundLoad {
                     let (client, recorder) = shared.clone();
                     let number = RecordNumber(next.fetch_add(1, Ordering::Relaxed));
                     let numbers = number..number + 1;
-                    let commit =
-                        CommitRange { added: Added, consumer, numbers, claim: None, metadata: String::new() };
+                    let commit = CommitRange {
+                        added: Added,
+                        consumer,
+                        numbers,
+                        claim: None,
+                        metadata: String::new(),
+                        records: None.into(),
+                    };
                     async move { recorder.time(async { Ok(client.call(&commit).await?) }).await.map(drop) }
                 });
             }

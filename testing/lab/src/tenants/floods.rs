@@ -15,8 +15,8 @@ use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord}
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::coding::{self, CheckPieces, CodingRule, GetCoding};
 use protocol::messages::consumers::{
-    ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle, GetConsumer, ListConsumers,
-    RenewClaim,
+    ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle, FindConsumersHorizon,
+    GetCommittedRecords, GetConsumer, ListConsumers, RenewClaim,
 };
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{
@@ -134,6 +134,12 @@ pub fn all() -> Result<Vec<Flood>> {
         Remove "leased" => remove(it, create_with_lease(it).await?).await;
 
         GetConsumer => it.call(GetConsumer { added: Default::default(), file: data_file(it), name: "pool".parse().ok()? }).await;
+        GetCommittedRecords => {
+            it.call(GetCommittedRecords { added: Default::default(), consumer: open_consumer(it, "pool", true).await? }).await
+        };
+        FindConsumersHorizon => {
+            it.call(FindConsumersHorizon { added: Default::default(), file: data_file(it), offset: Offset(u64::MAX), window: Duration::from_secs(120) }).await
+        };
         ChangeConsumer => open_consumer(it, &nonce().to_string(), false).await;
         ClaimRange => claim(it).await;
         RenewClaim => {
@@ -143,7 +149,7 @@ pub fn all() -> Result<Vec<Flood>> {
         CommitRange => {
             let consumer = open_consumer(it, &nonce().to_string(), false).await?;
             for _ in 0..100 {
-                it.call(CommitRange { added: Default::default(), consumer, numbers: Default::default(), claim: None, metadata: String::new() }).await?;
+                it.call(CommitRange { added: Default::default(), consumer, numbers: Default::default(), claim: None, metadata: String::new(), records: None.into() }).await?;
             }
         };
         ListConsumers => it.call(ListConsumers { added: Default::default(), path: path(DIRECTORY), name: None, from: None }).await;

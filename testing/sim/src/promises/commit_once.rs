@@ -24,6 +24,8 @@ pub(crate) struct ConsumerHistory {
     /// When a client was told that each number was committed.
     confirmed: BTreeMap<RecordNumber, Duration>,
     confirmed_records: BTreeSet<RecordId>,
+    /// The records that a client which allowed gaps was given after a trim. It doesn't stop at one that may be a repeat.
+    given_past_trims: BTreeSet<RecordId>,
     /// For each record, how many commits have been sent and not refused.
     sent_commits: BTreeMap<RecordId, u32>,
     /// When the latest lone consumer to have been opened began its opening.
@@ -130,7 +132,12 @@ pub(crate) fn on_batch(
         offsets: batch.records.iter().map(|record| record.offset).collect(),
         gaps_allowed_below: if allows_gaps { released_below } else { Offset(0) },
     };
-    with_history(cluster, key, |history| history.batches.push(seen));
+    with_history(cluster, key, |history| {
+        if seen.gaps_allowed_below > Offset(0) {
+            history.given_past_trims.extend(batch.records.iter().map(id_of));
+        }
+        history.batches.push(seen);
+    });
     for record in &batch.records {
         read_once::on_delivery(cluster, file, record);
         let number = number_of(record);
@@ -156,7 +163,7 @@ pub(crate) async fn commit(
     });
     let outcome = batch.commit().await;
     tracing::trace!(%file, name, numbers = ?batch.numbers(), records = batch.records.len(), ?outcome, "a commit");
-    let may_repeat = may_have_lost_a_first_copy(cluster, file);
+    let may_repeat = may_have_leapt(cluster, file);
     with_history(cluster, key, |history| match &outcome {
         Err(Error::Unknown(_)) => {}
         Err(_) => batch
@@ -171,7 +178,8 @@ pub(crate) async fn commit(
                     history.confirmed.insert(number_of(record), cluster.world.now()).is_none();
                 let is_new_record = history.confirmed_records.insert(id_of(record));
                 require!(
-                    is_new_number && (is_new_record || may_repeat),
+                    is_new_number
+                        && (is_new_record || may_repeat || history.given_past_trims.contains(&id_of(record))),
                     "consumer {name} of file {file} committed {} twice, the second time as number {}",
                     id_of(record),
                     number_of(record)
@@ -182,11 +190,11 @@ pub(crate) async fn commit(
     outcome
 }
 
-/// A consumer is given a record's second copy if the first may be gone (T9), and a leap can give a record a second number (T5).
-fn may_have_lost_a_first_copy(cluster: &Cluster, file: FileId) -> bool {
+/// A leap can give a record a second number (T5).
+fn may_have_leapt(cluster: &Cluster, file: FileId) -> bool {
     let mut wire_state = cluster.wire_state.borrow_mut();
     let file = wire_state.file(file);
-    file.released_below > Offset(0) || !file.given_up.is_empty() || !file.amendments.is_empty()
+    !file.given_up.is_empty() || !file.amendments.is_empty()
 }
 
 /// Whether a pool's worker rightly dropped the copy at `offset`, since the first copy was still stored when it asked for its

@@ -108,6 +108,11 @@ impl Cluster {
             Error::Overtaken { .. } if was_trimmed => runtime::cover("a trim overtakes a consumer"),
             Error::ConsumerGap { cause, .. } if !cause.is_harmless() && *cause != LeapCause::Reopened => {}
             Error::Unknown(_) => {}
+            &Error::ConsumerMayRepeat { offset } => {
+                let reader = FileReader::new(self, client, file.clone());
+                reader.resumed_at.set(offset);
+                reader.check_error(&Error::MayRepeat { offset });
+            }
             Error::MayRepeat { .. } | Error::OutOfOrder { .. } | Error::Missed { .. } => {
                 panic!("a consumer of file {} was stopped for a repeat: {error}", file.id)
             }
@@ -130,7 +135,10 @@ impl Cluster {
             let options = ConsumeOptions { shared, ..ConsumeOptions::default() };
             if let Err(error) = self.consume(client, file, options.clone(), None).await {
                 assert!(
-                    matches!(error, Error::Overtaken { .. } | Error::ConsumerGap { .. }),
+                    matches!(
+                        error,
+                        Error::Overtaken { .. } | Error::ConsumerGap { .. } | Error::ConsumerMayRepeat { .. }
+                    ),
                     "{key:?} can't finish: {error}"
                 );
                 self.check_consumers_error(client, file, &error);

@@ -72,7 +72,7 @@ pub(crate) struct FileReader<'a> {
     /// The offsets of the records that its readers have given.
     delivered: RefCell<BTreeSet<Offset>>,
     /// Its last reader takes it that some other has given all that is before this.
-    resumed_at: Cell<Offset>,
+    pub(super) resumed_at: Cell<Offset>,
 }
 
 impl<'a> FileReader<'a> {
@@ -202,6 +202,7 @@ impl<'a> FileReader<'a> {
         self.resumed_at.set(match (&options.from, &options.to) {
             (Start::Offset(offset), _) => *offset,
             (Start::Number(_), _) | (Start::Time(_), Some(Stop::Time(_))) => Offset(u64::MAX),
+            (Start::Seek(offset), _) if options.offset_order => *offset,
             (Start::Cursor(_), _) => self.resumed_at.get(),
             _ => Offset(0),
         });

@@ -318,6 +318,7 @@ async fn seals_beside_commits(cluster: &Cluster, count: u64) -> (Vec<Duration>, 
                         numbers: number..number + 1,
                         claim: None,
                         metadata: String::new(),
+                        records: None.into(),
                     })
                     .await
                     .unwrap();

@@ -6,55 +6,74 @@ use client::{Client, ReadOptions, Start};
 use kafka_protocol::ResponseError::*;
 use protocol::level::Level;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Stop};
+use tallyfs_sim::{Cluster, Node, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
-use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, with_two_clients};
+use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, tell_at, with_two_clients};
 use crate::numbered_reads::expect_by_number;
 
-/// Has a second seal cut a batch, which is stored again and read once. The story goes on with that retry's offset.
+/// Leaves a batch on only the second of these servers, and stops the other two.
+async fn fail_with_a_batch_on_one_disk(cluster: &Cluster, one: &mut Gateway) -> [Rc<Node>; 3] {
+    assert_eq!(one.produce(batch("a")).await, at(0));
+    let [primary, near, far] = replicas(cluster);
+    cluster.world.network().cut(&primary.machine, &far.machine);
+    primary.disks[0].1.hang(sim_runtime::Hang::AllCalls);
+    one.send(batch("bc")).await;
+    sleep(SECOND / 20).await;
+
+    // The seal has the batch, from the one disk that took it. Nobody can copy that, so the seal stays provisional.
+    cluster.servers.iter().for_each(|it| cluster.world.network().raise_firewall(&it.machine, &near.machine));
+    [&cluster.clients[0], &primary, &far].iter().for_each(|it| it.stop(Stop::PowerCut));
+    [primary, near, far]
+}
+
+/// Has a second seal cut that batch, which is then stored again.
+async fn lose_that_disk(
+    cluster: &Cluster,
+    client: &Client,
+    other: &mut Gateway,
+    [primary, near, far]: [Rc<Node>; 3],
+) {
+    other.send(batch("d")).await;
+    assert_eq!(other.answer().await, Err(RequestTimedOut));
+
+    near.stop(Stop::PowerCut);
+    primary.disks[0].1.end_hang();
+    cluster.world.network().heal();
+    [primary, far].iter().for_each(|it| it.restart());
+    sleep(5 * SECOND).await;
+    forget(client, &[near]).await;
+    let number = other.produce(batch("bc")).await.unwrap().unwrap();
+    assert_eq!(other.produce(batch("d")).await, at(number.0 + 2));
+    expect_by_number(client, "abcd").await;
+}
+
+/// Has a second seal cut a batch, which is read once. Gives the offset at which a reader had its first record before that.
+async fn cut_a_batch(cluster: &Cluster, client: &Client, [one, other]: [&mut Gateway; 2]) -> client::Offset {
+    let servers = fail_with_a_batch_on_one_disk(cluster, one).await;
+    sleep(5 * SECOND).await;
+    let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
+    let mut last = client::Offset(0);
+    for letter in *b"ab" {
+        let record = early.next().await.unwrap().unwrap();
+        assert_eq!(record.data[0], letter);
+        last = record.offset;
+    }
+    lose_that_disk(cluster, client, other, servers).await;
+    let from = Start::Cursor(early.cursor());
+    let mut resumed = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+    for letter in [Some(b'c'), Some(b'd'), None] {
+        assert_eq!(resumed.next().await.unwrap().map(|record| record.data[0]), letter);
+    }
+    last
+}
+
+/// The story goes on with the offset of the cut batch's retry.
 fn after_a_cut_batch(
     story: impl AsyncFnOnce(&Rc<Cluster>, Client, Gateway, client::Offset) + Send + 'static,
 ) {
     tell(async move |cluster, client, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("a")).await, at(0));
-        let [primary, near, far] = replicas(cluster);
-        cluster.world.network().cut(&primary.machine, &far.machine);
-        primary.disks[0].1.hang(sim_runtime::Hang::AllCalls);
-        one.send(batch("bc")).await;
-        sleep(SECOND / 20).await;
-
-        // The seal has the batch, from the one disk that took it. Nobody can copy that, so the seal stays provisional.
-        cluster
-            .servers
-            .iter()
-            .for_each(|it| cluster.world.network().raise_firewall(&it.machine, &near.machine));
-        [&cluster.clients[0], &primary, &far].iter().for_each(|it| it.stop(Stop::PowerCut));
-        sleep(5 * SECOND).await;
-        let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
-        let mut last = client::Offset(0);
-        for letter in *b"ab" {
-            let record = early.next().await.unwrap().unwrap();
-            assert_eq!(record.data[0], letter);
-            last = record.offset;
-        }
-        other.send(batch("d")).await;
-        assert_eq!(other.answer().await, Err(RequestTimedOut));
-
-        near.stop(Stop::PowerCut);
-        primary.disks[0].1.end_hang();
-        cluster.world.network().heal();
-        [primary, far].iter().for_each(|it| it.restart());
-        sleep(5 * SECOND).await;
-        forget(&client, &[near]).await;
-        let number = other.produce(batch("bc")).await.unwrap().unwrap();
-        assert_eq!(other.produce(batch("d")).await, at(number.0 + 2));
-        expect_by_number(&client, "abcd").await;
-        let from = Start::Cursor(early.cursor());
-        let mut resumed = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-        for letter in [Some(b'c'), Some(b'd'), None] {
-            assert_eq!(resumed.next().await.unwrap().map(|record| record.data[0]), letter);
-        }
+        let last = cut_a_batch(cluster, &client, [&mut one, &mut other]).await;
 
         // Like a cursor that has had too many writers, a bare offset can't say whose records were cut.
         let from = Start::Offset(last + 1);
@@ -105,6 +124,38 @@ fn a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after() {
         let newcomer = tallyfs_sim::KafkaClaim { id: 8, epoch: 0, sequence: 0 };
         gateway.produce(newcomer.batch(["N".into()])).await.unwrap();
         assert_eq!(first_letter(&client, last + 1, true).await, Ok('N'));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a new batch is doubted")] // Known bug W545b
+fn a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long_after() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        let servers = fail_with_a_batch_on_one_disk(cluster, &mut one).await;
+        // From the moment of the seal, no coordinator can ask its one holder for the list.
+        while cluster.leaders_catalog().provisional_seals().next().is_none() {
+            sleep(SECOND / 20_000).await;
+        }
+        for coordinator in &cluster.coordinators {
+            cluster.world.network().raise_firewall(&coordinator.machine, &servers[1].machine);
+        }
+        sleep(5 * SECOND).await;
+        lose_that_disk(cluster, &client, &mut other, servers).await;
+        other.produce(batch("e")).await.unwrap();
+        let options = ReadOptions { from: Start::Last(1), ..ReadOptions::default() };
+        let offset = client.reader(PATH, options).await.unwrap().next().await.unwrap().unwrap().offset;
+        let read = first_letter(&client, offset, false).await;
+        assert_ne!(read, Err(client::Error::MayRepeat { offset }), "a new batch is doubted");
+        assert_eq!(read, Ok('e'));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the cut record came again")] // Known bug W720
+fn a_read_from_an_offset_repeats_no_cut_record_before_the_upgrade_is_finalized() {
+    tell_at(Level(1), async |cluster, client, [mut one, mut other]| {
+        let last = cut_a_batch(cluster, &client, [&mut one, &mut other]).await;
+        assert_ne!(first_letter(&client, last + 1, false).await, Ok('b'), "the cut record came again");
     });
 }
 

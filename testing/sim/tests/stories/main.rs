@@ -63,6 +63,7 @@ mod starved_coordinators;
 mod times;
 mod tokens;
 mod traps;
+mod trimmed_first_copies;
 mod true_reports;
 mod unreadable_frames;
 mod upgrades;

@@ -11,14 +11,14 @@ use std::ops::Range;
 use protocol::frame::{Header, Kind};
 use protocol::messages::amendments::SealCut;
 use protocol::messages::width::MAX_WIDTH;
-use protocol::{ChunkSize, Offset, Sequence, WriterId};
+use protocol::{ChunkSize, Offset, Sequence, WriterId, WriterRun};
 
+use super::commits::Commits;
 use super::holes::{HoleSearch, Holes};
 use super::lateness::{Lateness, LaterRecords, Provenance, Repeats};
 use super::provisional::ProvisionalDeliveries;
 use super::recent_writers::RecentWriters;
 use super::sequence_set::SequenceSet;
-use super::writer_run::WriterRun;
 use crate::read::offset_set::OffsetSet;
 use crate::read::plan::Finality;
 
@@ -51,6 +51,8 @@ pub enum Classification {
     /// The filter can't tell yet. Ask the catalog whether a second seal has cut these offsets, tell
     /// [`DuplicateFilter::handle_cuts`], and classify the record again.
     FindCuts(Vec<Offset>),
+    /// The filter can't tell yet. Give it what its consumer has committed, and classify the record again.
+    FindCommits,
 }
 
 /// Classifies a reader's records, each writer's in file order, in bounded memory.
@@ -77,6 +79,9 @@ pub struct DuplicateFilter {
     answered_cuts: VecDeque<(Offset, Vec<Offset>)>,
     /// What the earlier readers delivered of some writers, which counts where a look-back finds a hole.
     recent_writers: RecentWriters,
+    pub(super) is_for_consumer: bool,
+    /// The same for a consumer's earlier batches. It is fetched when a hole matters, and again after each look-back.
+    pub(super) commits: Option<Commits>,
     /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
     uncovered: OffsetSet,
     /// Above this many writers, the half that were seen longest ago are evicted.
@@ -237,6 +242,8 @@ impl DuplicateFilter {
             open_lease_start: None,
             provisional_deliveries,
             recent_writers: RecentWriters::default(),
+            is_for_consumer: false,
+            commits: None,
             uncovered: passed,
             writers_limit,
             writers_limit_max: writers_limit,
@@ -331,6 +338,20 @@ impl DuplicateFilter {
                     && (was_delivered().is_none() || self.has_evicted) =>
             {
                 return Classification::Unknown;
+            }
+            Kind::Resent { look_back_to }
+                if self.is_for_consumer && self.holes.hide_delivery_in(look_back_to..offset) =>
+            {
+                let Some(commits) = &self.commits else { return Classification::FindCommits };
+                if commits.lists(header.writer, header.sequence) {
+                    Classification::Duplicate
+                } else if commits.may_hide_delivery_in(&self.holes, look_back_to..offset) {
+                    // Another worker's commit may have settled it by the next try.
+                    self.commits = None;
+                    return Classification::Unknown;
+                } else {
+                    Classification::First
+                }
             }
             Kind::Resent { look_back_to } => {
                 let provisional = self.provisional_deliveries.newest(header.writer);
@@ -478,6 +499,7 @@ impl DuplicateFilter {
 
     /// Merges what a look-back found. Even one that overflowed missed nothing of the writers that it kept.
     pub fn handle_look_back(&mut self, mut found: LookBack) {
+        self.commits = None;
         found.writers.entry(found.resender).or_default();
         self.holes.may_have_missed_any |= found.is_shortened;
         self.holes.handle_search(found.holes, &found.wanted, self.delivered_from);

@@ -2,9 +2,10 @@
 //!
 //! [`filter`] classifies each frame. When it can't without seeing earlier frames, [`look_back`] scans those for it.
 //! [`provisional`] covers the delivered records that a look-back might not find, and [`recent_writers`] what it
-//! can't read any more. [`holes`] keeps track of those parts of the file, and [`lateness`] decides whether one of them
-//! has put a record out of its writer's order.
+//! can't read any more, as [`commits`] does for a consumer. [`holes`] keeps track of those parts of the file, and
+//! [`lateness`] decides whether one of them has put a record out of its writer's order.
 
+mod commits;
 pub mod filter;
 mod first_lease;
 mod holes;
@@ -14,14 +15,15 @@ pub(crate) mod memory;
 pub(super) mod provisional;
 pub(super) mod recent_writers;
 pub(super) mod sequence_set;
-pub(super) mod writer_run;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use protocol::frame::{Header, Kind};
 use protocol::messages::amendments::SealCut;
+use protocol::messages::consumers::ConsumerName;
 use protocol::{Offset, RecordNumber, Sequence, Version, WriterId};
 
+use self::commits::Commits;
 use self::filter::{Classification, DuplicateFilter};
 use self::lateness::Repeats;
 use self::look_back::{LookBacks, Resend};
@@ -117,6 +119,8 @@ pub struct DedupReader<S = FileScanner> {
     filter_charge: TableCharge,
     pub look_backs: LookBacks,
     keeps_all_frames: bool,
+    /// The consumer that this reads for, and the number at which it began.
+    consumer: Option<(ConsumerName, RecordNumber)>,
     /// The resends that `Start::Last` counted and that have yet to be returned. They are delivered even if a
     /// look-back would now find an earlier copy, but never out of order.
     pub counted_resends: BTreeSet<(WriterId, Sequence)>,
@@ -152,6 +156,7 @@ impl<S: FrameSource> DedupReader<S> {
             filter_charge: TableCharge::new(source.client.config().reader_memory.clone()),
             look_backs,
             keeps_all_frames: false,
+            consumer: None,
             counted_resends: BTreeSet::new(),
         }
     }
@@ -167,6 +172,8 @@ impl<S: FrameSource> DedupReader<S> {
         if options.at_least_once {
             self.filter.set_repeats(Repeats::Allowed);
         }
+        self.consumer = options.consumer.clone().zip(self.scan.next_number());
+        self.filter.is_for_consumer = self.consumer.is_some();
     }
 
     pub fn follows(&self) -> bool {
@@ -228,6 +235,10 @@ impl<S: FrameSource> DedupReader<S> {
                             return Err(Error::OutOfOrder { offset: *offset });
                         }
                         Classification::Unknown => return Err(Error::MayRepeat { offset: *offset }),
+                        Classification::FindCommits => {
+                            Box::pin(self.find_commits()).await?;
+                            continue;
+                        }
                         Classification::FindCuts(offsets) => {
                             Box::pin(self.find_cuts(offsets)).await?;
                             continue;
@@ -272,6 +283,21 @@ impl<S: FrameSource> DedupReader<S> {
     async fn find_cuts(&mut self, offsets: Vec<Offset>) -> Result<(), Error> {
         match cuts_up_to_any_of(&self.source, &offsets).await {
             Ok(cuts) => self.filter.handle_cuts(offsets, cuts),
+            Err(error) if self.follows() && error.is_transient() => {
+                runtime::sleep(self.source.client.config().backoff_max).await;
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Tells the filter what its consumer has committed. If a follower can't find out yet, its filter asks again.
+    async fn find_commits(&mut self) -> Result<(), Error> {
+        let (name, from) = self.consumer.as_ref().expect("only a consumer's filter asks");
+        // What this reader has delivered itself is in the filter's table, unless that has evicted writers.
+        let from = if self.filter.has_evicted() { RecordNumber(u64::MAX) } else { *from };
+        match Commits::fetch(&self.source, name, from).await {
+            Ok(commits) => self.filter.commits = Some(commits),
             Err(error) if self.follows() && error.is_transient() => {
                 runtime::sleep(self.source.client.config().backoff_max).await;
             }

@@ -10,10 +10,8 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use protocol::messages::layout::Layout;
-use protocol::{Chunk, ChunkSize, Offset, Sequence, WriterId};
+use protocol::{Chunk, ChunkSize, Offset, Sequence, WriterId, WriterRun};
 use serde::{Deserialize, Serialize};
-
-use super::writer_run::WriterRun;
 
 /// Above this many runs, those that were delivered longest ago are evicted. A cursor has to fit in a URL.
 const RUNS_MAX: usize = 1024;

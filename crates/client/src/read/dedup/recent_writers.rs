@@ -2,10 +2,8 @@
 //!
 //! A look-back can't judge a resend whose first copy has been trimmed or lost. For these writers the cursor can.
 
-use protocol::{Sequence, WriterId};
+use protocol::{Sequence, WriterId, WriterRun};
 use serde::{Deserialize, Serialize};
-
-use super::writer_run::WriterRun;
 
 /// No cursor lists more writers than this, since it has to fit in a URL.
 const WRITERS_MAX: usize = 1024;

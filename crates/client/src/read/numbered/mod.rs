@@ -54,6 +54,12 @@ impl Client {
         source.file_numbers().await
     }
 
+    /// The offset below which the file has been trimmed.
+    #[doc(hidden)]
+    pub async fn start_offset_of(&self, opened: Opened) -> Result<Offset, Error> {
+        Ok(self.source(opened, self.config().timeout).locate(Default::default(), 1).await?.start)
+    }
+
     #[doc(hidden)]
     pub async fn numbers_of(&self, opened: Opened) -> Result<Range<RecordNumber>, Error> {
         let source = self.source(opened, self.config().timeout);

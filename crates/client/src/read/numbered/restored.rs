@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use protocol::frame::Kind;
-use protocol::{Offset, RecordNumber, Sequence, WriterId};
+use protocol::{Offset, RecordNumber, Sequence, WriterId, WriterRun};
 
 use super::run_scan::RunScanner;
 use super::runs::Tolerance;
 use crate::Error;
 use crate::read::dedup::sequence_set::SequenceSet;
-use crate::read::dedup::writer_run::WriterRun;
 use crate::read::frame::{Frame, pop_records};
 use crate::read::lease_stream::{LeaseStream, Stretch};
 use crate::read::offset_set::OffsetSet;

@@ -15,7 +15,7 @@ use crate::{Error, ReadOptions, Start, Stop};
 pub struct NumberedPart {
     pub numbers: Range<RecordNumber>,
     pub known_trim: Option<KnownTrim>,
-    /// Neither the job nor the window before it delivers anything below this offset.
+    /// Neither the job nor any before it delivers anything below this offset.
     delivered_from: Offset,
     /// Of those numbers, it has only the records at these offsets.
     #[serde(default)]
@@ -32,7 +32,11 @@ impl SourceFile {
         within: Option<OffsetSet>,
         target_bytes: u64,
     ) -> Result<(Vec<(NumberedPart, u64)>, Option<Range<Offset>>), Error> {
-        let mut delivered_from = if options.is_window() { Offset(0) } else { Offset(u64::MAX) };
+        let mut delivered_from = match options.from {
+            Start::Number(RecordNumber(1..)) => options.delivered_from,
+            _ if options.is_window() => Offset(0),
+            _ => Offset(u64::MAX),
+        };
         // Each split decides for itself whether to allow repeats.
         options.allow_repeats = false;
         let (start, loss) = self.resolve_numbers(path, &mut options).await?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use protocol::frame::{Header, Kind};
 use protocol::messages::LONG_POLL;
+use protocol::messages::consumers::FindConsumersHorizon;
 use protocol::messages::data::{CommitMark, Read, Tail};
 use protocol::messages::layout::{
     FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, UnsealedLease, Watch,
@@ -411,6 +412,7 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
             Ok(file.lock().layout(locate))
         })
         .call(file, |_, FindResendHorizon { offset, .. }| async move { Ok(offset) })
+        .call(file, |_, FindConsumersHorizon { offset, .. }| async move { Ok(offset) })
         .call(file, |file, _: ListLeases| async move { Ok(file.lock().lease_list()) })
         .call(file, |file, Watch { past, .. }| async move {
             file.lock().watches_served += 1;

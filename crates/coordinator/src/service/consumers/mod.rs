@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use protocol::level::Feature;
 use protocol::messages::consumers::{
     CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerChange, ConsumerState,
-    GetConsumer, METADATA_BYTES_MAX, RenewClaim, Superseded,
+    FindConsumersHorizon, GetCommittedRecords, GetConsumer, METADATA_BYTES_MAX, RenewClaim, Superseded,
 };
-use protocol::{Principal, Refusal, TokenId};
+use protocol::{COMMITTED_RUNS_MAX, CommittedRecords, Offset, Principal, Refusal, TokenId};
 use runtime::Instant;
 
 use self::claim_deadlines::ClaimDeadlines;
@@ -48,6 +48,21 @@ impl Leader {
         request: GetConsumer,
     ) -> Result<Option<ConsumerState>, Refusal> {
         self.read(|catalog| catalog.consumer(request.file, &request.name))
+    }
+
+    pub async fn get_committed_records(
+        self: Arc<Self>,
+        request: GetCommittedRecords,
+    ) -> Result<Option<CommittedRecords>, Refusal> {
+        self.read(|catalog| catalog.committed_records(request.consumer))
+    }
+
+    pub async fn find_consumers_horizon(
+        self: Arc<Self>,
+        request: FindConsumersHorizon,
+    ) -> Result<Offset, Refusal> {
+        let now = self.clock.uptime();
+        self.read(|catalog| catalog.consumers_horizon(&request, now))
     }
 
     pub async fn change_consumer(
@@ -135,6 +150,11 @@ impl Leader {
         if request.metadata.len() > METADATA_BYTES_MAX {
             return Err(Refusal::Invalid(format!(
                 "a commit's metadata is at most {METADATA_BYTES_MAX} bytes"
+            )));
+        }
+        if request.records.as_ref().is_some_and(|it| it.runs.len() > COMMITTED_RUNS_MAX) {
+            return Err(Refusal::Invalid(format!(
+                "a commit lists at most {COMMITTED_RUNS_MAX} runs of records"
             )));
         }
         if request.claim.is_none() {

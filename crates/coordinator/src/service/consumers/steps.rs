@@ -17,6 +17,8 @@ use crate::service::Leader;
 
 /// Keeps an entry under 100 kB, or 400 kB with the longest metadata, and its application under a millisecond or so.
 const STEPS_PER_ENTRY: usize = 1024;
+/// The runs of records that commits list add at most 160 kB to that.
+const RUNS_PER_ENTRY: usize = 4096;
 
 type Outcome = Result<Option<Range<RecordNumber>>, Refusal>;
 
@@ -30,6 +32,24 @@ struct Waiter {
 pub struct StepQueue {
     waiting: Mutex<Waiting>,
     has_waiters: Notify,
+}
+
+impl StepQueue {
+    fn next_entry(&self) -> Vec<Waiter> {
+        let mut waiters = Vec::new();
+        let mut runs = 0;
+        while waiters.len() < STEPS_PER_ENTRY && runs < RUNS_PER_ENTRY {
+            let Some(waiter) = self.waiting.lock().pop() else { break };
+            if waiter.reply.is_closed() {
+                continue;
+            }
+            if let ConsumerStep::Commit(commit) = &waiter.step {
+                runs += commit.records.as_ref().map_or(0, |it| it.runs.len());
+            }
+            waiters.push(waiter);
+        }
+        waiters
+    }
 }
 
 /// Callers take turns, so that one token's flood delays no other's commits.
@@ -77,8 +97,7 @@ impl Leader {
             while self.consensus.log_percent() >= 100 {
                 runtime::sleep(self.config.consensus.heartbeat_interval).await;
             }
-            let waiters = std::iter::from_fn(|| queue.waiting.lock().pop());
-            let waiters = Vec::from_iter(waiters.filter(|it| !it.reply.is_closed()).take(STEPS_PER_ENTRY));
+            let waiters = queue.next_entry();
             if waiters.is_empty() {
                 queue.has_waiters.notified().await;
             } else {

@@ -119,6 +119,7 @@ fn commit(consumer: ConsumerHandle, numbers: Range<u64>, claim: Option<u64>) -> 
         numbers,
         claim: claim.map(Nonce),
         metadata: String::new(),
+        records: None.into(),
     })
 }
 

@@ -1,10 +1,9 @@
 //! The unit in which a reader keeps track of what it has seen and delivered.
 
-use protocol::frame::Header;
-use protocol::{Offset, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use crate::frame::Header;
+use crate::{Offset, Sequence, WriterId};
 
 /// Some consecutive records of one writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,10 +15,6 @@ pub struct WriterRun {
 }
 
 impl WriterRun {
-    pub fn one(&Record { writer, sequence, offset, .. }: &Record) -> Self {
-        Self { writer, first: sequence, last: sequence, last_offset: offset }
-    }
-
     /// All the records of a frame.
     pub fn all(offset: Offset, header: &Header) -> Self {
         let others = u64::from(header.records().saturating_sub(1));

@@ -1,0 +1,174 @@
+//! Readers that go on from a number meet a resend, and its first copy has been trimmed (S16, T11, W8).
+
+use client::{Client, ConsumeOptions, Error, ReadOptions, Start, Stop};
+use protocol::level::Level;
+use protocol::{COMMITTED_RUNS_MAX, Offset, RecordNumber};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Settings, Story};
+
+use crate::hidden_losses::reopened_seals::drain;
+use crate::hidden_losses::story::*;
+use crate::kafka_produce::{self, Gateway};
+
+/// Stores "a" and "b" in a lease that fails, and then "b" again and "c". Gives the offset at which the next lease starts.
+async fn store_b_twice(cluster: &Cluster, client: &Client) -> Offset {
+    let (_, [primary, ..]) = append(cluster, client, "a").await;
+    let others = || cluster.servers.iter().filter(|node| node.addr != primary.addr);
+    others().for_each(|node| node.machine.pause());
+    let pausing = async {
+        sleep(6 * SECOND).await;
+        others().for_each(|node| node.machine.resume());
+    };
+    tokio::join!(pausing, append(cluster, client, "b"));
+    append(cluster, client, "c").await;
+    sleep(20 * SECOND).await;
+    let mut frames = client.reader(PATH, ReadOptions { frames: true, ..Default::default() }).await.unwrap();
+    let mut copies = Vec::new();
+    while let Some(frame) = frames.next().await.unwrap() {
+        copies.extend(frame.data.starts_with(b"b").then_some(frame.offset));
+    }
+    assert_eq!(copies.len(), 2);
+    copies[1]
+}
+
+/// Commits up to `count` records one at a time, as a gateway does: each by a new consumer, and by the text of its receipt.
+async fn consume(client: &Client, name: &str, count: usize, allow_gaps: bool) -> Result<String, Error> {
+    let options =
+        ConsumeOptions { shared: name.ends_with("pool"), batch_records: 1, allow_gaps, ..Default::default() };
+    let mut letters = String::new();
+    while letters.len() < count
+        && let Some(batch) = client.consumer(name, PATH, options.clone()).await?.next().await?
+    {
+        client.commit(&batch.receipt().to_string().parse()?).await?;
+        letters.extend(batch.records.iter().map(|record| char::from(record.data[0])));
+    }
+    Ok(letters)
+}
+
+async fn trim(cluster: &Cluster, client: &Client, offset: Offset) -> Offset {
+    cluster.release(&cluster.files()[0], offset);
+    client.trim(PATH, &Stop::Offset(offset)).await.unwrap()
+}
+
+#[test]
+fn a_consumer_gets_a_resend_only_if_it_has_not_committed_the_trimmed_copy() {
+    usual().tell(async |cluster, client| {
+        let second_copy = store_b_twice(cluster, &client).await;
+        for name in ["single", "pool", "lenient", "moved"] {
+            assert_eq!(consume(&client, name, 2, false).await.unwrap(), "ab");
+        }
+        assert_eq!(consume(&client, "behind", 1, false).await.unwrap(), "a");
+        assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
+        for (name, allow_gaps, rest) in [
+            ("single", false, "c"),
+            ("pool", false, "c"),
+            ("lenient", true, "c"),
+            ("moved", false, "c"),
+            ("behind", true, "bc"),
+            ("new", false, "bc"),
+            ("new pool", false, "bc"),
+        ] {
+            assert_eq!(consume(&client, name, 9, allow_gaps).await.unwrap(), rest, "{name}");
+        }
+        client.seek_consumer("moved", PATH, Start::Beginning, false).await.unwrap();
+        assert_eq!(consume(&client, "moved", 9, false).await.unwrap(), "bc");
+    });
+}
+
+#[test]
+fn a_commit_lists_the_earlier_batches_that_it_covers_and_a_pool_doubts_an_unfinished_one() {
+    usual().tell(async |cluster, client| {
+        let offset = store_b_twice(cluster, &client).await;
+        let mut batches = Vec::new();
+        for (name, shared) in [("single", false), ("pool", true)] {
+            let options = ConsumeOptions { shared, batch_records: 1, ..Default::default() };
+            let mut consumer = client.consumer(name, PATH, options).await.unwrap();
+            for _ in 0..2 {
+                batches.push(consumer.next().await.unwrap().unwrap());
+            }
+        }
+        let first_writer = format!("_{:x}_", batches[0].records[0].writer.0);
+        assert!(batches[1].receipt().to_string().contains(&first_writer));
+        trim(cluster, &client, offset).await;
+        batches[1].commit().await.unwrap();
+        assert_eq!(consume(&client, "single", 9, false).await.unwrap(), "c");
+
+        batches[2].commit().await.unwrap();
+        assert_eq!(consume(&client, "pool", 9, false).await, Err(Error::ConsumerMayRepeat { offset }));
+        batches[3].commit().await.unwrap();
+        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "c");
+    });
+}
+
+#[test]
+fn a_trim_keeps_a_failed_lease_for_a_consumer_that_has_more_writers_than_it_can_list() {
+    Story::on(Settings::plain(1 << 20)).damaging_disks().tell(async |cluster, client| {
+        for _ in 0..COMMITTED_RUNS_MAX {
+            append(cluster, &client, "-").await;
+        }
+        let second_copy = store_b_twice(cluster, &client).await;
+        assert!(consume(&client, "pool", COMMITTED_RUNS_MAX + 2, false).await.unwrap().ends_with("ab"));
+        consume(&client, "overtaken", COMMITTED_RUNS_MAX + 1, false).await.unwrap();
+        assert_eq!(trim(cluster, &client, second_copy).await, Offset(0));
+        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "c");
+
+        sleep(200 * SECOND).await;
+        append(cluster, &client, &"-".repeat(1100)).await;
+        sleep(5 * SECOND).await;
+        client.seek_consumer("pool", PATH, Start::End, false).await.unwrap();
+        assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
+    });
+}
+
+#[test]
+fn a_consumer_that_committed_before_the_upgrade_was_finalized_stops_at_such_a_resend() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level(1).into();
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let offset = store_b_twice(cluster, &client).await;
+        assert_eq!(consume(&client, "single", 2, false).await.unwrap(), "ab");
+        trim(cluster, &client, offset).await;
+        assert_eq!(consume(&client, "new", 9, false).await.unwrap(), "bc");
+        for _ in 0..2 {
+            assert_eq!(consume(&client, "single", 9, false).await, Err(Error::ConsumerMayRepeat { offset }));
+            cluster.finalize().await.unwrap();
+        }
+        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "bc");
+    });
+}
+
+#[test]
+fn splits_from_a_number_and_a_resumed_follower_in_offset_order_stop_at_such_a_resend() {
+    usual().tell(async |cluster, client| {
+        let offset = store_b_twice(cluster, &client).await;
+        trim(cluster, &client, offset).await;
+        let first = client.numbers(PATH).await.unwrap().start;
+        for (from, expected) in [
+            (Start::Number(first), (String::new(), Some(Error::MayRepeat { offset }))),
+            (Start::Beginning, ("bc".to_owned(), None)),
+        ] {
+            let splits = client.splits_by_number(PATH, from, None, u64::MAX).await.unwrap();
+            assert_eq!(drain(&mut client.read_split(&splits[0]).await.unwrap()).await, expected);
+        }
+        let from = Start::Seek(offset);
+        let options = ReadOptions { from, follow: true, offset_order: true, ..Default::default() };
+        let next = client.reader(PATH, options).await.unwrap().next().await;
+        assert_eq!(next.err(), Some(Error::MayRepeat { offset }));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a fetched record came again")] // Known bug W830
+fn a_kafka_consumer_that_changes_its_gateway_does_not_get_such_a_resend() {
+    kafka_produce::tell(async |cluster, client, _| {
+        let offset = store_b_twice(cluster, &client).await;
+        let fetch = async |gateway, from, to| {
+            let records =
+                Gateway::open(cluster, gateway).await.0.fetch(RecordNumber(from), RecordNumber(to)).await;
+            String::from_iter(records.into_iter().flatten().map(|(_, value)| char::from(value[0])))
+        };
+        assert!(fetch(0, 0, 2).await.starts_with("ab"));
+        trim(cluster, &client, offset).await;
+        assert!(!fetch(1, 2, 4).await.contains('b'), "a fetched record came again");
+    });
+}
