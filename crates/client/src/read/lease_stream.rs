@@ -4,7 +4,7 @@ use std::mem;
 use std::ops::Range;
 
 use futures::future::BoxFuture;
-use protocol::messages::layout::Layout;
+use protocol::frame::{HEADER_BYTES, Kind};
 use protocol::{Chunk, Offset, Version};
 
 use super::chunk_source::{ChunkSource, Piece};
@@ -17,7 +17,6 @@ use super::plan::{ExtentEnd, Finality};
 use super::position::Place;
 use super::read_ahead::ReadAhead;
 use super::source_file::SourceFile;
-use super::time::first_lease;
 use super::visibility::ReadMode;
 use crate::Error;
 
@@ -265,6 +264,16 @@ impl LeaseStream {
         Ok(())
     }
 
+    /// The loss that the stream is to stop at in this void. Of a long loss's several voids, only the first has an amendment.
+    fn loss_in(&self, void: &Range<Offset>) -> Option<Range<Offset>> {
+        let source = self.locator.source();
+        if !self.resumes_at.is_some_and(|place| void.contains(&place)) {
+            return Some(void.clone()).filter(|_| !self.stops_at.within(void.clone()).is_empty());
+        }
+        let given_up = source.given_up.within(source.chunk_start(void.start)..void.end);
+        given_up.ranges().last().map(|last| last.start.min(void.start)..void.end)
+    }
+
     /// Decodes a piece into `frames`. Returns false if its bytes were damaged or too few.
     fn decode(&mut self, Piece { extent, bytes, .. }: &Piece, frames: &mut Vec<Frame>) -> bool {
         let (handle, start) = (extent.replicas.handle, extent.replicas.start);
@@ -286,10 +295,8 @@ impl LeaseStream {
                 lost.end = if lost.end == void.start { void.end } else { lost.end };
                 continue;
             }
-            let resumes_within = self.resumes_at.is_some_and(|place| void.contains(&place));
-            let stops_at = if resumes_within { &self.locator.source().given_up } else { &self.stops_at };
-            if !stops_at.within(void.clone()).is_empty() {
-                self.lost = Some(void);
+            self.lost = self.loss_in(&void);
+            if self.lost.is_some() {
                 continue;
             }
             if void.start < self.until && self.until < void.end {
@@ -312,39 +319,43 @@ impl LeaseStream {
 }
 
 impl SourceFile {
-    /// The lost end of a lease, if `place` is within it. The frames that a reader had there may have been followed by others.
+    /// The loss that `place` may be within: its chunk's frames end before it, and no record follows the last loss.
+    ///
+    /// An error gives the start of a chunk as the end of a loss, so that counts only for a cursor from before the loss.
     async fn lost_end_around(&self, place: Offset) -> Result<Option<Range<Offset>>, Error> {
         let given_up = self.given_up.within(Offset(0)..place);
-        let Some(last) = given_up.ranges().last().filter(|_| self.chunk_start(place) < place) else {
+        let counts = |loss: &Offset| self.chunk_start(place) < place || self.newly_given_up.contains(*loss);
+        let Some(loss) = given_up.ranges().last().map(|last| last.start).filter(counts) else {
             return Ok(None);
         };
-        // The two chunks that are listed say nothing of later ones, which may be another lease's.
-        if self.chunk_end(last.start) < self.chunk_start(place) {
-            return Ok(None);
-        }
-        let layout = self.locate(self.chunk_size.index_of(last.start), 2).await?;
-        let is_between = |index, end| self.chunk_size.start_of(index) < place && last.start < end;
-        for Chunk { handle, digest, .. } in &layout.chunks {
-            let end = self.chunk_size.end_of(handle.index, digest);
-            if is_between(handle.index, end) && (place < end || self.has_frame_in(last.start..end).await?) {
-                return Ok(None);
-            }
-        }
-        let unsealed = first_lease(&Layout { chunks: Vec::new(), ..layout });
-        let has_frames = unsealed.is_some_and(|(_, first)| is_between(first, place));
-        Ok((!has_frames).then(|| last.start..self.chunk_end(place)))
+        let index = self.chunk_size.index_of(place);
+        let layout = self.locate(index, 1).await?;
+        let has_place = |Chunk { handle, digest, .. }: &Chunk| {
+            let needed_bytes = if digest.padded { HEADER_BYTES as u32 } else { 1 };
+            handle.index == index && self.chunk_size.position_of(place) + needed_bytes <= digest.length
+        };
+        let lease = layout.concurrent.iter().find(|lease| lease.chunks.contains(&index));
+        let is_beyond = layout.chunks.iter().any(has_place)
+            || lease.is_some_and(|lease| loss < self.chunk_size.start_of(lease.chunks.start))
+            || self.chunk_before(place + 1).await?.is_some_and(|(chunk, _)| loss < chunk)
+            || self.has_record_in(loss..self.chunk_end(place)).await?;
+        Ok((!is_beyond).then(|| loss..self.chunk_end(place)))
     }
 
-    /// It is boxed since a stream calls it.
-    fn has_frame_in(&self, offsets: Range<Offset>) -> BoxFuture<'_, Result<bool, Error>> {
+    /// A trimmed record counts. It is boxed since a stream calls it.
+    fn has_record_in(&self, offsets: Range<Offset>) -> BoxFuture<'_, Result<bool, Error>> {
         Box::pin(async move {
             let mut stream = LeaseStream::new(self, ReadMode::Snapshot, offsets.start, offsets.end);
-            while let Some(stretch) = stream.next().await? {
-                if !stretch.frames.is_empty() {
-                    return Ok(true);
+            loop {
+                match stream.next().await {
+                    // A give-up writes a pad where its replica ended, which may be short of where the lease did.
+                    Ok(Some(stretch))
+                        if stretch.frames.iter().all(|frame| frame.header.kind == Kind::Pad) => {}
+                    Ok(Some(_)) | Err(Error::Trimmed { .. }) => return Ok(true),
+                    Ok(None) => return Ok(false),
+                    Err(error) => return Err(error),
                 }
             }
-            Ok(false)
         })
     }
 }

@@ -144,6 +144,7 @@ impl Client {
             open_when_split: Default::default(),
             hidden: Default::default(),
             given_up: Default::default(),
+            newly_given_up: Default::default(),
             voids: Default::default(),
             retried: Default::default(),
             known_amendment: None,

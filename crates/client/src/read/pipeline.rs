@@ -141,8 +141,10 @@ impl Pipeline {
             self.amended = amendments::last_version(&self.amendments);
         }
         self.source.hidden = self.hidden_offsets(&cursor);
-        self.source.voids = self.losses(AmendmentKind::GivenUp);
-        self.source.given_up = self.stops(AmendmentKind::GivenUp);
+        self.source.voids = self.given_up_after(Version(0));
+        self.source.given_up = self.stops();
+        self.source.newly_given_up =
+            self.given_up_after(cursor.position().version.unwrap_or(Version(u32::MAX)));
         self.source.retried = RetriedBatches::new(&self.amendments);
         let batches = match (self.error_of_split(), self.pending()) {
             (Some(error), _) => stream::repeat_with(move || Err(error.clone())).boxed(),
@@ -175,14 +177,16 @@ impl Pipeline {
         hidden
     }
 
-    /// The offsets of the losses of this kind that the reader is to stop at.
-    fn stops(&self, kind: AmendmentKind) -> OffsetSet {
-        if self.query.options.allow_repeats { OffsetSet::default() } else { self.losses(kind) }
+    /// The offsets of the losses that the reader is to stop at.
+    fn stops(&self) -> OffsetSet {
+        if self.query.options.allow_repeats { OffsetSet::default() } else { self.given_up_after(Version(0)) }
     }
 
-    fn losses(&self, kind: AmendmentKind) -> OffsetSet {
+    fn given_up_after(&self, version: Version) -> OffsetSet {
         let mut offsets = OffsetSet::default();
-        self.amendments.iter().filter(|it| it.kind == kind).for_each(|it| offsets.insert(it.offsets.clone()));
+        let losses =
+            self.amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp && version < it.version);
+        losses.for_each(|it| offsets.insert(it.offsets.clone()));
         offsets
     }
 

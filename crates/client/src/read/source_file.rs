@@ -35,6 +35,8 @@ pub struct SourceFile {
     pub hidden: OffsetSet,
     /// The offsets of the acknowledged records that were given up on, and that the reader is to stop at.
     pub given_up: OffsetSet,
+    /// Those of them that were given up on after the reader's cursor was made.
+    pub newly_given_up: OffsetSet,
     /// Where each frame that was given up on began, whether or not the reader stops there.
     pub voids: OffsetSet,
     pub retried: RetriedBatches,

@@ -7,6 +7,7 @@ mod hidden_ends;
 mod late_disks;
 mod lease_copies;
 mod lone_holders;
+mod lost_ends;
 mod lost_log_devices;
 mod old_images;
 mod recorded_chunks;
