@@ -33,9 +33,19 @@ The first fix admitted three more cases, and stories then showed each.
 - **A read from a time within a lost history began beyond its leap.** [W600](W600-a-window-passed-a-given-up-record.md) has the fix.
 - **A directory's totals didn't say that a seal was awaited.** They do now. That costs each `stat` or listing of a directory a walk up from every lease that awaits a seal.
 
+## Kafka's consumers
+
+- **The earliest offset** was never below a trimmed number, so a trim that passed a leap hid its loss. It is now the start of that leap, as a native reader's first number is. That costs one more request where a file has numbers below its last trim.
+- **A search by time** read past every leap. It now fails with `INVALID_RECORD` if a leap that stops readers lies between the number at which a native consumer would start and its answer, and the gateway logs the offset to go on from.
+  The search begins 3 s early, so a time that shortly follows a loss fails too. Answering with the leap's start was rejected: older records can follow a leap, so a job that took the answer for its end would lack them with no error.
+
+The two stories in `hidden_losses/windows.rs` whose names begin with `kafka` failed without the fix.
+
 ## What is left
 
 Below level 2 only readers from the beginning of an untrimmed file, or from a time, are mended, since a consumer's first place and a leap are results of log entries.
 
 A read that starts at a bare number between a leap and its loss isn't told. It can't be told apart from a reader that was stopped at the leap, and goes on as the error says.
-Nor is a Kafka consumer that starts at a time, or a read of a wide file's last records if the loss is at a lower offset than the first of them. Kafka's earliest offset is never below a trimmed number, so it too can be beyond the leap.
+Both send the same number, and one that resumes page by page sends every number after it, so any refusal would stop that reader again and again. Neither lacks a record that ever had one of its numbers.
+A second leap at the loss itself would tell the first. That wasn't built, since every reader would then stop twice for one loss, and the number that `Leapt` gives would no longer get it past.
+The marked test is `a_read_from_a_bare_number_between_a_leap_and_its_loss_is_told`. A read of a wide file's last records isn't told either, if the loss is at a lower offset than the first of them.

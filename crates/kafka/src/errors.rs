@@ -14,7 +14,7 @@ pub fn for_topic(error: &Error) -> ResponseError {
         Error::Forbidden(_) => ResponseError::TopicAuthorizationFailed,
         Error::Trimmed { .. } | Error::NumberTrimmed { .. } => ResponseError::OffsetOutOfRange,
         Error::Full | Error::OverQuota(_) | Error::Damaged { .. } => ResponseError::KafkaStorageError,
-        Error::Lost { .. } => ResponseError::InvalidRecord,
+        Error::Lost { .. } | Error::Leapt { .. } => ResponseError::InvalidRecord,
         Error::Invalid(_) => ResponseError::InvalidRequest,
         _ if error.kind() != ErrorKind::Failed => ResponseError::NotLeaderOrFollower,
         _ => {

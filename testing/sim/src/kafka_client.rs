@@ -257,7 +257,7 @@ impl KafkaConnection {
         Ok(None)
     }
 
-    pub(crate) async fn list_offset(&mut self, time: i64) -> io::Result<Result<RecordNumber, ResponseError>> {
+    pub async fn list_offset(&mut self, time: i64) -> io::Result<Result<RecordNumber, ResponseError>> {
         let partition =
             ListOffsetsPartition::default().with_partition_index(self.partition).with_timestamp(time);
         let topic =

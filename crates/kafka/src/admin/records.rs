@@ -13,7 +13,7 @@ use protocol::messages::housekeeping::Keep;
 use protocol::messages::numbers::{ListRuns, RUNS_PER_PAGE_MAX};
 use protocol::messages::upgrade::GetLevel;
 
-use crate::fetch::log_start;
+use crate::fetch::earliest;
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -97,5 +97,5 @@ async fn trim(
         }
         client.change(&trim).await?;
     }
-    client.catalog_numbers_of(opened.clone()).await.map(log_start)
+    earliest(client, opened, client.catalog_numbers_of(opened.clone()).await?).await
 }

@@ -379,7 +379,12 @@ impl Shared {
     async fn first_stored_from(&self, from: RecordNumber) -> Result<RecordNumber, Error> {
         let request = ListRuns { added: Added, file: self.partition.opened.file, from, limit: 1 };
         let page = self.client.call(&request).await?;
-        Ok(page.runs.first().map_or(page.numbers.next, |run| run.first).max(from))
+        Ok(page
+            .runs
+            .first()
+            .map_or(page.numbers.next, |run| run.first)
+            .max(from)
+            .max(page.numbers.trimmed_below))
     }
 
     async fn open_reader(&self) -> Result<Reader, Error> {

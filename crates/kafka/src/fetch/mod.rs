@@ -2,6 +2,7 @@
 
 mod batch;
 mod feed;
+mod losses;
 pub mod offsets;
 mod places;
 mod response;
@@ -21,8 +22,8 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use self::batch::{Batch, Recipient};
-pub use self::feed::log_start;
 use self::feed::{Feed, Status, Taken};
+pub use self::losses::earliest;
 pub use self::places::FeedPlaces;
 use self::response::Response;
 use crate::Context;

@@ -11,10 +11,12 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
+use protocol::messages::numbers::{Leap, LeapCause};
 use protocol::{RecordNumber, pack};
 
 use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
 use super::feed::log_start;
+use super::losses::{earliest, first_leap_among};
 use crate::session::Session;
 use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
 use crate::{Context, errors};
@@ -77,8 +79,9 @@ async fn answer(
 }
 
 pub async fn start_of(context: &Context, partition: &Partition) -> Result<RecordNumber, ResponseError> {
-    let numbers = context.session.client.catalog_numbers_of(partition.opened.clone()).await;
-    numbers.map(log_start).map_err(|error| errors::for_topic(&error))
+    let (client, opened) = (&context.session.client, &partition.opened);
+    let finding = async { earliest(client, opened, client.catalog_numbers_of(opened.clone()).await?).await };
+    finding.await.map_err(|error| errors::for_topic(&error))
 }
 
 /// An offset and its record's time.
@@ -104,16 +107,36 @@ async fn find(
     Ok(found.map(|(number, time_ms)| (partition.offsets.offset_of(number), time_ms)))
 }
 
-/// Only the cluster's stamps are indexed. A record is stamped after its producer has made it, so the search reads on from
-/// the first stamp at that time.
-async fn search(
-    Session { client, unpackers, .. }: &Session,
-    Partition { path, opened, .. }: &Partition,
-    time_ms: i64,
-) -> Result<Found, Error> {
+/// Fails if a lost record, which has no time, may be the answer. The start of its leap won't do instead: older records can
+/// follow that, and a job that ended there would lack them.
+async fn search(session: &Session, partition: &Partition, time_ms: i64) -> Result<Found, Error> {
+    let (client, Partition { path, opened, offsets, .. }) = (&session.client, partition);
     let time = (SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms as u64)).min(runtime::wall_time());
     let by_stamp =
         client.number_at_time_of(opened.clone(), (time - CLOCK_SLACK).max(SystemTime::UNIX_EPOCH)).await?;
+    let found = search_stored(session, partition, time_ms, by_stamp).await?;
+    let passed = by_stamp..found.map_or(RecordNumber(u64::MAX), |(number, _)| number);
+    let Some(Leap { numbers, cause }) =
+        first_leap_among(client, opened, passed, LeapCause::stops_readers).await?
+    else {
+        return Ok(found);
+    };
+    let resume_at = offsets.offset_of(match found {
+        Some((number, _)) => number,
+        None => client.catalog_numbers_of(opened.clone()).await?.next,
+    });
+    tracing::warn!(%path, time_ms, resume_at, %cause, "a Kafka client seeks a time from which records may be missing; to go on, move it to the offset resume_at");
+    Err(Error::Leapt { from: numbers.start, to: numbers.end, cause })
+}
+
+/// Only the cluster's stamps are indexed. A record is stamped after its producer has made it, so the search reads on from
+/// the first stamp at that time.
+async fn search_stored(
+    Session { client, unpackers, .. }: &Session,
+    Partition { path, opened, .. }: &Partition,
+    time_ms: i64,
+    by_stamp: RecordNumber,
+) -> Result<Found, Error> {
     let start = log_start(client.catalog_numbers_of(opened.clone()).await?);
     // The path is a directory if the topic has just grown. A search from the start is right at any size.
     let is_small =

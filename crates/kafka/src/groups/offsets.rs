@@ -22,7 +22,7 @@ use protocol::{FileId, Nonce, RecordNumber};
 use super::membership::Identity;
 use super::table::{Group, GroupKey, SLOT_BYTES};
 use super::{GroupRef, TIMER_INTERVAL};
-use crate::fetch::log_start;
+use crate::fetch::earliest;
 use crate::topics::LOOK_UPS_MAX;
 use crate::{Broker, Context, errors};
 
@@ -96,7 +96,7 @@ impl GroupRef<'_> {
         }
         let client = &self.context.session.client;
         let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|error| for_group(&error))?;
-        let start = log_start(numbers);
+        let start = earliest(client, &opened, numbers).await.map_err(|error| for_group(&error))?;
         if !is_followed {
             return Ok(Some(start));
         }

@@ -4,10 +4,11 @@ use std::rc::Rc;
 use std::time::SystemTime;
 
 use client::{Client, Error, ReadOptions, Reader, Split, Start, Stop};
+use kafka_protocol::ResponseError;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::numbers::LeapCause;
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Story};
+use tallyfs_sim::{Cluster, KafkaConnection, Node, Settings, Story};
 
 use super::old_images::{KNOWN_AGE, append_after_images, wipe};
 use super::story::*;
@@ -168,6 +169,58 @@ fn a_trim_that_passes_a_leap_but_not_its_loss_leaves_new_readers_stopped() {
         append(cluster, &client, "A").await;
         client.trim(PATH, &chunks(4)).await.unwrap();
         expect_no_loss_by_number(&client, Start::Beginning, "A").await;
+    });
+}
+
+async fn kafka_connection(cluster: &Rc<Cluster>) -> KafkaConnection {
+    cluster.serve_kafka(&cluster.operator);
+    sleep(2 * SECOND).await;
+    KafkaConnection::open(&cluster.operator, &cluster.files()[0]).await.unwrap()
+}
+
+#[test]
+fn kafka_gives_no_offset_for_a_time_if_a_consumer_would_pass_a_loss_from_there() {
+    let ms = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as i64;
+    usual().tell(async move |cluster, client| {
+        let earlier = quiet_time().await;
+        let time = lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        let later = quiet_time().await;
+        let mut kafka = kafka_connection(cluster).await;
+        assert_eq!(kafka.list_offset(ms(time)).await.unwrap(), Err(ResponseError::InvalidRecord));
+        let numbers = client.numbers(PATH).await.unwrap();
+        append(cluster, &client, "A").await;
+        assert_eq!(kafka.list_offset(ms(earlier)).await.unwrap(), Ok(numbers.start));
+        assert_eq!(kafka.list_offset(ms(later)).await.unwrap(), Ok(numbers.end));
+    });
+}
+
+#[test]
+fn kafkas_earliest_offset_stays_at_a_leap_until_its_loss_is_trimmed() {
+    const EARLIEST: i64 = -2;
+    usual().tell(async |cluster, client| {
+        lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        let chunks = |count: u32| Stop::Seek(protocol::Offset((count * CHUNK_BYTES).into()));
+        client.trim(PATH, &chunks(2)).await.unwrap();
+        let mut kafka = kafka_connection(cluster).await;
+        let end = client.numbers(PATH).await.unwrap().end;
+        let earliest = kafka.list_offset(EARLIEST).await.unwrap().unwrap();
+        let error = kafka.fetch(earliest, end).await.map(|records| records.len()).unwrap_err();
+        assert_eq!(error.to_string(), format!("a fetch from {earliest} gives InvalidRecord"));
+        append(cluster, &client, "A").await;
+        client.trim(PATH, &chunks(4)).await.unwrap();
+        assert_eq!(kafka.list_offset(EARLIEST).await.unwrap(), Ok(end));
+    });
+}
+
+/// It starts at the number of "l".
+#[test]
+#[should_panic(expected = "passes the loss")] // Known bug W440
+fn a_read_from_a_bare_number_between_a_leap_and_its_loss_is_told() {
+    usual().tell(async |cluster, client| {
+        lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        let from = Start::Number(protocol::RecordNumber(client.numbers(PATH).await.unwrap().end.0 - 3));
+        let (letters, error) = read_with(&client, ReadOptions { from, ..ReadOptions::default() }).await;
+        assert!(error.is_some(), "a reader passes the loss, and gets {letters}");
     });
 }
 
