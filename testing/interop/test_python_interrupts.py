@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+import tallyfs
 from harness import TIMEOUT, eventually, running
 
 PRELUDE = """
@@ -181,6 +182,41 @@ with fs.appender(path) as out:
 assert stored() == ["record"] * 2
 """
     run(cluster, path, script)
+
+
+def stored_after_a_signal(cluster, path, handler, appender="out"):
+    """The signal comes in the same instruction as the append, so its handler runs just as that returns."""
+    script = f"""
+import _thread
+def handler(*_):
+    {handler}
+signal.signal(signal.SIGINT, handler)
+out = fs.appender(path)
+try:
+    kept = next(zip(map({appender}.append, ["record"]), map(_thread.interrupt_main, [signal.SIGINT])))
+except KeyboardInterrupt:
+    out.append("next").result()
+else:
+    while not stored():
+        time.sleep(0.02)
+"""
+    run(cluster, path, script)
+    return [record.data for record in tallyfs.connect(cluster.addrs).read(path)]
+
+
+@pytest.mark.parametrize("appender", ["out", "fs.appender(path)"])
+def test_an_append_has_no_effect_however_long_a_handler_takes_to_raise(cluster, path, appender):
+    assert stored_after_a_signal(cluster, path, "time.sleep(1); raise KeyboardInterrupt", appender) == [b"next"]
+
+
+def test_a_record_is_sent_unasked_once_a_slow_handler_has_returned(cluster, path):
+    assert stored_after_a_signal(cluster, path, "time.sleep(1)") == [b"record"]
+
+
+@pytest.mark.known_bug("W840", "an append that raised was stored")
+def test_an_append_has_no_effect_if_a_handler_flushes_and_then_raises(cluster, path):
+    stored = stored_after_a_signal(cluster, path, "out.flush(); raise KeyboardInterrupt")
+    assert stored == [b"next"], "an append that raised was stored"
 
 
 @pytest.mark.parametrize("error", ["ValueError", "SystemExit", "KeyboardInterrupt"])

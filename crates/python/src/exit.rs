@@ -44,6 +44,7 @@ pub fn forget_when_settled(writer: Arc<Writer>) {
     runtime.spawn(async move {
         // In `fs.appender(path).append(record)` the appender is dropped while the record may yet be withdrawn.
         tokio::time::sleep(HOLD_TIMEOUT).await;
+        writer.await_handler().await;
         if writer.unreported_failure().await.is_none() {
             lock(&writers).remove(&writer.appender.writer());
         }

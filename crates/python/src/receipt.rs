@@ -9,6 +9,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
@@ -24,6 +25,9 @@ thread_local! {
     static RECEIPT_COUNT: Cell<u64> = const { Cell::new(0) };
     static IS_CHECK_SCHEDULED: Cell<bool> = const { Cell::new(false) };
 }
+
+/// The address of the code of the last signal handler that was seen to delay a result, or 0 once it is known to have ended.
+static DELAYING_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
 struct Awaited {
     receipt: Receipt,
@@ -178,12 +182,31 @@ fn confirm_arrivals(py: Python<'_>) {
         let Some(mut last) = AWAITED.with_borrow_mut(|all| all.pop_if(|it| it.receipt == receipt)) else {
             return;
         };
-        if hook.is_some() {
+        if let Some(code) = hook {
+            if hook != site.profiler {
+                DELAYING_HANDLER.store(code, SeqCst);
+            }
             last.site.hook = hook;
             return AWAITED.with_borrow_mut(|all| all.push(last));
         }
         (last.confirm)();
     }
+}
+
+/// Whether a signal's handler is still delaying a result, and so may yet raise in its place. Nothing tells the main thread
+/// that a handler has returned, so another thread looks at its stack. That takes the GIL, but only after a handler was seen.
+pub async fn is_delayed_by_handler() -> bool {
+    let look = |py: Python<'_>| {
+        let code = DELAYING_HANDLER.load(SeqCst);
+        let interrupts = py.import("tallyfs._interrupts")?;
+        let is_running = interrupts.call_method1("is_running_on_main_thread", (code,))?.is_truthy()?;
+        if !is_running {
+            _ = DELAYING_HANDLER.compare_exchange(code, 0, SeqCst, SeqCst);
+        }
+        PyResult::Ok(is_running)
+    };
+    let attach = move || Python::try_attach(|py| look(py).ok()).flatten() == Some(true);
+    DELAYING_HANDLER.load(SeqCst) != 0 && tokio::task::spawn_blocking(attach).await.unwrap_or(false)
 }
 
 /// Python calls this on the main thread, just after it has next looked for signals and no handler has raised.

@@ -1,7 +1,7 @@
 //! One process's writer behind a Python `Appender`.
 //!
 //! The main thread's latest record is *held* until its `Ack` has [reached the caller](crate::receipt), so that it can be
-//! withdrawn if Ctrl-C makes the `append` raise. Nothing here needs Python, since it is also used once Python has shut down.
+//! withdrawn if Ctrl-C makes the `append` raise. All of this must also work once Python has shut down.
 
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -13,8 +13,10 @@ use client::{AppendError, Bytes, Error, NewRecord, Offset, Reservation};
 use tokio::time::Instant;
 
 use crate::process::{ProcessRuntime, lock};
+use crate::receipt::is_delayed_by_handler;
 
-/// The longest that a record is held. In `list(map(append, stdin))` no Python code runs that could release it sooner.
+/// The longest that a record is held, unless a signal's handler is running. In `list(map(append, stdin))` no Python code runs
+/// that could release it sooner.
 pub const HOLD_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Writer {
@@ -180,6 +182,15 @@ impl Writer {
     async fn release_when_overdue(self: Arc<Self>) {
         while let Some(next_check) = self.release_if_overdue() {
             tokio::time::sleep_until(next_check).await;
+            self.await_handler().await;
+        }
+    }
+
+    /// Waits while a record is held, and a signal's handler may yet make its `append` raise.
+    pub async fn await_handler(&self) {
+        let is_held = || lock(&self.state).latest.as_ref().is_some_and(|it| it.held.is_some());
+        while is_held() && is_delayed_by_handler().await {
+            tokio::time::sleep(HOLD_TIMEOUT).await;
         }
     }
 
