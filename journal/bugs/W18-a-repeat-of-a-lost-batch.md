@@ -29,7 +29,7 @@ The first loses an open chunk or a finished one, with and without a trim afterwa
 ## Cost
 
 A repeat costs one call to the leader. There is a new request, a new log entry, and a counter for each file. A batch that is sent again after a loss is stored whole, so any of its records that survived are there twice.
-The counter is for the whole file, so a retry that spans a `repair give-up` is stored twice even if the frame was another batch's.
+The counter is for the whole file, so a retry that spans a `repair give-up` was stored twice even if the frame was another batch's, until [W842](W842-a-retry-across-a-give-up.md).
 
 ## What is left
 

@@ -70,6 +70,9 @@ impl Catalog {
             true => self.tally_lost_frame(handle.lease, place),
             false => self.tally_give_up(handle.lease, place),
         }
+        if self.has(Feature::UnnumberedLosses) {
+            self.spare_batches(file, offset..self.chunk_size().start_of(handle.index + 1));
+        }
         self.note_loss(file);
         self.amend_once(file, offset, AmendmentKind::GivenUp);
         if self.old_images_of(handle.lease).next().is_some() {

@@ -149,6 +149,18 @@ impl Catalog {
         }
     }
 
+    /// The file is about to count a loss whose voids lie within these offsets, so its other batches count it too, and stay
+    /// stored. If the seal also ends there, it marks those that it cuts off.
+    pub(super) fn spare_batches(&mut self, id: FileId, voids: Range<Offset>) {
+        let Some(loss_count) = self.file(id).map(|file| file.loss_count) else { return };
+        for index in self.batches.acknowledged_in(id, Offset(0)..Offset(u64::MAX)) {
+            let batch = &mut self.batches.by_claim[&index];
+            if batch.loss_count == loss_count && !batch.last_offsets().any(|offset| voids.contains(&offset)) {
+                batch.loss_count = loss_count.wrapping_add(1);
+            }
+        }
+    }
+
     /// A reopening has filled these offsets again, so a batch that is now whole needs no retry.
     pub(super) fn note_restored_batches(&mut self, id: FileId, restored: Range<Offset>) {
         for index in self.batches.acknowledged_in(id, restored) {

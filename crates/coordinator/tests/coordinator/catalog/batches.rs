@@ -184,6 +184,54 @@ fn a_batch_is_still_stored_though_a_seal_lacks_a_later_one() {
     assert!(matches!(it.log.apply(claim(9)), Ok(Answer::Claim(Claim::Send { .. }))));
 }
 
+/// The batch's last record is at offset 50 of the first chunk.
+#[test]
+fn a_give_up_has_a_batch_sent_again_only_if_its_void_can_reach_the_batch() {
+    for (chunk, length, is_kept) in [(0, 0, false), (0, 50, false), (0, 100, true), (1, 0, true)] {
+        let mut it = Attempts::new();
+        it.claim(1);
+        it.finish(1, true);
+        for (chunk, length) in [(chunk, length), (2, 0)] {
+            let (handle, prefix) =
+                (it.lease.handle(ChunkIndex(chunk)), ChunkDigest { length, ..Default::default() });
+            it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, prefix)).unwrap();
+        }
+        it.restart();
+        assert_eq!(it.claim(2), if is_kept { stored() } else { send_as(2, 0) }, "{chunk}, {length}");
+    }
+}
+
+#[test]
+fn a_batch_that_a_give_up_has_spared_is_sent_again_if_the_seal_ends_before_it() {
+    let mut it = Attempts::new();
+    it.claim(1);
+    it.finish(1, true);
+    let handle = it.lease.handle(ChunkIndex(1));
+    it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, ChunkDigest::default())).unwrap();
+    it.restart_and_seal(50);
+    it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, ChunkDigest::default())).unwrap();
+    it.log.trim_all(it.lease.file);
+    assert!(matches!(it.claim(2), Claim::Send { .. }));
+}
+
+/// The backup is from before the claim, and the lease's disks still have the batch.
+#[test]
+#[should_panic(expected = "it is stored again")] // Known bug W842
+fn a_batch_that_survives_a_restore_is_not_sent_again() {
+    let mut it = Attempts::new();
+    let mut backup = Snapshot::default();
+    backup.update(&it.log);
+    it.claim(1);
+    it.finish(1, true);
+    it.log.catalog = backup.restore();
+    it.restart_and_seal(100);
+    assert_ne!(first_sent(it.claim(2)), Some(first(2)), "it is stored again");
+}
+
+fn first_sent(claim: Claim) -> Option<FirstRecord> {
+    if let Claim::Send { first, .. } = claim { Some(first) } else { None }
+}
+
 /// Each further report of its offsets marks it again, and the file's count of losses starts at 0.
 #[test]
 fn a_lost_batch_stays_lost_however_many_marks_and_losses_follow() {
