@@ -30,9 +30,9 @@ A row that names no test or bug file rests on reading the code.
 | What was admitted | Why |
 |---|---|
 | Three clones give a narrow file two leases | [W260](bugs/W260-copies-of-two-running-replicas.md) |
-| A numbered batch is stored twice if its retry spans a restore or a give-up | Nobody knows whether the first copy survived, and storing it again is the side that loses nothing |
-| Ctrl-C can interrupt a Python `append` that has been sent, if a handler takes 100 ms to raise | It wasn't tried again. Repeating the record stores it once |
-| A look-back takes a frame that is damaged on three holders for gone, though an excess replica has it | It wasn't tried. A reader can't know of a replica that the catalog doesn't list |
+| A numbered batch is stored twice if its retry spans a restore or a give-up | [W842](bugs/W842-a-retry-across-a-give-up.md) mends it for the batches that a give-up can't have reached |
+| Ctrl-C can interrupt a Python `append` that has been sent, if a handler takes 100 ms to raise | [W840](bugs/W840-a-slow-signal-handler.md) mends that, unless the appender is used meanwhile |
+| A look-back takes a frame that is damaged on three holders for gone, though an excess replica has it | [W841](bugs/W841-a-damaged-copy-counts-as-gone.md). The fix that was tried breaks promise 35 |
 | `status` exits 0 for damage found in the last second before a crash, or for a late disk that has only a last batch | It wasn't tried. The scrubber finds the damage again, and nothing shows that such a batch was acknowledged |
 | Parity can rebuild a torn, unacknowledged record wrongly if a 32-bit checksum collides | It would take a longer checksum in every frame |
 | syslog-ng splits a line of over 128 MiB | That happens before the gateway sees it |

@@ -196,6 +196,23 @@ fn a_copy_that_is_damaged_on_the_holders_of_a_finalized_chunk_is_awaited_from_a_
     });
 }
 
+/// Repair takes the frame from an excess replica, which no layout lists.
+#[test]
+#[should_panic(expected = "[2, 3, 4, 5], Ok(())")] // Known bug W841
+fn a_new_reader_awaits_a_copy_that_is_damaged_on_all_three_holders() {
+    on_fake_cluster(async |cluster| {
+        add_failover(&cluster);
+        let flip = || (0..3).for_each(|server| cluster.corrupt(server, 0, |_, bytes| bytes[5] ^= 1));
+        flip();
+        let mut reader = cluster.reader(Start::Seek(offset_of(1, 0))).await;
+        let (given, end) = drain(&mut reader).await;
+        assert!(given.is_empty() && end.as_ref().is_err_and(Error::is_transient), "{given:?}, {end:?}");
+        assert!(end.unwrap_err().to_string().contains("--allow-repeats"));
+        flip();
+        assert_eq!(drain(&mut reader).await, (vec![4, 5], Ok(())));
+    });
+}
+
 #[test]
 fn a_copy_that_is_damaged_on_all_three_holders_of_a_provisional_seal_is_gone() {
     on_fake_cluster(async |cluster| {
