@@ -128,7 +128,23 @@ impl Disks {
             })
             .collect();
         let mut deadline = began + Duration::MAX;
-        while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
+        let mut has_warned = false;
+        loop {
+            let (nth, outcome) = match runtime::timeout_at(deadline, outcomes.next()).await {
+                Ok(Some(next)) => next,
+                // Only blank disks have opened, and those would join whichever cluster answered.
+                Err(runtime::Elapsed) if ownership.is_in_doubt() => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            "the server joins no cluster until it has opened a disk that a coordinator knows as its \
+                             cluster's; if this lasts, check --cluster, the coordinators and the disks"
+                        );
+                    }
+                    deadline = runtime::now() + OPEN_TIMEOUT_MIN;
+                    continue;
+                }
+                Ok(None) | Err(runtime::Elapsed) => break,
+            };
             match outcome {
                 Ok(store) => {
                     opened.push((nth, store));
@@ -154,6 +170,10 @@ impl Disks {
         }
         for (nth, store) in opened {
             disks.admit(nth, store, incarnation, identity, &options.config)?;
+        }
+        // The disk that named it may still be opening, and one of the coordinators may be another cluster's.
+        if let Some(cluster) = ownership.confirmed().filter(|_| identity.cluster().is_none()) {
+            identity.join(cluster).expect("it has joined none");
         }
         match broken {
             Some(error) if disks.iter().next().is_none() => Err(error.into()),

@@ -28,6 +28,18 @@ impl Ownership {
         let named = watch::Sender::new(dirs.iter().map(|dir| (dir.clone(), None)).collect());
         Self { coordinators, identity, named, confirmed: OnceLock::new() }
     }
+
+    /// The cluster that both a disk and a coordinator have named.
+    pub fn confirmed(&self) -> Option<ClusterId> {
+        self.confirmed.get().copied()
+    }
+
+    /// Whether a disk has named a cluster, and neither all the other disks nor a coordinator have named the same.
+    pub fn is_in_doubt(&self) -> bool {
+        let named = self.named.borrow();
+        let Some(first) = named.values().flatten().next() else { return false };
+        self.confirmed().is_none() && named.values().any(|it| *it != Some(*first))
+    }
 }
 
 impl store::Owner for Ownership {
