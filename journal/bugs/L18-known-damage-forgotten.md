@@ -23,9 +23,16 @@ A seal clears only the damage that was known before it checked the replica, and 
 
 The disk's format has one more directory. A disk syncs two directories at most once a second while its list is changing, and a start reads its damaged replicas once more. Speed wasn't measured.
 
+## The last second
+
+The list was saved at most once a second, so a crash forgot what had been found since. Rot or a read error now has it saved at once, and only other changes wait.
+That costs two syncs of directories for each find, one save at a time. `damage_is_saved_at_once_though_the_list_has_just_been_saved` failed before it.
+
 ## What is left
 
-The list is saved in the background. Damage that is found in the last second before a crash, or while the disk takes no writes, has to be found again by a reader or the scrubber.
+Damage has to be found again, by a reader or the scrubber, if the crash comes before that save has finished, or while the disk takes no writes. No fix can close that gap: a crash between the read and the next write
+or message leaves every disk as if the read had never happened. Only verifying every replica before `status` exits 0 would do, and that takes hours after each crash.
+`damage_outlasts_a_power_cut_that_comes_before_the_next_write` is marked for it.
 
 ## Review
 

@@ -43,12 +43,19 @@ pub async fn save_changes(disk: Arc<Disk>) {
             let has_no_gap = |handle: &Handle| state.replicas.get(*handle).is_some_and(|it| it.gap.is_none());
             is_due.then(|| state.replicas.damaged().filter(has_no_gap).collect())
         };
-        let damaged = disk.until_work(poll).await;
+        let damaged = tokio::select! {
+            biased;
+            () = disk.damage_found.notified() => continue,
+            damaged = disk.until_work(poll) => damaged,
+        };
         if let Err(error) = save(&disk, damaged).await {
             tracing::debug!(dir = %disk.dir.display(), %error, "can't save the list of damaged replicas");
             disk.state().replicas.has_unsaved_damage = true;
+            runtime::sleep(disk.config.check_interval).await;
+        } else {
+            // Mended replicas can wait, since a start verifies whatever is listed.
+            let _ = runtime::timeout(disk.config.check_interval, disk.damage_found.notified()).await;
         }
-        runtime::sleep(disk.config.check_interval).await;
     }
 }
 

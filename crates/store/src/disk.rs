@@ -34,6 +34,8 @@ pub struct Disk {
     pub appended: Notify,
     /// Wakes the watchdog, which doesn't tick while no call is pending.
     pub call_begun: Notify,
+    /// Has the list of damaged replicas saved at once.
+    pub damage_found: Notify,
     pub liveness: watch::Sender<Liveness>,
     directory_syncs: DirectorySyncs,
     pub lengths: tokio::sync::Mutex<Lengths>,
@@ -135,6 +137,7 @@ impl Disk {
             work: Notify::new(),
             appended: Notify::new(),
             call_begun: Notify::new(),
+            damage_found: Notify::new(),
             liveness: watch::Sender::default(),
             directory_syncs: DirectorySyncs::default(),
             lengths: lengths.into(),
@@ -447,6 +450,7 @@ impl Disk {
             state.handle_read_error();
             if state.replicas.note_damage(handle, Damage::Unreadable) {
                 tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read or drain a replica");
+                self.damage_found.notify_one();
             }
         }
         self.describe(error)
@@ -473,7 +477,11 @@ impl Disk {
 
     pub fn hang(&self) -> io::Error {
         let limit = self.config.hang_timeout;
-        io::Error::other(format!("it is hung, with no answer to a read or a sync for over {limit:?}"))
+        let device = match self.state().watchdog.blames_separate_log() {
+            true => format!("the device of its log, {},", self.log_home.display()),
+            false => "it".to_owned(),
+        };
+        io::Error::other(format!("{device} is hung, with no answer to a read or a sync for over {limit:?}"))
     }
 
     /// Doesn't start `work` on a hung disk, and stops waiting for it if the disk hangs.

@@ -327,6 +327,7 @@ pub fn note_rot(disk: &Disk, handle: Handle, generation: u64, error: &StoreError
         if is_news {
             tracing::warn!(dir = %disk.dir.display(), "{error}");
             state.wants_scrub = true;
+            disk.damage_found.notify_one();
         }
         is_news
     })

@@ -123,6 +123,13 @@ impl Watchdog {
         }
     }
 
+    /// Whether a write to a separate log has waited for longer than any write to the disk itself, and not far less than any read.
+    pub fn blames_separate_log(&self) -> bool {
+        let [reads, writes, log_writes] = self.calls.each_ref().map(|calls| calls.oldest.silence());
+        // A read may be of the log too.
+        log_writes > writes && log_writes > reads / 2
+    }
+
     pub fn is_idle(&self) -> bool {
         self.calls.iter().all(|calls| calls.pending.is_empty())
     }

@@ -418,3 +418,22 @@ fn a_hung_disk_is_noticed_as_soon_as_any_while_its_log_takes_appends() {
         });
     }
 }
+
+#[test]
+fn a_hang_is_blamed_on_the_device_that_hangs() {
+    for is_log_hung in [true, false] {
+        sim_runtime::run(0, async move |world| {
+            let machine = world.machine("a");
+            let ssd = machine.mount(SSD);
+            on(&machine, async move |disk| {
+                let store = open_separate().await;
+                chunk(0).append_each(&store).await;
+                if is_log_hung { &ssd } else { &disk }.hang(Hang::AllCalls);
+                until("it has hung", || store.why_out_of_use().is_some()).await;
+                let cause = store.why_out_of_use().unwrap();
+                assert!(cause.contains("hung") && cause.contains(SSD) == is_log_hung, "{cause}");
+            })
+            .await;
+        });
+    }
+}
