@@ -4,11 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Client, Error, ReadOptions, Start};
-use protocol::Nonce;
 use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, ListServers, Mode, SetMode};
 use protocol::messages::recovery::{BeginBackup, ForgetUnknown, ReadBackup};
+use protocol::{Lease, Nonce};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
@@ -37,8 +37,7 @@ fn restore_after_a_drain_to(
     story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[Rc<Node>]) + Copy + 'static,
 ) {
     for seed in 0..3 {
-        let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) };
-        Story::on(settings).seed(seed).run(async move |cluster| {
+        on_servers(9).seed(seed).run(async move |cluster| {
             let client = cluster.client();
             let joining = if others_are == Others::New { &cluster.servers[3..] } else { &[] };
             forget_and_wipe(&client, joining).await;
@@ -46,22 +45,20 @@ fn restore_after_a_drain_to(
             for letter in LETTERS.bytes() {
                 appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
             }
-            let lease = cluster.lease(cluster.files()[0].id).unwrap();
+            let lease = lease_of(&cluster);
             let drained = cluster.replicas(&lease);
             let mut others = cluster.servers.clone();
             others.retain(|server| !drained.iter().any(|it| Rc::ptr_eq(it, server)));
             let machines = |nodes: &[Rc<Node>]| Vec::from_iter(nodes.iter().map(|it| it.machine.clone()));
             cluster.world.network().partition(&machines(&drained), &machines(&cluster.coordinators));
             client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
-            let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+            let backup = coordinators_images(&cluster);
             cluster.world.network().heal();
             for server in joining {
                 server.restart();
                 sleep(SECOND).await;
             }
-            for server in &drained {
-                client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
-            }
+            drain(&client, &drained).await;
             sleep(120 * SECOND).await;
             assert!(drained.iter().all(|it| it.stored_replica(lease.id.handle(lease.first)).is_none()));
 
@@ -71,6 +68,30 @@ fn restore_after_a_drain_to(
             sleep(60 * SECOND).await;
             assert_eq!((read(&client).await, alarms(&client).await), (Ok(LETTERS.to_owned()), Vec::new()));
         });
+    }
+}
+
+fn on_servers(count: usize) -> Story {
+    Story::on(Settings { disks_by_server: vec![1; count], ..Settings::plain(4096) })
+}
+
+fn lease_of(cluster: &Cluster) -> Lease {
+    cluster.lease(cluster.files()[0].id).unwrap()
+}
+
+fn coordinators_images(cluster: &Cluster) -> Vec<Vec<sim_runtime::Image>> {
+    cluster.coordinators.iter().map(|node| node.images()).collect()
+}
+
+async fn drain(client: &Client, servers: &[Rc<Node>]) {
+    for server in servers {
+        client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+    }
+}
+
+async fn forget(client: &Client, servers: &[Rc<Node>]) {
+    for server in servers {
+        client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
     }
 }
 
@@ -106,9 +127,7 @@ fn they_are_found_though_the_drained_servers_are_gone_for_good() {
     restore_after_a_drain(async |_, client, drained, _| {
         drained.iter().for_each(|server| server.stop(Stop::PowerCut));
         accept_loss(client).await;
-        for server in drained {
-            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
-        }
+        forget(client, drained).await;
     });
 }
 
@@ -131,7 +150,7 @@ fn a_drain_waits_for_chunks_that_only_audits_know_of_even_if_their_server_stops(
     restore_after_a_drain(async |cluster, client, drained, others| {
         drained.iter().for_each(|server| server.stop(Stop::PowerCut));
         accept_loss(client).await;
-        let lease = cluster.lease(cluster.files()[0].id).unwrap();
+        let lease = lease_of(cluster);
         let holder =
             others.iter().find(|it| it.stored_replica(lease.id.handle(lease.first)).is_some()).unwrap();
         client.change(&SetMode { addr: holder.addr.clone(), mode: Mode::Draining }).await.unwrap();
@@ -145,9 +164,7 @@ fn a_drain_waits_for_chunks_that_only_audits_know_of_even_if_their_server_stops(
         holder.stop(Stop::PowerCut);
         assert!(!is_drained().await, "its silence shows nothing");
         holder.restart();
-        for server in drained {
-            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
-        }
+        forget(client, drained).await;
         assert!(is_drained().await);
     });
 }
@@ -161,8 +178,8 @@ async fn back_up(client: &Client) -> Vec<bytes::Bytes> {
     blocks
 }
 
-/// Destroys the coordinators, and does what `tallyfs restore` does.
-async fn restore(cluster: &Cluster, backup: Vec<bytes::Bytes>) {
+/// Destroys the coordinators, and does what `tallyfs restore` and `tallyfs accept-loss` do.
+async fn restore_and_accept_loss(cluster: &Cluster, client: &Client, backup: Vec<bytes::Bytes>) {
     for node in &cluster.coordinators {
         node.stop(Stop::PowerCut);
         node.disks[0].1.wipe();
@@ -177,25 +194,36 @@ async fn restore(cluster: &Cluster, backup: Vec<bytes::Bytes>) {
         backup.restore(&first.disks[0].0, &first.addr, &members, rpc::Identity::outsider()).await.unwrap();
     };
     cluster.coordinators[0].machine.run(restoring).await;
-    cluster.restore_coordinators(&Vec::from_iter(cluster.coordinators.iter().map(|node| node.images())));
+    cluster.restore_coordinators(&coordinators_images(cluster));
     cluster.coordinators.iter().for_each(|node| node.restart());
+    sleep(10 * SECOND).await;
+    accept_loss(client).await;
+}
+
+async fn restore_without(
+    retired: &[Rc<Node>],
+    cluster: &Cluster,
+    client: &Client,
+    backup: Vec<bytes::Bytes>,
+) {
+    retired.iter().for_each(|server| server.stop(Stop::PowerCut));
+    restore_and_accept_loss(cluster, client, backup).await;
+    forget(client, retired).await;
 }
 
 #[test]
 fn a_lease_stays_lost_with_its_servers_if_no_backup_asked_for_its_commit_mark() {
     Story::on(Settings::plain(4096)).judging_losses().tell(async |cluster, client| {
         client.appender(PATH).await.unwrap().append("first").await.unwrap().await.unwrap();
-        let lost = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let lost = cluster.replicas(&lease_of(cluster));
         lost.iter().for_each(|server| server.stop(Stop::PowerCut));
-        let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        let images = coordinators_images(cluster);
         assert!(cluster.leaders_catalog().leases().all(|grant| grant.commit.0 == 0));
         client.make_directory("/later").await.unwrap();
         cluster.restore_coordinators(&images);
         sleep(10 * SECOND).await;
         accept_loss(&client).await;
-        for server in &lost {
-            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
-        }
+        forget(&client, &lost).await;
         sleep(60 * SECOND).await;
         read(&client).await.unwrap_err();
     });
@@ -208,9 +236,7 @@ fn a_backup_of_history_that_was_given_up_is_not_replaced() {
         let backup = back_up(&client).await;
         client.make_directory("/later").await.unwrap();
         let given_up = cluster.leaders_catalog().log_position();
-        restore(cluster, backup).await;
-        sleep(10 * SECOND).await;
-        accept_loss(&client).await;
+        restore_and_accept_loss(cluster, &client, backup).await;
         let id = client.call(&Status).await.unwrap().cluster;
         let replacing = |position| BeginBackup { nonce: Nonce(2), replaces: Some((id, position)) };
         client.call(&replacing(kept)).await.unwrap();
@@ -222,19 +248,15 @@ fn a_backup_of_history_that_was_given_up_is_not_replaced() {
 /// Restores a backup with a lease of which it knows no record, and whose three servers have since been destroyed. If
 /// `is_cut_off`, they were out of touch during the backup. `check` gets what is read after one more append, and the alarms.
 fn restore_an_empty_lease(is_cut_off: bool, check: fn(Result<String, Error>, Vec<String>)) {
-    Story::on(Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) }).run(async move |cluster| {
+    on_servers(9).run(async move |cluster| {
         let client = cluster.client();
         let append =
             async |record| client.appender(PATH).await.unwrap().append(record).await.unwrap().await.unwrap();
-        let replicas = || cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
-        let drain = async |server: &Node| {
-            client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap()
-        };
         append("first").await;
         // The hand-over makes a successor, which nobody writes to.
-        drain(&replicas()[0]).await;
+        drain(&client, &cluster.replicas(&lease_of(&cluster))[..1]).await;
         sleep(5 * SECOND).await;
-        let retired = replicas();
+        let retired = cluster.replicas(&lease_of(&cluster));
         if is_cut_off {
             let coordinators = Vec::from_iter(cluster.coordinators.iter().map(|it| it.machine.clone()));
             cluster
@@ -244,17 +266,9 @@ fn restore_an_empty_lease(is_cut_off: bool, check: fn(Result<String, Error>, Vec
         }
         let backup = back_up(&client).await;
         cluster.world.network().heal();
-        for server in &retired {
-            drain(server).await;
-        }
+        drain(&client, &retired).await;
         sleep(120 * SECOND).await;
-        retired.iter().for_each(|server| server.stop(Stop::PowerCut));
-        restore(&cluster, backup).await;
-        sleep(10 * SECOND).await;
-        accept_loss(&client).await;
-        for server in &retired {
-            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
-        }
+        restore_without(&retired, &cluster, &client, backup).await;
         append("later").await;
         sleep(60 * SECOND).await;
         check(read(&client).await, alarms(&client).await);
@@ -270,27 +284,18 @@ fn an_open_lease_that_took_no_record_is_sealed_though_its_servers_are_gone() {
 
 #[test]
 fn a_backup_asks_the_leases_that_are_granted_while_it_waits() {
-    Story::on(Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) }).run(async move |cluster| {
+    on_servers(9).run(async move |cluster| {
         let client = cluster.client();
         client.appender(PATH).await.unwrap().append("first").await.unwrap().await.unwrap();
-        let replicas = || cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
         // The backup waits for a failover, whose successor nobody writes to.
-        let [primary, ..] = replicas();
+        let [primary, ..] = cluster.replicas(&lease_of(&cluster));
         primary.stop(Stop::PowerCut);
         let backup = back_up(&client).await;
         primary.restart();
-        let retired = replicas();
-        for server in &retired {
-            client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
-        }
+        let retired = cluster.replicas(&lease_of(&cluster));
+        drain(&client, &retired).await;
         sleep(60 * SECOND).await;
-        retired.iter().for_each(|server| server.stop(Stop::PowerCut));
-        restore(&cluster, backup).await;
-        sleep(10 * SECOND).await;
-        accept_loss(&client).await;
-        for server in &retired {
-            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
-        }
+        restore_without(&retired, &cluster, &client, backup).await;
         sleep(60 * SECOND).await;
         assert_eq!((read(&client).await, alarms(&client).await), (Ok("f".to_owned()), Vec::new()));
     });
@@ -336,7 +341,7 @@ fn they_are_found_on_servers_that_joined_after_the_backup_if_those_are_up() {
 /// The backup knows that the lease has records, and the drained servers show that they no longer have them.
 #[test]
 fn no_trim_is_advised_while_unknown_servers_may_have_the_chunks() {
-    Story::on(Settings { disks_by_server: vec![1; 6], ..Settings::plain(4096) }).run(async move |cluster| {
+    on_servers(6).run(async move |cluster| {
         let (client, (old, new)) = (cluster.client(), cluster.servers.split_at(3));
         forget_and_wipe(&client, new).await;
         client.appender(PATH).await.unwrap().append("a").await.unwrap().await.unwrap();
@@ -344,9 +349,7 @@ fn no_trim_is_advised_while_unknown_servers_may_have_the_chunks() {
         let replacing = async {
             new.iter().for_each(|server| server.restart());
             sleep(3 * SECOND).await;
-            for server in old {
-                client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
-            }
+            drain(&client, old).await;
             sleep(120 * SECOND).await;
             new.iter().for_each(|server| server.stop(Stop::PowerCut));
         };
@@ -371,10 +374,10 @@ pub(super) async fn move_to_new_addresses(cluster: &Cluster, servers: &[Rc<Node>
 
 #[test]
 fn the_seal_does_not_take_servers_that_changed_address_for_unknown_ones() {
-    Story::on(Settings { disks_by_server: vec![1; 6], ..Settings::plain(4096) }).run(async move |cluster| {
+    on_servers(6).run(async move |cluster| {
         let client = cluster.client();
         client.appender(PATH).await.unwrap().append("a").await.unwrap().await.unwrap();
-        let replicas = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let replicas = cluster.replicas(&lease_of(&cluster));
         let mut others = cluster.servers.clone();
         others.retain(|server| replicas.iter().all(|it| it.addr != server.addr));
         roll_back(&cluster, false, move_to_new_addresses(&cluster, &others)).await;
@@ -390,7 +393,7 @@ fn the_seal_goes_on_once_the_unknown_servers_are_forgotten() {
     restore_after_a_drain_to(Others::New, async |cluster, client, _, others| {
         others.iter().for_each(|server| server.stop(Stop::PowerCut));
         accept_loss(client).await;
-        let lease = cluster.lease(cluster.files()[0].id).unwrap();
+        let lease = lease_of(cluster);
         let has_all = |pair: &[&Rc<Node>; 2]| {
             (0..4).all(|nth| {
                 pair.iter().any(|it| it.stored_replica(lease.id.handle(lease.first + nth)).is_some())
@@ -430,7 +433,7 @@ fn readers_from_before_an_accepted_loss_are_told_of_it_once() {
         let splits = client.splits(PATH, 1).await.unwrap();
         sleep(1800 * SECOND).await;
         client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
-        let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        let backup = coordinators_images(&cluster);
         let lost = append("lost").await.unwrap();
         sleep(10 * SECOND).await;
         cluster.restore_coordinators(&backup);
@@ -476,9 +479,7 @@ fn chunks_that_were_trimmed_from_the_middle_of_a_lease_are_not_called_corrupt() 
             sleep(5 * SECOND).await;
             client.trim(PATH, &client::Stop::Offset(protocol::Offset(3 * 4096))).await.unwrap();
             sleep(60 * SECOND).await;
-            restore(cluster, backup).await;
-            sleep(10 * SECOND).await;
-            accept_loss(&client).await;
+            restore_and_accept_loss(cluster, &client, backup).await;
             sleep(60 * SECOND).await;
 
             let said = alarms(&client).await.join("\n");
