@@ -311,3 +311,36 @@ fn the_successor_of_a_fast_leader_ends_no_token() {
         while_down(&cluster.coordinators, || {});
     });
 }
+
+#[test]
+#[should_panic(expected = "its records count as older")] // Known bug W380
+fn machines_that_all_return_with_slow_clocks_stamp_no_record_early() {
+    usual().tell(async |cluster, client| {
+        append_alone(cluster, &client, "a").await;
+        let nodes = [&cluster.coordinators[..], &cluster.servers].concat();
+        cut_power(&nodes);
+        sleep(200 * SECOND).await;
+        step_every_clock(cluster, -150);
+        restart(&nodes);
+        sleep(30 * SECOND).await;
+        let [since, until] = append_alone(cluster, &client, "bcdef").await;
+        step_every_clock(cluster, 150);
+        sleep(30 * SECOND).await;
+        assert_eq!(read_window(&client, since, until).await, "bcdef", "its records count as older");
+    });
+}
+
+#[test]
+#[should_panic(expected = "its records count as newer")] // Known bug W620
+fn a_new_leader_with_a_fast_clock_stamps_no_record_late() {
+    usual().tell(async |cluster, client| {
+        append_alone(cluster, &client, "a").await;
+        let since = wall_time();
+        elect_a_fast_leader(cluster, false).await;
+        sleep(3 * SECOND).await;
+        append(cluster, &client, "bcdef").await;
+        let until = wall_time() + SECOND;
+        sleep(60 * SECOND).await;
+        assert_eq!(read_window(&client, since, until).await, "bcdef", "its records count as newer");
+    });
+}
