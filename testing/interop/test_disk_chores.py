@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 
+import pytest
 from harness import eventually
 from operating import Operator, numbered
 from test_log_mounts import require_root
@@ -75,3 +76,38 @@ def test_status_names_a_log_whose_device_is_full():
             return f"the device of its log, {ssd}/logs" in operator.attempt("status").stdout.decode()
 
         eventually("the log is named", is_named_once_filled)
+
+
+@pytest.mark.parametrize("address", ["same", "new"])
+def test_resuming_a_server_leaves_the_disk_on_a_bare_mount_point_drained(address):
+    require_root()
+    with Operator.of_new_cluster(servers=3) as operator:
+        node, bay = operator.node(operator.servers[0]), operator.dir / "bay"
+        addr, argv = node["addr"], [*node["argv"], "--dir", bay / "data"]
+
+        def drained():
+            return {disk["id"] for server in operator.json("server", "list") for disk in server["disks"] if disk["drain"]}
+
+        first = eventually("it has reported", lambda: disks_of(operator, addr))
+        bay.mkdir()
+        operator.stop(addr, by=signal.SIGTERM)
+        node["argv"] = ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs device {bay} && exec "$0" "$@"', *argv]
+        operator.start(addr)
+        (unmounted,) = eventually("it has its disk", lambda: set(disks_of(operator, addr)) - set(first))
+        operator.stop(addr, by=signal.SIGTERM)
+        node["argv"] = argv
+        if address == "new":
+            addr = node["addr"].replace("127.0.0.1", "localhost")
+            node["argv"] += ["--advertise", addr]
+        operator.start(node["addr"])
+        (stand_in,) = eventually("it has made a disk", drained)
+
+        operator.run("server", "resume", addr)
+        assert drained() == {stand_in}
+        eventually("it is named", lambda: f"{addr} runs without its disk {unmounted}" in operator.attempt("status").stdout.decode())
+        eventually(
+            "it is forgotten",
+            lambda: operator.attempt("server", "forget", node["addr"], "--disk", unmounted, "--yes").returncode == 0,
+        )
+        operator.run("server", "resume", addr)
+        assert not drained()

@@ -14,7 +14,7 @@ use protocol::messages::heartbeat::{DiskDetails, Mount};
 
 use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
 use super::snapshot::MOUNT_POINT;
-use super::{Catalog, DiskNumber, DiskState};
+use super::{Catalog, DiskNumber};
 
 /// Where each disk was mounted when it last registered.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -40,29 +40,30 @@ impl Catalog {
         })
     }
 
-    /// The new disks that a server has made on the bare mount points of its missing ones. A mount would hide whatever they
-    /// were given, so they begin drained. `had` is the disks of its address, and it may have come from another.
-    pub(super) fn new_stand_ins(&self, had: &[DiskNumber], shown: &[DiskDetails]) -> Vec<DiskId> {
+    /// The new disks that a server has made on the bare mount points of its missing ones, each with that missing one. A mount
+    /// would hide whatever they were given, so they begin drained. `had` is the disks of its address, and it may have come from another.
+    pub(super) fn new_stand_ins(
+        &self,
+        had: &[DiskNumber],
+        shown: &[DiskDetails],
+    ) -> Vec<(DiskId, DiskNumber)> {
         let known =
             shown.iter().filter_map(|it| self.disk_number(it.disk)).filter(|disk| !self.is_destroyed(*disk));
         let homes = known.filter_map(|disk| self.server(self.disk(disk).server));
         let had = BTreeSet::from_iter(homes.flat_map(|home| &home.disks).chain(had).copied());
         let is_missing = |disk: &&DiskNumber| shown.iter().all(|it| it.disk != self.disk(**disk).id);
-        let stands_in = |details: &&DiskDetails| {
+        let is_new = |details: &&DiskDetails| {
             self.has(Feature::DrainedStandIns)
                 && self.disk_number(details.disk).is_none_or(|disk| self.is_destroyed(disk))
-                && had
-                    .iter()
-                    .filter(is_missing)
-                    .any(|disk| self.is_unmounted(*disk, std::slice::from_ref(details)))
         };
-        shown.iter().filter(stands_in).map(|details| details.disk).collect()
-    }
-
-    /// Whether a disk is drained while another of its server's is absent, as one on a bare mount point is.
-    pub fn may_be_stand_in(&self, disk: DiskNumber) -> bool {
-        let mut disks = self.server(self.disk(disk).server).into_iter().flat_map(|server| &server.disks);
-        *self.disk(disk).is_draining && disks.any(|other| self.disk(*other).state == DiskState::Absent)
+        let with_unmounted = |details: &DiskDetails| {
+            let mut missing = had.iter().filter(is_missing);
+            Some((
+                details.disk,
+                *missing.find(|disk| self.is_unmounted(**disk, std::slice::from_ref(details)))?,
+            ))
+        };
+        shown.iter().filter(is_new).filter_map(with_unmounted).collect()
     }
 
     /// The known disks that aren't recorded as mounted where they now are.

@@ -81,6 +81,8 @@ pub struct Disk {
     /// It went missing when another machine, or another boot, took its server's address. So it may still be running
     /// behind a partition (S10).
     pub may_run_elsewhere: Since<2, bool>,
+    /// The disk on whose bare mount point this one was made.
+    pub stands_in_for: Since<2, Option<DiskNumber>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,7 +215,7 @@ impl Catalog {
         &self.servers.down_since
     }
 
-    /// A disk is never forgotten, since rows may name it.
+    /// A disk is never forgotten, since rows may name it. The number must come from this catalog, or from an older copy.
     pub fn disk(&self, number: DiskNumber) -> &Disk {
         &self.servers.disks[&number]
     }
@@ -226,9 +228,9 @@ impl Catalog {
         self.servers.disk_ids.get(&id).copied()
     }
 
-    /// The address at which a disk can be reached, unless it is destroyed.
+    /// The address at which a disk can be reached, unless it is destroyed, or registered after this copy was made.
     pub fn holder(&self, number: DiskNumber) -> Option<Holder> {
-        let disk = self.disk(number);
+        let disk = self.servers.disks.get(&number)?;
         let server = self.server(disk.server).filter(|_| disk.state != DiskState::Destroyed)?;
         Some(Holder { addr: server.addr.clone(), disk: disk.id })
     }
@@ -300,7 +302,11 @@ impl Catalog {
         let moved = disks.iter().filter(is_moved).count();
         let stand_ins = self.new_stand_ins(had, &details);
         let mut disks: Vec<_> = disks.into_iter().map(|id| self.attach_disk(id, number)).collect();
-        draining.extend(stand_ins.into_iter().filter_map(|id| self.disk_number(id)));
+        for (id, unmounted) in stand_ins {
+            let Some(disk) = self.disk_number(id) else { continue };
+            *self.servers.disks[&disk].stands_in_for = Some(unmounted);
+            draining.push(disk);
+        }
         self.record_mount_points(&details);
 
         // With fewer new disks than missing ones, there is no telling which of those were replaced. And one that
@@ -383,8 +389,16 @@ impl Catalog {
         });
         let stays = self.servers.disks.get(&number).filter(|disk| disk.server == server);
         let is_draining = stays.map(|disk| disk.is_draining).unwrap_or_default();
-        let disk =
-            Disk { id, server, state: DiskState::Present, is_draining, may_run_elsewhere: false.into() };
+        let stands_in_for =
+            self.servers.disks.get(&number).map(|disk| disk.stands_in_for).unwrap_or_default();
+        let disk = Disk {
+            id,
+            server,
+            state: DiskState::Present,
+            is_draining,
+            may_run_elsewhere: false.into(),
+            stands_in_for,
+        };
         let before = self.servers.disks.insert(number, disk);
         if let Some(before) = before.filter(|before| before.state != DiskState::Destroyed) {
             self.detach_disk(number, before);

@@ -63,13 +63,13 @@ impl Catalog {
             removed: *removed,
             expires,
             directory: node.file.is_none(),
-            bytes_removed_from_above: if self.expiry(id).is_some() {
-                0
-            } else {
-                self.sizes.of(id).stored_bytes
-            }
-            .into(),
         })
+    }
+
+    /// The stored bytes that were at `path` when a directory above it was removed.
+    pub fn trash_bytes_from_above(&self, path: &FilePath) -> u64 {
+        let nodes = self.removed_from(path).filter(|(top, id)| top != id);
+        nodes.map(|(_, id)| self.sizes.of(id).stored_bytes).fold(0, u64::saturating_add)
     }
 
     /// What was last removed from `path`, by itself or along with a directory above it.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Progress, Register};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LateReplica, Progress, Register};
 use protocol::messages::namespace::Creation;
 use protocol::{ChunkDigest, DiskId, Incarnation, LeaderEpoch, LogIndex, Nonce, Version};
 use runtime::Instant;
@@ -29,17 +29,19 @@ const CLOCKS: LivenessClocks =
     LivenessClocks { now: Instant::BOOT, wall: SystemTime::UNIX_EPOCH, rediscovery_timeout: Duration::ZERO };
 
 /// Server `n` runs as incarnation `n`, and has disk `n`.
-struct Fleet {
-    catalog: Catalog,
-    registry: ServerRegistry,
+pub struct Fleet {
+    pub catalog: Catalog,
+    pub registry: ServerRegistry,
+    /// What each disk reports from now on.
+    pub late_replicas: Vec<LateReplica>,
     entries: u64,
 }
 
 impl Fleet {
-    fn filled(servers: u64, leases: u64) -> Self {
+    pub fn filled(servers: u64, leases: u64) -> Self {
         let catalog = Catalog::default();
         let registry = ServerRegistry::new(&catalog, Default::default(), Instant::BOOT);
-        let mut fleet = Self { catalog, registry, entries: 0 };
+        let mut fleet = Self { catalog, registry, late_replicas: Vec::new(), entries: 0 };
         fleet.apply(Command::Init(Default::default()));
         fleet.apply(Command::BeginEpoch(LeaderEpoch(1)));
         fleet.add_servers(0..servers);
@@ -53,7 +55,7 @@ impl Fleet {
         self.catalog.apply(LogIndex(self.entries), proposal).answer.unwrap()
     }
 
-    fn add_servers(&mut self, servers: Range<u64>) {
+    pub fn add_servers(&mut self, servers: Range<u64>) {
         self.hear_from(servers, 1 << 39);
     }
 
@@ -80,7 +82,7 @@ impl Fleet {
                 append_latency: Duration::ZERO,
                 damaged: Vec::new(),
                 stalled: false,
-                late_replicas: Vec::new(),
+                late_replicas: self.late_replicas.clone(),
                 stamp: Default::default(),
                 damaged_pieces: Vec::new().into(),
             };

@@ -22,7 +22,7 @@ mod budget;
 pub(crate) mod chunkserver_calls;
 mod config;
 #[cfg(test)]
-mod copyset_tests;
+pub(crate) mod copyset_tests;
 pub mod disk_status;
 mod driver;
 mod finalize_seals;

@@ -42,6 +42,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             delay: registry.delays().delay(*disk),
             slowness_percent: (100.0 * registry.delays().slowness(*disk)).round() as u32,
             leases_to_drain: drained_from.map(|server| holdings.lease_count_on_disk(server, *disk)).into(),
+            stands_in_for: registry.stands_in_for(&catalog, *disk).map(|it| catalog.disk(it).id).into(),
         }
     };
     let info = catalog.servers().map(|(number, server)| {

@@ -227,6 +227,13 @@ impl ServerRegistry {
         })
     }
 
+    /// The disk whose mount would hide this drained one, unless that has been forgotten, or has turned up on some server.
+    pub fn stands_in_for(&self, catalog: &Catalog, disk: DiskNumber) -> Option<DiskNumber> {
+        let unmounted = catalog.disk(disk).stands_in_for.filter(|_| *catalog.disk(disk).is_draining)?;
+        let is_back = self.is_running(unmounted) && self.disk_report(unmounted).is_some();
+        (catalog.disk(unmounted).state != DiskState::Destroyed && !is_back).then_some(unmounted)
+    }
+
     pub fn note_held_back(&mut self, server: ServerNumber, disk: DiskNumber, now: Instant) {
         if let Some(state) = self.states.get_mut(&server) {
             state.disks_held_back.insert(disk, now);

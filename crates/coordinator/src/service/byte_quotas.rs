@@ -39,9 +39,9 @@ impl Leader {
 
     fn new_capacity(&self, catalog: &Catalog) -> Option<u64> {
         let registry = self.registry.read();
-        let disks = catalog
-            .disks()
-            .filter(|(number, disk)| disk.state == DiskState::Present && !catalog.may_be_stand_in(*number));
+        let disks = catalog.disks().filter(|(number, disk)| {
+            disk.state == DiskState::Present && registry.stands_in_for(catalog, *number).is_none()
+        });
         let sizes = disks.map(|(disk, _)| registry.disk_report(disk).map(|report| report.total_bytes));
         next_capacity(catalog.capacity_bytes(), sizes)
     }

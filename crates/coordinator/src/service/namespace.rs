@@ -77,7 +77,7 @@ impl Leader {
     pub async fn list_files(self: Arc<Self>, list: ListFiles) -> Result<FilesPage, Refusal> {
         let limit = self.config.entries_per_page;
         let mut page = self.query(move |catalog| catalog.list_files(&list, limit)).await??;
-        let (catalog, registry) = (self.read(Catalog::clone), self.registry.read());
+        let (catalog, registry) = self.catalog_and_registry();
         for (addr, late) in alarms::late_replicas(&catalog, &registry) {
             let file = late.handle.lease.file;
             let is_listed = page.files.binary_search_by_key(&file, |(id, _)| *id).is_ok();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use protocol::level::Feature;
 use protocol::messages::changes::Once;
 use protocol::messages::housekeeping::{
-    EmptyTrash, GetRetention, Keep, ListTrash, ListTrashFiles, RetentionInfo, SetRetention, TrashPage,
-    TrimTo, Undelete,
+    EmptyTrash, GetRetention, Keep, ListTrash, ListTrashFiles, MeasureTrashFromAbove, RetentionInfo,
+    SetRetention, TrashPage, TrimTo, Undelete,
 };
 use protocol::messages::namespace::FilesPage;
 use protocol::{FilePath, Offset, Refusal, TokenId};
@@ -89,6 +89,13 @@ pub async fn list_trash(
         TrashPage { entries: entries.by_ref().take(limit).collect(), more: entries.next().is_some() }
     };
     leader.query(page).await
+}
+
+pub async fn measure_trash_from_above(
+    leader: Arc<Leader>,
+    request: MeasureTrashFromAbove,
+) -> Result<u64, Refusal> {
+    leader.query(move |catalog| catalog.trash_bytes_from_above(&request.path)).await
 }
 
 pub async fn list_trash_files(leader: Arc<Leader>, list: ListTrashFiles) -> Result<FilesPage, Refusal> {

@@ -43,9 +43,8 @@ impl Leader {
             // The alarm says that nothing changes any more, so what was proposed before it has to be applied first.
             self.proposals_under_way.closed().await;
         }
-        let catalog = self.read(Catalog::clone);
-        let quota_notices = super::byte_quotas::notices(&catalog);
-        let registry = self.registry.read();
+        let quota_notices = super::byte_quotas::notices(&self.read(Catalog::clone));
+        let (catalog, registry) = self.catalog_and_registry();
         let leases = catalog.lease_counts();
         let Alarms { outages, mut warnings, notices } =
             self.alarms(&catalog, &registry, &replication, &members);

@@ -32,6 +32,7 @@ requests! {
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
     733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX, repeatable "it names the frame, and is refused unless a seal waits for it";
     734: Once<DrainDisk> => (), |_| Admin, once nonce;
+    737: MeasureTrashFromAbove => u64, |it| Path(Rights::ANY, &it.path), reads 0;
     738: ListTrashFiles => super::namespace::FilesPage, |it| Path(Rights::ADMIN, &it.within), reads super::PATHS_BYTES;
     739: LocateInTrash => super::layout::Layout, |it| File(Rights::ADMIN, it.locate.file), reads super::LAYOUT_BYTES;
 }
@@ -80,6 +81,8 @@ pub struct DiskInfo {
     pub slowness_percent: u32,
     /// If this disk alone is being drained, the unsealed leases that still have a replica on it.
     pub leases_to_drain: crate::level::Hint<1, Option<u64>>,
+    /// The missing disk on whose bare mount point this one was made.
+    pub stands_in_for: crate::level::Hint<2, Option<DiskId>>,
 }
 
 /// A server that isn't in service gets no new leases or copies, and hands over the leases that it has.
@@ -383,6 +386,14 @@ pub struct TrashPage {
     pub more: bool,
 }
 
+/// Asks how many bytes of the trash were at `path` when a directory above it was removed. Quotas charge those to that
+/// directory's path alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MeasureTrashFromAbove {
+    pub added: crate::level::Added<2>,
+    pub path: FilePath,
+}
+
 /// Lists the files that can be brought back at `within` or beneath it, in order of id, a page at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListTrashFiles {
@@ -413,8 +424,6 @@ pub struct TrashEntry {
     pub removed: SystemTime,
     pub expires: SystemTime,
     pub directory: bool,
-    /// What it stores, if it was removed with a directory above it. Quotas charge that to the directory's path alone.
-    pub bytes_removed_from_above: crate::level::Hint<2, u64>,
 }
 
 /// Brings back what was last removed from `path`.

@@ -41,6 +41,15 @@ impl Target {
         self.set_mode(client, &servers, Mode::InService).await?;
         for server in servers.iter().filter(|_| self.disk.is_none()) {
             for disk in server.disks.iter().filter(|disk| disk.leases_to_drain.is_some()) {
+                if let Some(unmounted) = *disk.stands_in_for {
+                    say!(
+                        "Disk {} of {} stays drained, since it is on the bare mount point of disk {unmounted}. Mount that \
+                         disk, or forget it if it is gone, as `tallyfs status` says.",
+                        disk.disk,
+                        server.addr
+                    );
+                    continue;
+                }
                 let resumed = client.change(&drain_disk(server, disk.disk, Mode::InService)).await;
                 after_change("the server was put back in service", resumed)?;
             }

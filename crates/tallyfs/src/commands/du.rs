@@ -3,9 +3,11 @@ use std::cmp::Reverse;
 use anyhow::{Context, Result};
 use client::Client;
 use protocol::FilePath;
-use protocol::messages::housekeeping::ListTrash;
+use protocol::level::{Added, Feature};
+use protocol::messages::housekeeping::MeasureTrashFromAbove;
 use protocol::messages::namespace::Entry;
 use protocol::messages::quotas::Usage;
+use protocol::messages::upgrade::GetLevel;
 
 use crate::units::{show_bytes, show_count};
 use crate::{Global, output};
@@ -13,7 +15,7 @@ use crate::{Global, output};
 /// Show the space that a directory and each of its entries take, largest first
 ///
 /// The sizes are of one copy, as stored, and can be a moment behind. A quota counts what is stored, what only snapshots
-/// still hold, and what was removed from there and is in the trash. With the admin right, TRASH also has what was removed
+/// still hold, and what was removed from there and is in the trash. Once an upgrade is finalized, TRASH also has what was removed
 /// along with a directory above.
 #[derive(clap::Args)]
 pub struct Du {
@@ -32,7 +34,8 @@ impl Du {
     pub(super) async fn show(self, client: &Client, global: &Global) -> Result<()> {
         let top = client.stat(self.path.as_str()).await?;
         let usage = usage_of(&top)?;
-        let from_above = removed_from_above(client, &self.path).await?;
+        let is_measured = client.call(&GetLevel).await?.has(Feature::TrashChecks);
+        let from_above = if is_measured { removed_from_above(client, &self.path).await? } else { 0 };
         let mut usages = vec![(self.path.clone(), usage, usage.trash_bytes + from_above)];
         if top.file.is_none() && !self.summarize {
             for entry in client.list(self.path.as_str()).await? {
@@ -54,24 +57,9 @@ impl Du {
     }
 }
 
-/// The bytes that were at `path` when a directory above it was removed. A caller that may not see the trash gets none.
+/// The bytes that were at `path` when a directory above it was removed.
 async fn removed_from_above(client: &Client, path: &FilePath) -> Result<u64> {
-    let mut request = ListTrash { within: path.clone(), after: None };
-    let mut bytes = 0;
-    // The root directory is never removed.
-    let mut has_more = path.names().nth(1).is_some();
-    while has_more {
-        let page = match client.call(&request).await {
-            Err(client::Error::Forbidden(_)) => break,
-            page => page?,
-        };
-        bytes += page.entries.iter().map(|entry| *entry.bytes_removed_from_above).sum::<u64>();
-        // The entries at the path itself come first.
-        let last = page.entries.last().filter(|entry| entry.path == *path);
-        request.after = last.map(|entry| (entry.path.clone(), entry.key.node));
-        has_more = page.more && last.is_some();
-    }
-    Ok(bytes)
+    Ok(client.call(&MeasureTrashFromAbove { added: Added, path: path.clone() }).await?)
 }
 
 fn usage_of(entry: &Entry) -> Result<Usage> {

@@ -20,8 +20,8 @@ use protocol::messages::consumers::{
 };
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{
-    self, EmptyTrash, GetRetention, ListTrash, ListTrashFiles, LocateInTrash, PreviewDrop, Retention, TrimTo,
-    Undelete,
+    self, EmptyTrash, GetRetention, ListTrash, ListTrashFiles, LocateInTrash, MeasureTrashFromAbove,
+    PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::kafka_batches::FindBatches;
 use protocol::messages::kafka_rosters::{GetRoster, PAGE_BYTES, SaveRoster};
@@ -258,6 +258,7 @@ pub fn all() -> Result<Vec<Flood>> {
             it.call(Trim { nonce: nonce(), path, file, start: Offset(0) }).await
         };
         ListTrashFiles => it.call(ListTrashFiles { added: Default::default(), within: path(DIRECTORY), from: protocol::FileId(0) }).await;
+        MeasureTrashFromAbove => it.call(MeasureTrashFromAbove { added: Default::default(), path: path(DIRECTORY) }).await;
         LocateInTrash => {
             let locate = Locate { file: data_file(it), from: ChunkIndex(0), limit: u32::MAX };
             it.call(LocateInTrash { added: Default::default(), locate }).await

@@ -99,3 +99,15 @@ fn a_snapshots_file_that_has_left_a_tokens_path_is_refused_to_it() {
         read(command).fails(1, "doesn't allow");
     }
 }
+
+#[test]
+fn du_counts_what_was_removed_with_a_directory_above_for_any_token() {
+    let secured = Secured::start();
+    secured.run(&secured.token("--rights append"), "append /d/sub/file").feed("one\n").ok();
+    secured.as_operator("rm -r /d").ok();
+    secured.as_operator("mkdir /d/sub").ok();
+    let has_trash = |du: crate::harness::Ended| du.json()[0]["trash_bytes"] != 0;
+    eventually("it is counted", || has_trash(secured.as_operator("du /d/sub --json")).then_some(()));
+    let token = secured.token("--rights read --path /d/sub");
+    assert!(has_trash(secured.run(&token, "du /d/sub --json").run()));
+}
