@@ -2596,3 +2596,8 @@ These have had no independent check.
 | `plan_trim`, in `every_reader/logs.py` | It took any chunk that wasn't open for a sealed one. But `locate` lists a chunk for a failed lease that has stored nothing, and a narrow file's next lease fills that chunk. The trim then took records from long after `Trim.settled`, and the judge denied a true `WindowTrimmed`. This was found by reading, after one failure under load, and wasn't reproduced | It plans only over leases that are sealed. The judge is unchanged |
 | The simulator's consumers | They forbade any stop at a resend, and excused any repeat after a trim | A stop is judged as any reader's `MayRepeat` is. A trim excuses a repeat only for a client that allowed gaps |
 | The simulator's followers in offset order | They counted as new readers | Their stops are judged as those of a read from an offset are |
+
+## H210's story with an election
+
+`a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too` was marked, and failed for two reasons. Its election came while the lease's three servers were newly dead, so the new leader granted them another lease, which the wipes then lost.
+The election now comes after the wipes, while the copy is still cut off, and the story fails without H210's fix. The lost lease is H861, whose marked story doesn't depend on where a lease is placed. Nobody else has checked this yet.

@@ -33,6 +33,7 @@ A row that names no test or bug file rests on reading the code.
 | A numbered batch is stored twice if its retry spans a restore or a give-up | [W842](bugs/W842-a-retry-across-a-give-up.md) mends it for the batches that a give-up can't have reached |
 | Ctrl-C can interrupt a Python `append` that has been sent, if a handler takes 100 ms to raise | [W840](bugs/W840-a-slow-signal-handler.md) mends that, unless the appender is used meanwhile |
 | A look-back takes a frame that is damaged on three holders for gone, though an excess replica has it | [W841](bugs/W841-a-damaged-copy-counts-as-gone.md). The fix that was tried breaks promise 35 |
-| `status` exits 0 for damage found in the last second before a crash, or for a late disk that has only a last batch | It wasn't tried. The scrubber finds the damage again, and nothing shows that such a batch was acknowledged |
+| `status` exits 0 for damage found just before a crash | Damage is now saved at once. [No fix can close](bugs/L18-known-damage-forgotten.md#what-is-left) the gap between the read and that write |
+| `status` exits 0 for a late disk that has only a last batch | Such a batch is put back, unless the file was trimmed past it or the level is 0. Then no rule can be right. The batch may have reached only the late disk, or reached all three before the other two went back to images from just before it. Every disk has the same bytes in both histories, and only the second lost a record. An alarm would call an operator in the first, which is ordinary, so [it stays a notice](bugs/L29-a-seal-from-one-old-image.md#what-is-left) |
 | Parity can rebuild a torn, unacknowledged record wrongly if a 32-bit checksum collides | It would take a longer checksum in every frame |
 | syslog-ng splits a line of over 128 MiB | That happens before the gateway sees it |

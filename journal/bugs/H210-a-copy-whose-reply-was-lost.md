@@ -14,8 +14,8 @@ The new rules for sealing had no part in it.
 ## Fix
 
 The leader remembers the target of each copy whose outcome it didn't learn. If no holder confirms the chunk, it asks those disks to adopt it too.
-That list is only in the leader's memory. After an election the chunk waits with its alarm, as it did before. Letting audits report unlisted replicas of provisional chunks would cover that case too,
-but it would have audits and finalizing change the same rows.
+A new leader lacks that list, so audits also note each unlisted replica that has a provisional chunk's version, and those disks are asked in the same way. Audits still change no provisional row.
+That costs the leader a few bytes for each such replica, and no format changed.
 
-The test is `a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder`.
-`a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too` has the election, and is expected to fail.
+The tests are `a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder` and `a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too`.
+The second one's first form also met [H861](H861-a-lease-that-nobody-took-up-is-called-lost.md).

@@ -104,7 +104,9 @@ def test_resuming_a_server_leaves_the_disk_on_a_bare_mount_point_drained(address
 
         operator.run("server", "resume", addr)
         assert drained() == {stand_in}
-        eventually("it is named", lambda: f"{addr} runs without its disk {unmounted}" in operator.attempt("status").stdout.decode())
+        eventually(
+            "it is named", lambda: f"{addr} runs without its disk {unmounted}" in operator.attempt("status").stdout.decode()
+        )
         eventually(
             "it is forgotten",
             lambda: operator.attempt("server", "forget", node["addr"], "--disk", unmounted, "--yes").returncode == 0,

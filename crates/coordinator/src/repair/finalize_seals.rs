@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use protocol::inventory::Item;
 use protocol::level::Feature;
 use protocol::messages::chunkserver_control::Leg;
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
@@ -75,6 +76,28 @@ impl PendingSeals {
     pub fn stuck_reasons<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = &'a String> {
         let current = self.0.iter().filter(|(lease, _)| catalog.provisional(**lease).is_some());
         current.filter_map(|(_, reason)| reason.as_ref())
+    }
+}
+
+/// The replicas of provisional chunks that audits have found on disks which the catalog doesn't list for them. An earlier
+/// leader may have had one made, and never got the reply.
+#[derive(Default)]
+pub struct UnlistedCopies(BTreeMap<(Handle, Version), BTreeSet<DiskNumber>>);
+
+impl UnlistedCopies {
+    pub fn note_listing(&mut self, catalog: &Catalog, disk: DiskNumber, orphans: &[Item]) {
+        let is_awaited = |&(handle, version): &(Handle, Version)| {
+            catalog.is_provisional(handle) && catalog.row_of(handle).is_some_and(|row| row.version == version)
+        };
+        self.0.retain(|chunk, _| is_awaited(chunk));
+        let replicas = orphans.iter().filter(|it| it.piece.is_none()).map(|it| (it.handle, it.version));
+        for chunk in replicas.filter(is_awaited) {
+            self.0.entry(chunk).or_default().insert(disk);
+        }
+    }
+
+    fn of(&self, handle: Handle, version: Version) -> BTreeSet<DiskNumber> {
+        self.0.get(&(handle, version)).cloned().unwrap_or_default()
     }
 }
 
@@ -248,6 +271,7 @@ impl ChunkRecovery {
         }
         let has_holder = leader.read(|catalog| catalog.surviving_holders(&row).next().is_some());
         if self.confirmed.is_empty() && (!self.answered.is_empty() || !has_holder) {
+            self.doubtful_targets.extend(leader.repair.unlisted_copies.lock().of(self.handle, self.version));
             self.stray_disks.extend(self.doubtful_targets.iter().copied().filter(is_up));
         }
         for request in leader.read(|catalog| self.adopt_requests(catalog, &row)) {

@@ -51,7 +51,6 @@ fn a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder() {
 }
 
 #[test]
-#[should_panic(expected = "for three good copies of each chunk")] // Known bug H210
 fn a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too() {
     lose_a_copys_reply_and_then_its_source(|cluster| {
         let leader = cluster.leader();
@@ -60,7 +59,23 @@ fn a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too() {
     });
 }
 
-fn lose_a_copys_reply_and_then_its_source(meanwhile: fn(&Cluster)) {
+#[test]
+#[should_panic(expected = "ends in Unsealed")] // Known bug H861
+fn a_lease_that_no_server_took_up_is_sealed_though_its_disks_are_destroyed() {
+    set_trap(async |cluster| {
+        let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
+        sleep(300 * SECOND).await;
+        assert_eq!(cluster.leaders_catalog().leases().count(), 0);
+        cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+        let _unacknowledged = cluster.append(&appender, vec![1].into()).await.unwrap();
+        sleep(10 * SECOND).await;
+        let lease = cluster.leaders_catalog().leases().next().unwrap().lease.clone();
+        cluster.replicas(&lease).iter().for_each(|replica| replica.disks[0].1.wipe());
+        cluster.servers.iter().for_each(|server| server.restart());
+    });
+}
+
+fn lose_a_copys_reply_and_then_its_source(afterwards: fn(&Cluster)) {
     set_trap(async move |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
@@ -78,12 +93,12 @@ fn lose_a_copys_reply_and_then_its_source(meanwhile: fn(&Cluster)) {
         let network = cluster.world.network();
         cluster.coordinators.iter().for_each(|member| network.cut(&target.machine, &member.machine));
         replicas[1].stop(Stop::PowerCut);
-        meanwhile(cluster);
         sleep(10 * SECOND).await;
         for replica in &replicas {
             replica.disks[0].1.wipe();
             replica.restart();
         }
+        afterwards(cluster);
     });
 }
 

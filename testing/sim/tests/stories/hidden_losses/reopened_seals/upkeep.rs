@@ -81,6 +81,17 @@ fn a_disk_that_returns_after_its_seal_was_trimmed_keeps_its_records_and_proof_ra
 }
 
 #[test]
+#[should_panic(expected = "a lost batch is only a notice")] // Known bug L29
+fn an_acknowledged_last_batch_that_returns_after_a_trim_raises_the_alarm() {
+    eager().tell(async |cluster, client| {
+        let (late, _) = lose_acknowledged(cluster, &client, "c").await;
+        client.trim(PATH, &client::Stop::Offset(Offset(CHUNK_BYTES.into()))).await.unwrap();
+        late.mount().await;
+        assert!(!client.call(&Status).await.unwrap().healthy, "a lost batch is only a notice");
+    });
+}
+
+#[test]
 fn until_the_upgrade_is_finalized_a_late_disk_raises_the_alarm_and_cursors_keep_their_format() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.cluster.level = protocol::level::Level::OLDEST.into();
