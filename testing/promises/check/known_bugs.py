@@ -4,16 +4,30 @@ import re
 
 ROOT = pathlib.Path(__file__).resolve().parents[3]
 BREAKS = {
-    "H787": [67], "H820": [189], "W720": [27], "W722": [29, 138], "W830": [102],
-    "H86": [82], "H107": [70], "H190": [77], "H191": [12], "H861": [67], "BP1": [67], "BP3": [67], "BP4": [117], "BX4": [89],
-    "BH9": [12], "H98": [84],
-    "W620": [140], "L18": [76], "L29": [76],
-    "L210": [75], "W301": [25, 26], "W380": [140], "W440": [138], "W545b": [89],
-    "W312": [103], "W423": [103], "W815": [103],
-    "W760": [101], "H761": [101], "W810": [103], "W850": [103],
-    "W840": [65], "W841": [27], "W842": [58],
-    "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H60": [14, 15], "H63": [67], "H126": [15],
-    "H316": [12], "H317": [15], "H610": [72], "L803": [187], "X10": [89], "X11": [89],
+    "BH9": [12], "BP1": [67], "BP3": [67], "BP4": [117], "BX4": [89],
+    "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H60": [14, 15], "H63": [67], "H86": [82, 156],
+    "H98": [84], "H107": [70], "H126": [15], "H190": [77, 156], "H191": [12, 189], "H316": [12], "H317": [15],
+    "H610": [72], "H761": [101], "H787": [67], "H820": [189], "H861": [67],
+    "L18": [76], "L29": [76], "L210": [26, 43, 75], "L803": [187],
+    "W301": [11, 25, 26, 41, 73], "W312": [103], "W380": [140], "W423": [103], "W440": [135, 138], "W545b": [89],
+    "W620": [140], "W720": [27, 135], "W722": [29, 135, 138], "W760": [101], "W810": [103, 125], "W815": [103],
+    "W830": [6, 102], "W840": [65], "W841": [27], "W842": [58], "W850": [103],
+    "X10": [89], "X11": [89],
+}
+# The known issues that have no bug's file. Each counts until it is taken out of here.
+UNFILED = {
+    "commits that delay other files' appends": [24],
+    "a restored lease that waits for its servers": [12],
+    "slow scrubbing on a busy host": [78],
+    "missed time limits on a starved machine": [12, 28, 29, 67, 89],
+    "a forged Raft message": [90],
+    "a server that loses 1% of its packets": [116],
+    "a caller that misses the replacement of every coordinator": [12],
+    "a server of 0.1.0 on another's address": [118],
+    "init on a wiped coordinator with no peers": [74],
+    "a failed open that leaves an empty file": [134],
+    "tokens without rate limits": [89],
+    "a chunkserver's key that can falsify any file": [208],
 }
 
 
@@ -24,13 +38,8 @@ def open_bugs():
 
 
 def against(promise):
-    return [bug for bug in open_bugs() if promise in BREAKS.get(bug, [])]
-
-
-def is_named(promise):
-    """Whether the known issues name it, as they do for a miss that was seen once and has no bug's file."""
-    lists = re.findall(r"promises? ([\d, and]+)", (ROOT / "docs/known-issues.md").read_text())
-    return str(promise) in re.findall(r"\d+", " ".join(lists))
+    filed = [bug for bug in open_bugs() if promise in BREAKS.get(bug, [])]
+    return filed + [issue for issue, promises in UNFILED.items() if promise in promises]
 
 
 def unmapped():

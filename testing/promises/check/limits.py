@@ -117,7 +117,7 @@ def two_images(p, age, timeout=()):
     until(lambda: read(c, "/f")[0] == 0, 50, 1)
     rc, got = read(c, "/f")
     case = f"two disks go back to images that are {age} s old while the third is away"
-    (p.limit if timeout and not age else p.expect)(26, rc in LOUD, f"{case}. cat exits {rc} with {len(got)} of 20 acknowledged records")
+    p.expect(26, rc in LOUD, f"{case}. cat exits {rc} with {len(got)} of 20 acknowledged records")
     p.expect(2, got == TWENTY[:10], f"{case}. Of the ten records that they have, cat gives {got}")
     if rc == 0:
         return expect_late_records(p, c, f"{case}, and then it returns with ten more records", appender, c.start)

@@ -29,7 +29,7 @@ def site_power_cut(p):
 
 @probe
 def site_power_cut_on_defaults(p):
-    """Appends need no operator, and the one command that the alarms print makes every file whole."""
+    """Appends need no operator. Readers do, which breaks two promises, but the command that the alarms print must suffice."""
     cut_the_sites_power(p, [])
 
 
@@ -63,6 +63,8 @@ def cut_the_sites_power(p, timeout):
         p.expect(26, rc == 3 and got, f"{case}. Before that server is forgotten, cat exits {rc} with {len(got)} records")
         printed = re.findall(r"`tallyfs (server forget [^`]*)`", str(c.json("status").get("alarms")))
         p.expect(70, printed == [f"server forget {server.addr}"], f"{case}. It is {server.addr}, and the alarms print {printed}")
+        for promise in (12, 186):
+            p.expect(promise, not printed, f"{case}. On the defaults, readers wait for an operator to run `server forget`")
         for command in printed:
             c.must(*command.split(), "--yes")
     readable = until(lambda: all(records(c, path)[0] == 0 for path in files), t0 + 60 - now(), 1)
@@ -174,8 +176,7 @@ def clone_a_lease(p, count):
     until(lambda: records(c, "/f")[0] == 0, 40, 1)
     rc, got = records(c, "/f")
     what = f"{len(stranded.acked) + 1} records were acknowledged"
-    judge = p.limit if count == 3 else p.expect  # Three clones send just what three rebooted servers would.
-    judge(26, rc == 3 or is_complete(got, [stranded, other]), f"{case}. {what}, and cat exits {rc} with {len(got)}")
+    p.expect(26, rc == 3 or is_complete(got, [stranded, other]), f"{case}. {what}, and cat exits {rc} with {len(got)}")
 
     def is_beyond_clones():
         chunk, = (chunk for chunk in c.json("locate", "/f")["chunks"] if chunk["index"] == other.sent[0][4] // c.chunk_size)

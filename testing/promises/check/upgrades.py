@@ -5,7 +5,7 @@ import signal
 import time
 
 from accepted_losses import accept_loss, restore
-from cluster import Cluster, until
+from cluster import Cluster, Result, until
 from drills import read
 from load import Follower, identify, parse
 from outages import is_complete
@@ -41,6 +41,14 @@ def roll(c, binary, nodes=None):
         time.sleep(0.5)
 
 
+def use_new_formats(c: Cluster) -> list[Result]:
+    """Runs commands that need the level above the cluster's."""
+    if c.json("upgrade", "status")["level"] == 0:
+        return [c.cli("append", "/f0", "--key", "k", stdin=b"keyed\n"), c.cli("snapshot", "create", "/f0", "s")]
+    c.must("consumer", "seek", "job", "/f0", "--to-beginning", "--create")
+    return [c.cli("consumer", "give", "job", "/f0", "--to", 1)]
+
+
 @probe
 def rolling_upgrade(p):
     """Forward, back and forward again, under writers of both releases. The new ones go on through the finalizing."""
@@ -52,8 +60,8 @@ def rolling_upgrade(p):
             time.sleep(2)
             follower = Follower(c, "/f0")
             roll(c, p.binary)
-            r = c.cli("append", "/f0", "--key", "k", stdin=b"keyed\n"), c.cli("snapshot", "create", "/f0", "s")
-            p.expect(119, all(it.rc and "finalize" in it.err for it in r), f"before finalizing, a key and a snapshot get {r}")
+            r = use_new_formats(c)
+            p.expect(119, all(it.rc and "finalize" in it.err for it in r), f"before finalizing, new formats get {r}")
             roll(c, p.previous)
             roll(c, p.binary, [node for node in c.nodes if node is not c.servers[0]])
             r = c.cli("upgrade", "finalize", "--yes")
