@@ -149,6 +149,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [How long a machine's slow spells last](slow-spells.md), and what times that suggests for a detector.
 - [Measuring load](measuring-load.md) in a way that can be put beside Kafka's and BookKeeper's.
 - [An independent check](independent-check.md): four rounds of it, from the documents and the binaries alone.
+- [Earlier verdicts](earlier-verdicts.md): each run of the check of the promises, and what it found.
 - [Tracing the lab's stalls](tracing-the-labs-stalls.md): a limit on failovers for each address, a dead connection that outlived its partition, and copies that waited on a slow disk.
 - [Checking a wide file](checking-wide-files.md): the old rules of order, lease by lease, and how a tail that misses a lease is caught.
 - [One checker](one-checker.md) of what clients see, for the simulator, the lab and `bench`, and where each old rule went.

@@ -1409,7 +1409,7 @@ That case now forgets two of the chunkservers first. It makes the same 60 direct
 
 ## The second pass of the check on 8bb4695
 
-An independent review compared [the account of the two passes](../testing/promises/verdicts/README.md#the-two-passes-on-8bb4695) with the saved verdicts of the probes and of the four seeds that broke a promise. The account is honest: both passes are kept, and it says what changed and what is only inferred.
+An independent review compared [the account of the two passes](earlier-verdicts.md#the-two-passes-on-8bb4695) with the saved verdicts of the probes and of the four seeds that broke a promise. The account is honest: both passes are kept, and it says what changed and what is only inferred.
 
 The second pass is as strict as the earlier verdicts. Its limits and rules are theirs. It ran nine probes at once, where they ran five to nine, and at a load average of 200 to 255, where theirs stayed below 160. Its random runs made 14 to 20 faults each, where the first pass made 1 to 9.
 

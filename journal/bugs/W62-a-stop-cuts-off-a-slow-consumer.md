@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [the check's](../../testing/promises/verdicts/README.md) seed 402, a `tail --cursor` of 256 KiB records exited 1 after SIGTERM, in the middle of a line, and one record was given again. Its stderr wasn't kept.
+In [the check's](../earlier-verdicts.md) seed 402, a `tail --cursor` of 256 KiB records exited 1 after SIGTERM, in the middle of a line, and one record was given again. Its stderr wasn't kept.
 The same happens with no fault. A consumer that took 4 KiB every 50 ms got half a line and exit code 1. One that took a record of 1 KB every 50 ms was given 229 records of 200.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [the check's](../../testing/promises/verdicts/README.md) seed 510 on 8bb4695, the consumer was short of CPU. A `tail --cursor` exited 1 after SIGTERM, the consumer got its one record whole, and the next run gave that record again.
+In [the check's](../earlier-verdicts.md) seed 510 on 8bb4695, the consumer was short of CPU. A `tail --cursor` exited 1 after SIGTERM, the consumer got its one record whole, and the next run gave that record again.
 Its stderr wasn't kept, so the cause there is an inference. The test gets the same result with no fault. That breaks promises 29 and 51 of [the frozen list](../../testing/promises/PROMISES.md).
 
 ## Cause
