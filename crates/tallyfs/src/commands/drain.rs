@@ -33,7 +33,11 @@ impl Target {
             check_rack_can_go(client, rack).await?;
         }
         self.set_mode(client, &servers, Mode::Draining).await?;
-        if no_wait { Ok(()) } else { after_change("the drain was begun", self.follow(client).await) }
+        if no_wait {
+            Ok(())
+        } else {
+            after_change("the drain was begun", self.follow(client, &servers).await)
+        }
     }
 
     pub async fn resume(&self, client: &Client) -> Result<()> {
@@ -84,11 +88,14 @@ impl Target {
         Ok(())
     }
 
-    async fn follow(&self, client: &Client) -> Result<()> {
+    async fn follow(&self, client: &Client, begun: &[ServerInfo]) -> Result<()> {
         let mut progress = Progress::new();
         loop {
             let servers = self.servers(client).await?;
             let (name, advice) = self.describe(&servers[0].addr);
+            let (servers, joined): (Vec<_>, Vec<_>) = servers.into_iter().partition(|server| {
+                server.mode == Mode::Draining || begun.iter().any(|it| it.addr == server.addr)
+            });
             let Some(leases) = servers.iter().map(|server| self.leases_left(server)).sum::<Option<u64>>()
             else {
                 bail!("the drain of {name} was called off");
@@ -99,6 +106,13 @@ impl Target {
             if replicas == 0 && leases == 0 && servers.iter().all(|server| server.drain_waits_for.is_empty())
             {
                 drop(progress);
+                if !joined.is_empty() {
+                    let joined = Vec::from_iter(joined.iter().map(|it| it.addr.to_string())).join(", ");
+                    bail!(
+                        "{name} is drained except for {joined}, which joined it meanwhile; run this again to drain the \
+                         whole rack"
+                    );
+                }
                 say!("{name} is drained. {advice}");
                 return Ok(());
             }

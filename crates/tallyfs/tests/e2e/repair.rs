@@ -354,6 +354,26 @@ fn a_rack_is_drained_and_then_a_disk_is_drained_and_swapped_beneath_its_running_
 }
 
 #[test]
+fn a_racks_drain_goes_on_when_a_server_joins_it_and_then_names_that_server() {
+    let cluster = Stocked::new(6, 1, NEVER);
+    let rack = cluster.plan().nodes[1].rack.clone().unwrap();
+    cluster.run("repair limit 0");
+    let mut drain = cluster.tallyfs(&format!("server drain --rack {rack}")).start();
+    drain.await_stderr("leases left");
+    let dir = cluster.dir.path().join("new");
+    let arguments = format!("chunkserver --listen 127.0.0.1:0 --rack {rack} --dir {}", dir.display());
+    let _server = cluster.tallyfs(&arguments).start();
+    eventually("it has joined", || (cluster.json("server list").as_array()?.len() == 7).then_some(()));
+    cluster.run("repair limit --reset");
+
+    drain.finish().fails(1, "joined it meanwhile");
+    for node in cluster.rack(0) {
+        eventually("its disk is empty", || cluster.replicas(node).is_empty().then_some(()));
+    }
+    cluster.run(&format!("server drain --rack {rack}"));
+}
+
+#[test]
 fn a_server_under_maintenance_outstays_the_grace_period() {
     let mut cluster = Stocked::new(6, 1, SOON);
     let node = cluster.fullest();
