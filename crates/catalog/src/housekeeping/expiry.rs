@@ -7,7 +7,7 @@ use protocol::level::Feature;
 use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::{ChunkIndex, FileId, Lease, LeaseId};
 
-use super::retention::DroppedChunks;
+use super::retention::{DroppedChunks, ROW_TIME_RESOLUTION};
 use super::trim_limit::Trimmer;
 use crate::{Answer, Catalog, DiskNumber, ROOT, Row, Uptime};
 
@@ -53,6 +53,23 @@ impl Catalog {
                 && pieces.disks().filter(|disk| is_within_reach(*disk)).count() < DATA_PIECES
                 && !self.is_lost(file, row)
         })
+    }
+
+    /// For how long a file's oldest chunk has been beyond the limits of its present rule.
+    pub fn time_past_retention(&self, file: FileId, now: Uptime) -> Option<Duration> {
+        let (_, Retention { age, bytes, .. }) = self.retention_of(file)?;
+        let mut rows = self.untrimmed_rows(file, ChunkIndex(0));
+        let oldest = rows.next()?;
+        let by_age = age.map(|age| oldest.finished() + age);
+        let mut later_bytes = 0;
+        let by_size = bytes.and_then(|bytes| {
+            rows.find(|row| {
+                later_bytes += row.digest().retained_bytes();
+                later_bytes >= bytes
+            })
+        });
+        let due = by_age.into_iter().chain(by_size.map(Row::finished)).min()? + ROW_TIME_RESOLUTION;
+        now.since(due.max(*self.file(file)?.retention_resumes))
     }
 
     fn has_expired_chunks(&self, file: FileId, retention: Retention, now: Uptime) -> bool {

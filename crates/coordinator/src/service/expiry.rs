@@ -23,10 +23,30 @@ const PURGE_SPLIT: u32 = 8;
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5 * 60);
 
 /// The files whose retention waits for servers that are down, since their readers are waiting too (W8).
-#[derive(Default)]
-struct HeldFiles(BTreeMap<FileId, std::ops::Range<Instant>>);
+struct HeldFiles(BTreeMap<FileId, Hold>);
+
+struct Hold {
+    since: Instant,
+    /// How long earlier leaders had waited.
+    inherited: Duration,
+    until: Instant,
+}
 
 impl HeldFiles {
+    /// The log doesn't say which files the last leader held, but it shows what that leader left undropped, and for how long.
+    /// Their readers' time to catch up begins again.
+    async fn inherit(leader: &Leader) -> Self {
+        let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
+        let inheriting = async move {
+            let hold = |file| {
+                let waited = catalog.time_past_retention(file, catalog.uptime())?.min(CATCH_UP_TIME_MAX);
+                Some((file, Hold { since: now, inherited: waited, until: now + waited }))
+            };
+            Self(catalog.files_past_retention(catalog.uptime()).into_iter().filter_map(hold).collect())
+        };
+        runtime::on_disk_thread(inheriting).await
+    }
+
     fn remove_from(&mut self, files: &mut Vec<FileId>, leader: &Leader) {
         let now = runtime::now();
         leader.read(|catalog| {
@@ -38,9 +58,13 @@ impl HeldFiles {
             for &file in files.iter().filter(|file| catalog.live_file(**file).is_ok()) {
                 if catalog.would_expire_out_of_reach(file, leader.clock.uptime(), chunks_max, is_within_reach)
                 {
-                    let held = self.0.entry(file).or_insert(now..now);
-                    held.end = now + (now - held.start).min(CATCH_UP_TIME_MAX);
-                } else if self.0.get(&file).is_some_and(|held| held.end < now) {
+                    let held = self.0.entry(file).or_insert(Hold {
+                        since: now,
+                        inherited: Duration::ZERO,
+                        until: now,
+                    });
+                    held.until = now + (now - held.since + held.inherited).min(CATCH_UP_TIME_MAX);
+                } else if self.0.get(&file).is_some_and(|held| held.until < now) {
                     self.0.remove(&file);
                 }
             }
@@ -56,7 +80,7 @@ impl HeldFiles {
 
 pub async fn expiry_loop(leader: Arc<Leader>) {
     let cycle = leader.config.repair.tick_interval * TICKS_PER_CYCLE;
-    let mut held = HeldFiles::default();
+    let mut held = HeldFiles::inherit(&leader).await;
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
         let (past_retention, expired): (_, Vec<_>) = runtime::on_disk_thread(async move {
