@@ -50,7 +50,7 @@ pub async fn code(
     };
     // Audits collect the pieces that a failure leaves behind.
     outcome.await.inspect_err(|_| leader.repair.request_audits(*targets))?;
-    if sources.replicas.is_empty() {
+    if job.priority == Priority::LastCopy {
         runtime::cover("a chunk's pieces are taken back");
     } else {
         runtime::cover("a chunk is coded");

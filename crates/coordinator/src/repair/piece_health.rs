@@ -98,7 +98,7 @@ impl PieceHealth<'_> {
 
     /// The chunk's priority, given the form that it should have and the replicas that it has already.
     pub fn need(&self, wanted: Form, holders: Holders) -> Option<Priority> {
-        if !is_going_back(wanted, holders) {
+        if !is_changing_form(wanted, holders) {
             self.priority()
         } else if self.may_be_readable() {
             Some(self.priority().filter(|it| *it <= Priority::Drain).unwrap_or(Priority::Convert))
@@ -147,7 +147,7 @@ impl PieceHealth<'_> {
     }
 }
 
-/// Once a coded chunk has a replica, it goes all the way back, and is coded again afterwards if its rule says so.
-pub fn is_going_back(wanted: Form, holders: Holders) -> bool {
+/// Whether a coded chunk is to lose either its pieces, or the replicas that it has beside them.
+pub fn is_changing_form(wanted: Form, holders: Holders) -> bool {
     wanted == Form::Replicas || holders.count() > 0
 }

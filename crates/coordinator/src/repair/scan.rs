@@ -12,7 +12,7 @@ use protocol::messages::housekeeping::ReplicationStats;
 
 use super::disk_status::{DiskStatus, DiskStatusTable, Liveness, NetworkLocation};
 use super::maintenance::{Maintained, stoppable_servers, vacated_servers};
-use super::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_going_back};
+use super::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_changing_form};
 use super::priority::{ChunkHealth, Priority};
 use super::rebalance::{Reach, movable_chunks, rebalanced_through, waits_for_unavailable_disk};
 use super::shares::{self, Share};
@@ -78,7 +78,8 @@ impl ReplicationScan {
                 let is_settled = match pieces {
                     None => wanted != Form::Pieces && is_healthy_fast_path(&healthy, row),
                     Some(pieces) => {
-                        !is_going_back(wanted, row.holders) && are_pieces_healthy_fast_path(&healthy, pieces)
+                        !is_changing_form(wanted, row.holders)
+                            && are_pieces_healthy_fast_path(&healthy, pieces)
                     }
                 };
                 if is_settled && !is_sampled {
@@ -135,7 +136,7 @@ impl ReplicationScan {
         let replicas_up = replicas.holder_liveness().iter().filter(|liveness| liveness.is_up()).count();
         let spare_count = up.checked_sub(DATA_PIECES).max(replicas_up.checked_sub(1));
         self.count(up < PIECES, spare_count, health.count(|it| it == Liveness::Draining) > 0, priority);
-        self.replication.to_uncode.0 += u64::from(is_going_back(wanted, row.holders));
+        self.replication.to_uncode.0 += u64::from(is_changing_form(wanted, row.holders));
         priority
     }
 

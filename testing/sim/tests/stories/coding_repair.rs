@@ -323,3 +323,43 @@ fn a_chunk_that_has_too_few_pieces_does_not_hold_up_the_others_on_their_way_back
         await_repair(client, |_| stored_counts(cluster).0 == 3 * (CHUNKS - 1)).await;
     });
 }
+
+#[test]
+fn the_replicas_of_a_moment_without_a_rule_are_freed_though_there_is_no_room_for_more() {
+    for loses_a_server in [false, true] {
+        tell_coded(async move |cluster, client| {
+            let (file, disks) = (cluster.files()[0].id, || cluster.servers.iter().map(|it| &it.disks[0].1));
+            let count_in_both_forms = || {
+                let catalog = cluster.leaders_catalog();
+                let rows = catalog.table().rows_with_pieces(file);
+                rows.filter(|(row, pieces)| pieces.is_some() && row.holders.count() > 0).count()
+            };
+            client.change(&SetLimits(Limits { cluster: Some(20_000), ..Limits::default() })).await.unwrap();
+            set_rule(client, CodingRule::Off).await;
+            while count_in_both_forms() < CHUNKS / 2 {
+                sleep(SECOND / 100).await;
+            }
+            client.change(&SetLimits(Limits { cluster: Some(0), ..Limits::default() })).await.unwrap();
+            set_rule(client, CodingRule::After(Duration::ZERO)).await;
+            sleep(10 * SECOND).await;
+            if loses_a_server {
+                cluster.servers[0].stop(Stop::PowerCut);
+            } else {
+                disks().for_each(|disk| disk.set_capacity(Some(disk.used_bytes() + 4096)));
+            }
+            sleep(20 * SECOND).await;
+            assert!(count_in_both_forms() > 0);
+
+            // Eleven servers code nothing, and nor do full ones. So a chunk that went all the way back would stay so.
+            client.change(&SetLimits(Limits::default())).await.unwrap();
+            await_repair(client, |info| info.replication.under_replicated == 0 && count_in_both_forms() == 0)
+                .await;
+            assert!(client.locate(PATH).await.unwrap()[..CHUNKS].iter().all(|chunk| chunk.pieces.is_some()));
+            if loses_a_server {
+                cluster.servers[0].restart();
+            }
+            await_repair(client, |_| stored_counts(cluster) == (0, 9 * CHUNKS)).await;
+            disks().for_each(|disk| disk.set_capacity(None));
+        });
+    }
+}

@@ -8,7 +8,7 @@ use super::replicas::check_target_is_settled;
 use super::{Context, PieceSources, RepairManager, Work};
 use crate::catalog::{DiskNumber, Form, Pieces, Row};
 use crate::repair::disk_status::Liveness;
-use crate::repair::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_going_back};
+use crate::repair::piece_health::{PIECES_PER_RACK_MAX, PieceHealth};
 use crate::repair::plan::{self, NO_TARGET};
 use crate::repair::priority::{ChunkHealth, Priority};
 use crate::repair::rebalance::find_piece_move;
@@ -31,10 +31,22 @@ impl RepairManager {
             self.check_due(health.handle, health.need(wanted, row.holders), priority, context.now)?;
         let piece = || self.plan_piece(context, health, row, priority, avoided);
         let replica = || self.plan_going_back(context, health, row, priority, avoided);
-        if is_going_back(wanted, row.holders) {
+        let has_replicas = row.holders.count() > 0;
+        if wanted == Form::Replicas || (has_replicas && priority == Priority::LastCopy) {
             match replica() {
                 Err(Skip::Stuck(_)) if priority <= Priority::Drain => piece(),
                 planned => planned,
+            }
+        } else if priority == Priority::Convert {
+            // Going all the way back would take room, which these very replicas may have used up.
+            if health.priority().is_none() && health.count(|it| it == Liveness::Up) == PIECES {
+                Ok(plan_dropping_replicas(row, health.pieces))
+            } else if health.priority().is_some()
+                || row.holders.iter().any(|it| context.catalog.is_draining(it))
+            {
+                replica()
+            } else {
+                Err(Skip::Dequeue)
             }
         } else if priority == Priority::RackSpread && !context.status_table.can_spread_pieces {
             replica()
@@ -45,7 +57,7 @@ impl RepairManager {
                     Err(Skip::Stuck(_)) => Ok(plan),
                     planned => planned,
                 },
-                Err(Skip::Stuck(_)) if priority == Priority::LastCopy => replica(),
+                Err(Skip::Stuck(_)) if priority == Priority::LastCopy || has_replicas => replica(),
                 // An operator can't turn this file's coding off to let the repair or the drain end.
                 Err(Skip::Stuck(_))
                     if priority <= Priority::Drain
@@ -245,6 +257,15 @@ fn crowds_a_rack(health: &PieceHealth, plan: &Plan) -> bool {
     health.status_table.racks > 1
         && !health.status_table.can_spread_pieces
         && health.others_in_rack(number, target) >= PIECES_PER_RACK_MAX
+}
+
+/// Codes a coded chunk again where its pieces are, which only reads them back and decodes them (S24).
+fn plan_dropping_replicas(row: &Row, pieces: Pieces) -> Plan {
+    plan_code(
+        row,
+        pieces.disks().collect(),
+        PieceSources { replicas: Vec::new(), pieces: pieces.iter().collect() },
+    )
 }
 
 /// A parity's target reads a whole replica, and a data piece's target a sixth of one. Then the first target reads all nine.
