@@ -92,7 +92,9 @@ impl Catalog {
         }
         let limited = self.ancestors(file).filter(|node| self.byte_rules.on(*node).is_some());
         limited.filter_map(|node| self.path_and_usage(node, false)).try_for_each(|(path, usage)| {
-            check(usage.charged_bytes(), usage.quota_bytes, || (path.to_string(), format!("{path} --bytes")))
+            check(usage.charged_bytes(), usage.quota_bytes, || {
+                (path.to_string(), format!("{} --bytes", protocol::shell_word(&path)))
+            })
         })
     }
 

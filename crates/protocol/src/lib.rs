@@ -34,7 +34,7 @@ pub use ids::{
     Offset, RecordNumber, Sequence, TokenId, Version, WriterId,
 };
 pub use lease::{ConcurrentLease, Lease, LeaseId, ReplicaSlot};
-pub use path::{BadPath, FilePath, MAX_PATH_BYTES};
+pub use path::{BadPath, FilePath, MAX_PATH_BYTES, shell_word};
 pub use principal::Principal;
 pub use refusal::Refusal;
 pub use time_of_day::TimeOfDay;

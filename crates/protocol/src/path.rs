@@ -51,6 +51,11 @@ impl FilePath {
     }
 }
 
+/// A path as it has to be written in a command that a message advises, so that a shell doesn't make another path of it.
+pub fn shell_word(path: impl fmt::Display) -> String {
+    shlex::try_quote(&path.to_string()).expect("a path holds no control character").into_owned()
+}
+
 impl FromStr for FilePath {
     type Err = BadPath;
 

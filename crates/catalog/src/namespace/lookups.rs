@@ -100,6 +100,20 @@ impl Catalog {
         if id == ROOT { "/".to_owned() } else { names.join("/") }
     }
 
+    /// What an alarm calls a file. Another file may have taken the path of one that was removed.
+    pub fn describe_file(&self, id: FileId) -> String {
+        match (self.live_file(id), self.file(id)) {
+            (Ok(_), _) => self.path_of(id),
+            (_, Some(_)) => format!("the removed file {}", self.path_of(id)),
+            (_, None) => format!("file {id}"),
+        }
+    }
+
+    /// The argument by which a command reaches a file. There is none for a file that was removed.
+    pub fn argument_for(&self, id: FileId) -> Option<String> {
+        self.live_file(id).ok().map(|_| protocol::shell_word(self.path_of(id)))
+    }
+
     pub fn stat(&self, path: &FilePath) -> Result<Entry, Refusal> {
         Ok(self.entry(
             self.resolve(path)?,

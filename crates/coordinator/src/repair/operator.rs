@@ -149,7 +149,7 @@ fn describe_drain(
         };
         format!(
             "{what} of {}, since this server may have the last copy of its records; {advice}",
-            catalog.path_of(file)
+            catalog.describe_file(file)
         )
     };
     let leases = holdings.ended_leases_on(server);

@@ -29,7 +29,7 @@ fn describe_silent(silent: &[Addr]) -> Option<String> {
 
 pub(super) fn describe_unreported(catalog: &Catalog) -> Option<String> {
     let files = catalog.files_with_unreported_records();
-    let paths = describe_first_few(files.into_iter(), |file| catalog.path_of(file).to_string(), "files");
+    let paths = describe_first_few(files.into_iter(), |file| catalog.describe_file(file), "files");
     (!paths.is_empty()).then(|| {
         format!(
             "the backup doesn't say how many records were acknowledged in {}, since a lease's servers were out of touch; \

@@ -140,8 +140,9 @@ pub async fn empty_trash(
     expiry::purge(&leader, &trash).await?;
     indivisible.map_or(Ok(()), |directory| {
         Err(Refusal::Invalid(format!(
-            "{within} can still be brought back, since it was removed with {directory}; run `tallyfs trash empty {directory}`, \
-             or try again after `tallyfs upgrade finalize`"
+            "{within} can still be brought back, since it was removed with {directory}; run `tallyfs trash empty {}`, \
+             or try again after `tallyfs upgrade finalize`",
+            protocol::shell_word(&directory)
         )))
     })
 }

@@ -367,7 +367,8 @@ impl RetentionInfo {
         }
         Err(crate::Refusal::Invalid(format!(
             "this would put a suspended limit of {path} in force, though history that was lost may have lifted it; change \
-             both limits, or first run `tallyfs retention {path} --forever` or `tallyfs accept-loss --resume retention`"
+             both limits, or first run `tallyfs retention {} --forever` or `tallyfs accept-loss --resume retention`",
+            crate::shell_word(path)
         )))
     }
 }

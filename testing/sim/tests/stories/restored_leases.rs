@@ -499,3 +499,31 @@ fn chunks_that_were_trimmed_from_the_middle_of_a_lease_are_not_called_corrupt() 
         });
     }
 }
+
+#[test]
+fn no_trim_is_advised_for_the_missing_chunks_of_a_file_that_was_replaced() {
+    Story::on(Settings::plain(4096)).as_operator().judging_losses().tell(async move |cluster, client| {
+        crate::space::append(cluster, &client, PATH, 2).await;
+        let backup = back_up(&client).await;
+        crate::space::append(cluster, &client, PATH, 12).await;
+        sleep(5 * SECOND).await;
+        client.trim(PATH, &client::Stop::Offset(protocol::Offset(3 * 4096))).await.unwrap();
+        sleep(60 * SECOND).await;
+        restore(cluster, backup).await;
+        sleep(10 * SECOND).await;
+        accept_loss(&client).await;
+        sleep(60 * SECOND).await;
+
+        client.rename(PATH, "/queues/0 $old", false).await.unwrap();
+        let said = alarms(&client).await.join("\n");
+        assert!(said.contains("`tallyfs trim '/queues/0 $old' --before 12288 --seek`"), "{said}");
+        client.appender("/new").await.unwrap();
+        client.rename("/new", "/queues/0 $old", true).await.unwrap();
+        let said = alarms(&client).await.join("\n");
+        assert!(said.contains("the removed file") && !said.contains("tallyfs trim"), "{said}");
+
+        client.empty_trash("/", &client.list_trash("/").await.unwrap()).await.unwrap();
+        sleep(60 * SECOND).await;
+        assert_eq!(alarms(&client).await, Vec::<String>::new());
+    });
+}

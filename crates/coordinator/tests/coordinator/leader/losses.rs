@@ -80,6 +80,27 @@ fn a_lease_whose_disks_are_all_gone_raises_an_alarm_until_it_is_trimmed_away() {
 }
 
 #[test]
+fn the_alarm_of_a_removed_files_lost_lease_names_no_command_for_its_former_path() {
+    scripted(6, |cluster| async move {
+        let (_, replicas) = cluster.lease().await;
+        replicas.iter().for_each(|replica| replica.crash());
+        replicas.iter().for_each(|replica| replica.disk().wipe());
+        replicas.iter().for_each(|replica| cluster.restart(replica));
+        runtime::sleep(SECOND).await;
+        cluster.with_client(|client| async move { client.remove(FILE, false).await.unwrap() }).await;
+        assert!(!cluster.has_alarm("trim").await && !cluster.has_alarm("--from").await);
+        assert!(cluster.has_alarm(&format!("the removed file {FILE} is lost")).await);
+
+        let purging = cluster.with_client(|client| async move {
+            client.empty_trash(FILE, &client.list_trash(FILE).await.unwrap()).await.unwrap();
+        });
+        purging.await;
+        runtime::sleep(5 * SECOND).await;
+        assert!(!cluster.has_alarm("is lost").await);
+    });
+}
+
+#[test]
 fn a_replica_that_came_back_on_an_old_image_is_asked_again_when_it_has_its_data() {
     scripted(6, |cluster| async move {
         let (lease, replicas) = cluster.lease().await;
