@@ -358,8 +358,10 @@ fn a_racks_drain_goes_on_when_a_server_joins_it_and_then_names_that_server() {
     let cluster = Stocked::new(6, 1, NEVER);
     let rack = cluster.plan().nodes[1].rack.clone().unwrap();
     cluster.run("repair limit 0");
-    let mut drain = cluster.tallyfs(&format!("server drain --rack {rack}")).start();
-    drain.await_stderr("leases left");
+    let drain = cluster.tallyfs(&format!("server drain --rack {rack}")).start();
+    eventually("it has begun", || {
+        cluster.json("server list").as_array()?.iter().any(|it| it["state"] == "draining").then_some(())
+    });
     let dir = cluster.dir.path().join("new");
     let arguments = format!("chunkserver --listen 127.0.0.1:0 --rack {rack} --dir {}", dir.display());
     let _server = cluster.tallyfs(&arguments).start();

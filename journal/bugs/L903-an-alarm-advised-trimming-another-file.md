@@ -1,4 +1,4 @@
-# L900: An alarm advised trimming another file
+# L903: An alarm advised trimming another file
 
 - **Found by** an independent test of the operator's tools.
 - **How it showed.** A file with a lease that couldn't be sealed was removed, and writers made a new one of that name. The `trim` that `status` advised dropped 425 of the new file's 500 records.

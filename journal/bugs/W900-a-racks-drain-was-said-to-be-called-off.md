@@ -1,4 +1,4 @@
-# W903: A rack's drain was said to be called off
+# W900: A rack's drain was said to be called off
 
 - **Found by** an independent test of the operator's tools.
 - **How it showed.** A server joined a rack during `server drain --rack`, which said "called off" while the drain went on.
