@@ -67,6 +67,12 @@ impl Client {
         Ok(client)
     }
 
+    /// The highest level that any reply has announced.
+    #[doc(hidden)]
+    pub fn known_level(&self) -> protocol::level::Level {
+        self.shared.identity.level()
+    }
+
     /// Checks that a coordinator answers, whether or not it is the leader, and that it accepts this client.
     ///
     /// # Errors

@@ -161,9 +161,13 @@ impl Catalog {
         let epoch = self.new_consumer_epoch();
         let no_records = self.no_committed_records();
         self.update_consumer(key, |consumer| {
-            // Whoever moves a consumer back wants its records again.
-            if place < consumer.place.next() || consumer.committed.is_none() {
-                *consumer.committed = no_records;
+            // Whoever moves a consumer back wants the records from there on again, and the list can't say which those are.
+            if place < consumer.place.committed_end() {
+                if place <= first {
+                    *consumer.committed = no_records;
+                } else if let Some(records) = consumer.committed.as_mut() {
+                    records.keep_newest(0);
+                }
             }
             consumer.place.seek(epoch, place);
             consumer.known_trim = known_trim;

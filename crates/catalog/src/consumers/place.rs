@@ -64,6 +64,12 @@ impl ConsumerPlace {
         self.next
     }
 
+    /// No number from here on has been committed.
+    pub fn committed_end(&self) -> RecordNumber {
+        let ranges = self.claims.iter().rev().map(|claim| &claim.numbers);
+        ranges.fold(self.next, |end, unfinished| if unfinished.end == end { unfinished.start } else { end })
+    }
+
     pub fn claims(&self) -> &[RangeClaim] {
         &self.claims
     }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use protocol::level::Feature;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
 use protocol::{CommittedRecords, RecordNumber, WriterRun};
 use runtime::Instant;
@@ -215,7 +216,9 @@ impl Consumer {
         for run in self.filling.records.chunk_by(|a, b| follows(a, b) && a.offset < b.offset) {
             self.last_records.add(WriterRun { first: run[0].sequence, ..run[run.len() - 1].as_run() });
         }
-        (!self.is_partly_filled()).then(|| self.last_records.clone())
+        // A gateway of 0.2.0 may be given the receipt, and can't parse a list.
+        let is_kept = self.named.client.known_level().has(Feature::CommittedRecords);
+        (is_kept && !self.is_partly_filled()).then(|| self.last_records.clone())
     }
 
     fn is_partly_filled(&self) -> bool {

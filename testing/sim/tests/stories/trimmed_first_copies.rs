@@ -101,6 +101,36 @@ fn a_commit_lists_the_earlier_batches_that_it_covers_and_a_pool_doubts_an_unfini
 }
 
 #[test]
+fn a_seek_forgets_no_commit_below_its_place() {
+    for committed in ["ab", "abc"] {
+        usual().tell(async move |cluster, client| {
+            let offset = store_b_twice(cluster, &client).await;
+            assert_eq!(consume(&client, "pool", committed.len(), false).await.unwrap(), committed);
+            let options = ConsumeOptions { shared: true, ..Default::default() };
+            let mut worker = client.consumer("pool", PATH, options).await.unwrap();
+            let _unfinished = worker.next().await.unwrap();
+            client.seek_consumer("pool", PATH, Start::Number(RecordNumber(2)), false).await.unwrap();
+            // A seek back over a commit leaves the earlier ones unlisted, so the trim keeps the failed lease.
+            assert_eq!(trim(cluster, &client, offset).await == offset, committed == "ab");
+            assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "c");
+        });
+    }
+}
+
+#[test]
+fn a_receipt_has_the_form_that_0_2_0_parses_until_the_upgrade_is_finalized() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level(1).into();
+    Story::on(settings).tell(async |cluster, client| {
+        append(cluster, &client, "a").await;
+        let mut consumer = client.consumer("single", PATH, ConsumeOptions::default()).await.unwrap();
+        let receipt = consumer.next().await.unwrap().unwrap().receipt().to_string();
+        let fields: Result<Vec<_>, _> = receipt.split('-').map(|it| u64::from_str_radix(it, 16)).collect();
+        assert_eq!(fields.map(|it| it.len()), Ok(7), "{receipt}");
+    });
+}
+
+#[test]
 fn a_trim_keeps_a_failed_lease_for_a_consumer_that_has_more_writers_than_it_can_list() {
     Story::on(Settings::plain(1 << 20)).damaging_disks().tell(async |cluster, client| {
         for _ in 0..COMMITTED_RUNS_MAX {

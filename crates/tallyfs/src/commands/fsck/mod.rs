@@ -12,7 +12,6 @@ use protocol::level::{Added, Feature};
 use protocol::messages::housekeeping::{GetRepairInfo, ListTrashFiles};
 use protocol::messages::namespace::{FilesPage, ListFiles};
 use protocol::messages::snapshots::SnapshotInfo;
-use protocol::messages::upgrade::GetLevel;
 use protocol::{Addr, ChunkIndex, ChunkSize, FileId, FilePath, Handle, Request};
 use serde::Serialize;
 use serde_json::json;
@@ -210,7 +209,8 @@ impl Checker<'_> {
 
     /// Checks the files in the trash, if the caller may see those.
     async fn check_trash(&mut self, top: &FilePath) -> Result<()> {
-        if !self.client.call(&GetLevel).await?.has(Feature::TrashChecks) {
+        // The leader has answered by now, and one of 0.1.0 can't be asked for its level.
+        if !self.client.known_level().has(Feature::TrashChecks) {
             return match self.check_trash_by_count(top).await {
                 Err(client::Error::Forbidden(_)) => Ok(()),
                 checked => Ok(checked?),
