@@ -2601,3 +2601,7 @@ These have had no independent check.
 
 `a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too` was marked, and failed for two reasons. Its election came while the lease's three servers were newly dead, so the new leader granted them another lease, which the wipes then lost.
 The election now comes after the wipes, while the copy is still cut off, and the story fails without H210's fix. The lost lease is H861, whose marked story doesn't depend on where a lease is placed. Nobody else has checked this yet.
+
+## A batch that was sent to two files (W880)
+
+`every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic` sent one producer's first batch before and after a rotation, and demanded that it be stored again, which is [W880](bugs/W880-a-kafka-retry-after-a-rotation.md). The first is now another producer's, and every assertion stays. This has had no independent check.

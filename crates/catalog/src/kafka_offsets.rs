@@ -4,13 +4,14 @@
 //! above those of every earlier file of that name, and an old place can't be taken for one in the new file.
 
 use consensus::{BadPart, PartId};
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use protocol::level::Feature;
 use protocol::messages::topics::OffsetRange;
 use protocol::{FileId, FilePath, Fingerprint, RecordNumber, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
+use super::kafka_departures::{Tenure, tenures_before};
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
 use super::snapshot::{FORMER_OFFSETS, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
 
@@ -64,6 +65,8 @@ impl PartKey for Name {
 pub(super) struct KafkaOffsets {
     /// The name under which each file was last served, and its offsets there.
     ranges: OrdMap<FileId, (Name, OffsetRange)>,
+    /// An index of `ranges`, which isn't in a snapshot.
+    tenures: OrdSet<Tenure>,
     /// The entries that each file has had in `ranges` under other names, the newest first.
     former: OrdMap<FileId, Vec<(Name, OffsetRange)>>,
     /// The end of each name's latest range. It outlasts the files.
@@ -115,7 +118,7 @@ impl KafkaOffsets {
 
     fn assign(&mut self, partition @ Partition { name, file, .. }: Partition, names_max: usize) {
         let range = self.due(partition);
-        self.ranges.insert(file, (name, range));
+        self.set_range(file, Some((name, range)));
         if !self.used.contains_key(&name)
             && self.used.len() >= names_max
             && let Some(&(forgotten, end)) =
@@ -127,8 +130,27 @@ impl KafkaOffsets {
         self.used.insert(name, range.end);
     }
 
+    fn set_range(&mut self, file: FileId, range: Option<(Name, OffsetRange)>) {
+        if let Some(old) = self.tenure_of(file) {
+            self.tenures.remove(&old);
+            self.ranges.remove(&file);
+        }
+        self.ranges.extend(range.map(|range| (file, range)));
+        self.tenures.extend(self.tenure_of(file));
+    }
+
+    pub fn tenure_of(&self, file: FileId) -> Option<Tenure> {
+        self.ranges.get(&file).map(|(name, range)| (*name, range.base, file))
+    }
+
+    /// The last file before this one to be served under its name, of those that have had no other name since.
+    fn tenure_before(&self, file: FileId) -> Option<Tenure> {
+        let (name, base, _) = self.tenure_of(file)?;
+        self.tenures.range(tenures_before(name, base)).next_back().copied()
+    }
+
     pub fn forget_file(&mut self, file: FileId) {
-        self.ranges.remove(&file);
+        self.set_range(file, None);
         self.former.remove(&file);
     }
 }
@@ -143,7 +165,10 @@ impl Table for KafkaOffsets {
 
     fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
         match id.0 {
-            OFFSET_RANGE => restore_entry(&mut self.ranges, id, bytes),
+            OFFSET_RANGE => {
+                self.set_range(FileId::of_part(id)?, Some(bytes.decode()?));
+                Ok(())
+            }
             FORMER_OFFSETS => restore_entry(&mut self.former, id, bytes),
             OFFSETS_USED => restore_entry(&mut self.used, id, bytes),
             _ => bytes.decode().map(|floor| self.floor = floor),
@@ -169,7 +194,13 @@ impl Catalog {
     pub(super) fn assign_offsets(&mut self, path: &FilePath) -> Result<(), Refusal> {
         for partition @ Partition { file, .. } in self.named_partitions(path, self.resolve(path)?) {
             let left = self.kafka_offsets.ranges.get(&file).copied();
+            let tenure = self.kafka_offsets.tenure_of(file);
             self.kafka_offsets.assign(partition, NAMES_MAX);
+            if self.kafka_offsets.tenure_of(file) != tenure {
+                for ended in tenure.into_iter().chain(self.kafka_offsets.tenure_before(file)) {
+                    self.note_kafka_departure(ended);
+                }
+            }
             if let Some(left) = left.filter(|_| self.has(Feature::EarlierOffsets)) {
                 self.kafka_offsets.handle_left(file, left);
             }

@@ -23,6 +23,7 @@ mod failover_stats;
 mod grants;
 mod housekeeping;
 mod kafka_beginnings;
+mod kafka_departures;
 mod kafka_offsets;
 mod kafka_rosters;
 mod kafka_writers;
@@ -87,6 +88,7 @@ pub use housekeeping::{
     AdoptReceipt, CodingGoal, Form, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy,
     PieceChange, ReplicaState, Reseal,
 };
+pub use kafka_departures::KafkaDeparture;
 pub use kafka_writers::Fold;
 pub use lease_index::LeaseCounts;
 pub use leases::{Grant, Stage};
@@ -151,6 +153,7 @@ pub struct Catalog {
     moves: departures::Moves,
     producers: producers::Producers,
     kafka_offsets: kafka_offsets::KafkaOffsets,
+    kafka_departures: kafka_departures::KafkaDepartures,
     kafka_rosters: kafka_rosters::KafkaRosters,
     kafka_beginnings: kafka_beginnings::KafkaBeginnings,
     kafka_writers: kafka_writers::KafkaWriters,

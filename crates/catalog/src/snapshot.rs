@@ -56,6 +56,7 @@ pub const OFFSET_FLOOR: u8 = 85;
 pub const FORMER_OFFSETS: u8 = 86;
 pub const KAFKA_ROSTER: u8 = 87;
 pub const KAFKA_BEGINNING: u8 = 88;
+pub const KAFKA_DEPARTURES: u8 = 89;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const CODING_RULE: u8 = 70;
@@ -106,6 +107,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.producers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_offsets), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_departures), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_rosters), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_beginnings), &mut parts);
         parts.add_map(EPOCH, catalog.of(|it| &it.epochs));
@@ -170,6 +172,7 @@ impl Catalog {
                 self.kafka_offsets.restore(id, bytes)?
             }
             KAFKA_BEGINNING => self.kafka_beginnings.restore(id, bytes)?,
+            KAFKA_DEPARTURES => self.kafka_departures.restore(id, bytes)?,
             KAFKA_ROSTER => self.kafka_rosters.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
             LEASE => self.leases.restore(id, bytes)?,

@@ -266,9 +266,12 @@ impl Topics {
     }
 
     pub async fn cluster_has(&self, feature: Feature) -> Result<bool, ResponseError> {
+        self.look_up_feature(feature).await.map_err(|error| errors::for_topic(&error))
+    }
+
+    pub async fn look_up_feature(&self, feature: Feature) -> Result<bool, Error> {
         if !self.level.lock().has(feature) {
-            let found =
-                level_of_cluster(&self.client, feature).await.map_err(|error| errors::for_topic(&error))?;
+            let found = level_of_cluster(&self.client, feature).await?;
             let mut level = self.level.lock();
             *level = found.max(*level);
         }

@@ -195,6 +195,7 @@ impl Catalog {
             self.forget_tally(id);
             self.kafka_writers.forget_file(id);
             self.kafka_offsets.forget_file(id);
+            self.kafka_departures.remove(id);
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.set(id, None);
             self.width_rules.set(id, None);

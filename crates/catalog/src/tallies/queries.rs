@@ -219,6 +219,13 @@ impl Catalog {
         !tally.unsettled().map(|(other, _)| other).chain(waiting).any(precedes)
     }
 
+    /// Whether all of a file's leases up to this version are settled.
+    pub fn are_leases_settled_through(&self, file: FileId, last: Version) -> bool {
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        tally.unsettled().all(|(it, _)| it > last)
+            && tally.waiting(&view).next().is_none_or(|(it, _)| it > last)
+    }
+
     /// The numbers of batches that are committed, or `None` if one of them has yet to get its number.
     pub fn number_batches(
         &self,

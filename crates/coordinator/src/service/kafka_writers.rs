@@ -25,7 +25,7 @@ use super::kafka_sessions::Admission;
 use crate::catalog::{Catalog, Command, Fold, LastBatches, Row, Stage};
 
 /// A file is folded once it has this many unfolded chunks, or has had one for `FOLD_DELAY`.
-const FOLD_CHUNKS: usize = 16;
+pub(super) const FOLD_CHUNKS: usize = 16;
 const FOLD_DELAY: Duration = Duration::from_secs(60);
 const FILES_FOLDED_AT_ONCE: usize = 16;
 /// A trim waits this long for its chunks to be folded. It then goes ahead, since it may be what gets rid of an unreadable one.
@@ -36,7 +36,7 @@ const WRITERS_PER_ENTRY: usize = 4096;
 const LIST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A prefix of a chunk, and who has it.
-struct Prefix {
+pub(super) struct Prefix {
     handle: Handle,
     version: Version,
     length: u32,
@@ -60,6 +60,10 @@ impl Leader {
     ) -> Result<Option<FoundBatches>, Refusal> {
         let file = lease.file;
         self.read(|catalog| catalog.require(Feature::Numbers).and(serving(catalog, lease)))?;
+        if self.read(|catalog| catalog.is_of_earlier_name(lease)) {
+            self.end_sessions_on(lease).await;
+            return Ok(None);
+        }
         let tokens = self.read(|catalog| catalog.kafka_tokens(file).to_vec());
         let new_token =
             token.filter(|it| !tokens.contains(it) && self.read(|catalog| catalog.has(Feature::KafkaTokens)));
@@ -135,12 +139,16 @@ impl Leader {
             Admission::SearchAliases => Ok(Some(aliases)),
             Admission::Wait => Ok(None),
             Admission::EndLease => {
-                if self.read(|catalog| catalog.lease(lease).is_some_and(|it| it.stage == Stage::Active)) {
-                    // If this fails, the gateway's next try proposes it again.
-                    _ = self.propose(Command::hand_over(lease)).await;
-                }
+                self.end_sessions_on(lease).await;
                 Ok(None)
             }
+        }
+    }
+
+    pub(super) async fn end_sessions_on(self: &Arc<Self>, lease: LeaseId) {
+        if self.read(|catalog| catalog.lease(lease).is_some_and(|it| it.stage == Stage::Active)) {
+            // If this fails, the gateway's next try proposes it again.
+            _ = self.propose(Command::hand_over(lease)).await;
         }
     }
 
@@ -208,7 +216,7 @@ impl Leader {
         self.prefixes_of(catalog, file, catalog.unfolded_rows(file))
     }
 
-    fn prefixes_of<'a>(
+    pub(super) fn prefixes_of<'a>(
         &self,
         catalog: &Catalog,
         file: FileId,
@@ -225,7 +233,11 @@ impl Leader {
     }
 
     /// Takes the list of whichever holder gives one first.
-    async fn list_batches(&self, prefix: &Prefix, writer: Option<WriterId>) -> Result<BatchList, Refusal> {
+    pub(super) async fn list_batches(
+        &self,
+        prefix: &Prefix,
+        writer: Option<WriterId>,
+    ) -> Result<BatchList, Refusal> {
         let &Prefix { handle, version, length, ref holders } = prefix;
         let ask = async |&Holder { ref addr, disk }: &Holder| {
             let request = ListBatches { added: Added, disk, handle, version, length, writer };

@@ -4,6 +4,7 @@
 //! [`sequences`] decides for that task whether a batch is new, stored already or out of order.
 
 mod batch;
+mod earlier;
 mod producer;
 mod sequences;
 
@@ -21,9 +22,8 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
 };
 use parking_lot::Mutex;
+use protocol::TokenId;
 use protocol::level::{Feature, not_finalized};
-use protocol::messages::topics::OffsetRange;
-use protocol::{RecordNumber, TokenId};
 use rpc::MemoryBudget;
 use tokio::sync::{mpsc, oneshot};
 
@@ -31,7 +31,7 @@ pub use self::batch::Batch;
 use self::batch::ProducerId;
 use self::producer::{Producer, Submission};
 use crate::api::{Call, Hangup, Reply};
-use crate::topics::{Binding, Partition};
+use crate::topics::Binding;
 use crate::{Context, errors};
 
 /// How many producers a gateway serves at once, each counted once for each of its partitions. One takes about 4 KB.
@@ -40,8 +40,8 @@ const PRODUCERS_MAX: usize = 200_000;
 const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 const TIMEOUT_MAX: Duration = Duration::from_secs(60);
 
-/// The number of a stored batch's first record, unless that is no longer known.
-type Outcome = Result<Option<RecordNumber>, Failure>;
+/// The offset of a stored batch's first record, unless that is no longer known.
+type Outcome = Result<Option<u64>, Failure>;
 
 /// Why a batch wasn't acknowledged, for its client's code and for that code's user.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -173,7 +173,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 check_request(&request)?;
                 let found = context.session.topics.partition(&topic.name, partition.index).await?;
                 let binding = found.binding(&name, partition.index);
-                let Partition { opened: file, offsets, .. } = found;
+                let file = found.opened;
                 if !files.insert(file.file) {
                     return Err(Failure::new(
                         ResponseError::InvalidRequest,
@@ -203,7 +203,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                     .broker
                     .producers
                     .submit(&context, file, binding, submission)
-                    .map(|()| (outcome, offsets, records))
+                    .map(|()| (outcome, records))
             };
             let submitted = submitting.await.inspect_err(|_| context.has_failed_batch.store(true, Relaxed));
             outcomes.push((partition.index, submitted));
@@ -248,7 +248,7 @@ fn check_request(request: &ProduceRequest) -> Result<(), Failure> {
 }
 
 /// A partition's index, the outcome to come of its batch, and the batch's count of records.
-type Submitted = (i32, Result<(oneshot::Receiver<Outcome>, OffsetRange, u32), Failure>);
+type Submitted = (i32, Result<(oneshot::Receiver<Outcome>, u32), Failure>);
 
 async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) -> ProduceResponse {
     let mut response = ProduceResponse::default();
@@ -256,10 +256,11 @@ async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) ->
         let mut topic = TopicProduceResponse::default().with_name(name);
         for (index, submitted) in outcomes {
             let outcome = async {
-                let (outcome, offsets, records) = submitted?;
+                let (outcome, records) = submitted?;
                 let outcome = outcome.await.unwrap_or(Err(ResponseError::RequestTimedOut.into()));
                 // librdkafka adds each record's index even to -1, and no record may get an offset that looks real.
-                outcome.map(|number| number.map_or(-i64::from(records), |number| offsets.offset_of(number)))
+                outcome
+                    .map(|offset| offset.map_or(-i64::from(records), |it| it.try_into().unwrap_or(i64::MAX)))
             };
             // Java retries UNKNOWN_PRODUCER_ID for ever if the log's start is given as unknown. Zero is never past the real one.
             let mut partition = PartitionProduceResponse::default()

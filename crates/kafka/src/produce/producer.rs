@@ -14,13 +14,14 @@ use std::time::Duration;
 use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter, ReadOptions, Start};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
-use protocol::level::Added;
-use protocol::messages::kafka_batches::{FindBatches, LATEST_BATCHES, NumberedBatch};
+use protocol::level::{Added, Feature};
+use protocol::messages::kafka_batches::{FindBatches, FindEarlierBatches, LATEST_BATCHES, NumberedBatch};
 use protocol::{RecordNumber, Sequence, WriterId};
 use runtime::{Backoff, Instant};
 use tokio::sync::{mpsc, oneshot};
 
 use super::batch::{Batch, Claim, ProducerId};
+use super::earlier::EarlierFiles;
 use super::sequences::{Sequences, Verdict};
 use super::{Failure, Outcome};
 use crate::api::RequestMemory;
@@ -82,6 +83,9 @@ pub struct Producer {
     /// For a client that isn't idempotent, the gateway is the producer, and this is its next batch's claim.
     own_claim: Option<Claim>,
     sequences: Sequences,
+    earlier: EarlierFiles,
+    /// Nothing is ever added to `earlier`, so it is looked up only once.
+    needs_earlier: bool,
     unanswered: VecDeque<Unanswered>,
     /// The latest batches that were sent back for leaving a gap, each until it or an earlier one comes.
     deferred: VecDeque<Claim>,
@@ -99,6 +103,8 @@ impl Producer {
         id: Option<ProducerId>,
     ) -> Self {
         Self {
+            earlier: EarlierFiles::default(),
+            needs_earlier: id.is_some() && binding.base > 0,
             client,
             topics,
             file,
@@ -161,7 +167,20 @@ impl Producer {
             let Submission { batch, deadline, answer, .. } = &next.submission;
             let sequence = self.sequences.extend(next.claim);
             let is_abandoned = self.own_claim.is_none() && answer.is_closed();
-            match self.sequences.judge(sequence, batch.pack.records, batch.checksum) {
+            let verdict = self.sequences.judge(sequence, batch.pack.records, batch.checksum);
+            let copy = self.earlier.find(next.claim, batch);
+            if !matches!(verdict, Verdict::Stored(_))
+                && self.earlier.with_numbers(next.claim, batch.pack.records).next().is_some()
+                && (copy.is_some() || !next.was_looked_up || self.earlier.has_numbers_of(next.claim, batch))
+            {
+                match copy {
+                    _ if !session.in_flight.is_empty() => return,
+                    None if !next.was_looked_up => return self.session = None,
+                    _ => self.send_oldest_answer(copy.ok_or_else(other_records_stored)),
+                }
+                continue;
+            }
+            match verdict {
                 // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted, or
                 // under another token. If not, that client will send it again.
                 Verdict::Next | Verdict::NewEpoch | Verdict::AfterUnknown
@@ -190,8 +209,7 @@ impl Producer {
                 }
                 Verdict::Differs(_) if !next.was_compared => return self.session = None,
                 Verdict::Differs(_) => {
-                    let message = "other records are stored under the batch's sequence numbers";
-                    self.answer_oldest(Err(Failure::new(ResponseError::OutOfOrderSequenceNumber, message)));
+                    self.answer_oldest(Err(other_records_stored()));
                     continue;
                 }
                 Verdict::Refused(error) => {
@@ -255,6 +273,9 @@ impl Producer {
             runtime::sleep(Backoff::new(BACKOFF_MIN, BACKOFF_MAX).delay(failures)).await;
         }
         self.attempts = self.attempts.saturating_add(1);
+        if self.needs_earlier {
+            self.earlier = self.find_earlier().await?;
+        }
         let bucket = Bucket::of(&self.writer.0.to_le_bytes());
         let Some(lease) = self.client.pin_lease(&self.file, bucket).await? else { return Ok(None) };
         let from = self.unanswered.iter().map(|it| self.sequences.extend(it.claim)).min().unwrap_or_default();
@@ -271,12 +292,26 @@ impl Producer {
             self.give_up(&Failure::new(error, "the topic's file has been moved"));
             return Ok(None);
         }
+        self.needs_earlier = false;
         // The producer's earlier batches may be in an earlier file of this name.
         found.may_have_forgotten |= self.binding.base > 0;
         self.sequences.handle_found(found);
         self.recognise_rebuilt_batches().await?;
         self.unanswered.iter_mut().for_each(|it| it.was_looked_up = true);
         Ok(Some(Session { lease, writer: None, in_flight: VecDeque::new() }))
+    }
+
+    async fn find_earlier(&mut self) -> Result<EarlierFiles, Error> {
+        if !self.topics.look_up_feature(Feature::EarlierOffsets).await? {
+            return Ok(EarlierFiles::default());
+        }
+        let request = FindEarlierBatches { added: Added, file: self.file.file, writer: self.writer };
+        let reason = "a file that had the topic's name has a lease that hasn't settled; see `tallyfs status`";
+        self.client
+            .call(&request)
+            .await?
+            .map(EarlierFiles)
+            .ok_or_else(|| Error::Unavailable(reason.to_owned()))
     }
 
     /// Some clients build a batch afresh for each try, with new timestamps. Such a retry takes the stored batch's checksum.
@@ -290,7 +325,10 @@ impl Producer {
             if matches!(verdict, Verdict::Stored(_)) {
                 continue;
             }
-            for stored in Vec::from_iter(self.sequences.with_numbers(sequence, records)) {
+            let mut candidates =
+                Vec::from_iter(self.sequences.with_numbers(sequence, records).map(|it| (&self.file, it)));
+            candidates.extend(self.earlier.with_numbers(*claim, records).map(|(of, it)| (&of.file, it)));
+            for (file, stored) in candidates {
                 let NumberedBatch { number: Some(number), checksum, .. } = stored else { continue };
                 let reading = async {
                     let options = ReadOptions {
@@ -299,7 +337,7 @@ impl Producer {
                         ..ReadOptions::default()
                     };
                     self.client
-                        .reader_of(self.file.clone(), &self.binding.topic, options)
+                        .reader_of(file.clone(), &self.binding.topic, options)
                         .await?
                         .next_frames()
                         .await
@@ -318,7 +356,12 @@ impl Producer {
         Ok(())
     }
 
-    fn answer_oldest(&mut self, outcome: Outcome) {
+    fn answer_oldest(&mut self, outcome: Result<Option<RecordNumber>, Failure>) {
+        let base = self.binding.base;
+        self.send_oldest_answer(outcome.map(|number| number.map(|it| base.saturating_add(it.0))));
+    }
+
+    fn send_oldest_answer(&mut self, outcome: Outcome) {
         self.attempts = 0;
         let oldest = self.unanswered.pop_front().expect("a batch is unanswered");
         _ = oldest.submission.answer.send(outcome);
@@ -380,6 +423,11 @@ impl Producer {
             );
         }
     }
+}
+
+fn other_records_stored() -> Failure {
+    let message = "other records are stored under the batch's sequence numbers";
+    Failure::new(ResponseError::OutOfOrderSequenceNumber, message)
 }
 
 impl Session {

@@ -15,6 +15,11 @@ const WRAP: u64 = 1 << 31;
 const RECORDS_PER_EPOCH: u64 = 1 << 41;
 
 impl Claim {
+    /// Whether this stored sequence number wraps to the claim's.
+    pub fn stands_for(self, stored: Sequence) -> bool {
+        epoch_of(stored) == u64::from(self.epoch) && stored.0 % WRAP == u64::from(self.sequence)
+    }
+
     /// The claim of the batch that follows one of this many records.
     pub fn after(self, records: u32) -> Self {
         Self { sequence: ((u64::from(self.sequence) + u64::from(records)) % WRAP) as u32, ..self }
@@ -58,13 +63,12 @@ pub struct Sequences {
 
 impl Sequences {
     /// The stored sequence number for a claim. Of those that wrap to the claim's, it is the nearest to the next that is expected.
-    pub fn extend(&self, Claim { epoch, sequence }: Claim) -> Sequence {
+    pub fn extend(&self, claim @ Claim { epoch, sequence }: Claim) -> Sequence {
         let first = u64::from(epoch) * RECORDS_PER_EPOCH + u64::from(sequence);
         if u64::from(epoch) != epoch_of(self.sent) || self.sent == Sequence(0) {
             let edges =
                 self.of_other_tokens.iter().flatten().flat_map(|it| [it.sequence, it.next_sequence()]);
-            let wraps_to_claim =
-                |it: &Sequence| epoch_of(*it) == u64::from(epoch) && it.0 % WRAP == u64::from(sequence);
+            let wraps_to_claim = |it: &Sequence| claim.stands_for(*it);
             return edges.filter(wraps_to_claim).min().filter(|_| sequence > 0).unwrap_or(Sequence(first));
         }
         Sequence(first + (self.sent.0 + WRAP / 2).saturating_sub(first) / WRAP * WRAP)

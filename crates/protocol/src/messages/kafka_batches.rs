@@ -3,12 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
+use super::namespace::Opened;
 use super::numbers::ChunkOrdinal;
 use crate::level::{Added, Hint};
-use crate::{DiskId, Handle, LeaseId, RecordNumber, Rights, Sequence, Version, WriterId};
+use crate::{DiskId, FileId, Handle, LeaseId, RecordNumber, Rights, Sequence, Version, WriterId};
 
 requests! {
     290: FindBatches => Option<FoundBatches>, |it| File(Rights::APPEND, it.lease.file), waits FIND_WAIT, reads 0;
+    880: FindEarlierBatches => Option<Vec<EarlierBatches>>, |it| File(Rights::APPEND, it.file), waits FIND_WAIT, reads 0;
     330: ListBatches => BatchList, |_| Coordinator, reads 0;
 }
 
@@ -48,6 +50,28 @@ pub struct FoundBatches {
     pub may_have_forgotten: bool,
     /// For each other token that has batches under the writer's id, those that were wanted or end at `from`, in order.
     pub of_other_tokens: Hint<2, Vec<Vec<NumberedBatch>>>,
+}
+
+/// A gateway asks the leader for a writer's latest batches in the files that had the name under which `file` is served.
+///
+/// Answers once no batch can be added to those under that name, and with `None` when the long poll times out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindEarlierBatches {
+    pub added: Added<2>,
+    pub file: FileId,
+    /// As in [`FindBatches`].
+    pub writer: WriterId,
+}
+
+/// What one token has stored under a writer's id in one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierBatches {
+    pub file: Opened,
+    /// The offset that the file's record 0 had.
+    pub base: u64,
+    /// The token is the caller's.
+    pub is_own: bool,
+    pub batches: Vec<NumberedBatch>,
 }
 
 /// A committed batch, as its producer is told of it.

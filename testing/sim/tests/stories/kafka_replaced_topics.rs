@@ -6,7 +6,7 @@ use tallyfs_sim::{KafkaClaim, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{STRIDE, write_each};
-use crate::kafka_produce::{at, batch, tell};
+use crate::kafka_produce::{at, batch, letters, tell};
 
 #[test]
 fn a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one() {
@@ -67,7 +67,7 @@ fn a_consumer_that_reconnects_as_its_topic_is_replaced_skips_none_of_the_new_one
 fn every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic() {
     tell(async |cluster, client, [mut gateway, mut other]| {
         write_each(&client, "/next", "xy").await;
-        gateway.produce_each("a").await;
+        assert_eq!(gateway.produce(letters(KafkaClaim { id: 8, epoch: 0, sequence: 0 }, "a")).await, at(0));
         assert_eq!(gateway.watermarks().await, [0, 1]);
         client.rename(PATH, "/rotated", false).await.unwrap();
         client.rename("/next", PATH, false).await.unwrap();

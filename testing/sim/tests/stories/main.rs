@@ -22,6 +22,7 @@ mod hung_disks;
 mod kafka_calls;
 mod kafka_groups;
 mod kafka_idle_readers;
+mod kafka_moved_retries;
 mod kafka_new_partitions;
 mod kafka_outages;
 mod kafka_produce;

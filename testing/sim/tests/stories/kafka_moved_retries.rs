@@ -1,0 +1,107 @@
+//! An idempotent producer's retries after its topic's file has been moved (K2, K3). Each letter is a record.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::Client;
+use kafka_protocol::ResponseError::*;
+use runtime::sleep;
+use tallyfs_sim::{Produced, Stop};
+
+use crate::hidden_losses::story::{PATH, SECOND};
+use crate::kafka_calls::{STRIDE, topic, write_each};
+use crate::kafka_produce::{Gateway, at, batch, replicas, tell, with_later_time};
+
+/// Until then a gateway may answer from what it remembers of the old file.
+const CACHE_EXPIRY: Duration = Duration::from_secs(2);
+
+/// Sends a batch again for as long as a client would.
+async fn deliver(gateway: &mut Gateway, batch: Bytes) -> Produced {
+    for _ in 0..3 {
+        match gateway.produce(batch.clone()).await {
+            Err(error) if error.is_retriable() => {}
+            produced => return produced,
+        }
+    }
+    gateway.produce(batch).await
+}
+
+async fn rotate(client: &Client, moved: &str, to: &str) {
+    client.rename(moved, to, false).await.unwrap();
+    write_each(client, PATH, "x").await;
+    sleep(CACHE_EXPIRY).await;
+}
+
+#[test]
+fn a_retry_after_rotations_gets_its_old_offset() {
+    for (moved, delay) in [(PATH, 0), ("/queues", 0), (PATH, 100)] {
+        tell(async move |cluster, client, [mut one, mut other]| {
+            one.produce_each("abc").await;
+            rotate(&client, moved, "/first").await;
+            assert_eq!(deliver(&mut one, batch("a")).await, at(0));
+            rotate(&client, moved, "/second").await;
+            let leader = cluster.leader();
+            leader.stop(Stop::Crash);
+            sleep(delay * SECOND).await;
+            leader.restart();
+            assert_eq!(deliver(&mut other, batch("b")).await, at(1));
+            assert_eq!(deliver(&mut other, with_later_time("c")).await, at(2));
+            assert_eq!(deliver(&mut other, batch("d")).await, at(2 * STRIDE + 1));
+            assert_eq!(deliver(&mut one, batch("c")).await, at(2));
+            assert_eq!(deliver(&mut one, batch("e")).await, at(2 * STRIDE + 2));
+        });
+    }
+}
+
+#[test]
+fn a_retry_in_a_returned_file_is_found_in_the_one_that_had_the_name_meanwhile() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("a").await;
+        rotate(&client, PATH, "/queues/first").await;
+        assert_eq!(deliver(&mut gateway, batch("b")).await, at(STRIDE + 1));
+        client.rename(PATH, "/queues/second", false).await.unwrap();
+        gateway.metadata().await;
+        client.rename("/queues/first", PATH, false).await.unwrap();
+        sleep(CACHE_EXPIRY).await;
+        assert_eq!(deliver(&mut gateway, batch("b")).await, at(STRIDE + 1));
+        assert_eq!(deliver(&mut gateway, batch("c")).await, at(2 * STRIDE + 1));
+    });
+}
+
+#[test]
+fn the_same_batch_for_the_moved_files_new_name_is_not_taken_for_a_copy() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("a").await;
+        rotate(&client, PATH, "/queues/old").await;
+        let mut request = gateway.0.produce_request(batch("b"));
+        request.topic_data[0].name = topic("old");
+        assert_eq!(
+            gateway.0.call(&request).await.unwrap().responses[0].partition_responses[0].base_offset,
+            1
+        );
+        client.rename("/queues/old", "/older", false).await.unwrap();
+        assert_eq!(deliver(&mut gateway, batch("a")).await, at(0));
+        assert_eq!(deliver(&mut gateway, batch("b")).await, at(STRIDE + 1));
+    });
+}
+
+#[test]
+fn a_retry_waits_for_a_moved_file_that_cannot_be_searched_until_it_is_back_or_removed() {
+    for is_removed in [false, true] {
+        tell(async move |cluster, client, [mut gateway, _]| {
+            gateway.produce_each("a").await;
+            let holders = replicas(cluster);
+            client.rename(PATH, "/old", false).await.unwrap();
+            holders.iter().for_each(|it| it.stop(Stop::Crash));
+            write_each(&client, PATH, "x").await;
+            sleep(CACHE_EXPIRY).await;
+            assert_eq!(deliver(&mut gateway, batch("a")).await, Err(RequestTimedOut));
+            if is_removed {
+                client.remove("/old", false).await.unwrap();
+                assert_eq!(deliver(&mut gateway, batch("a")).await, at(STRIDE + 1));
+            }
+            holders.iter().for_each(|it| it.restart());
+            assert_eq!(deliver(&mut gateway, batch("a")).await, at(if is_removed { STRIDE + 1 } else { 0 }));
+        });
+    }
+}
