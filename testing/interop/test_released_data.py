@@ -2,13 +2,14 @@
 
 import base64
 import json
+import os
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 from confluent_kafka import Consumer
-from harness import BINARY, TIMEOUT, eventually
+from harness import BINARY, TIMEOUT, Cluster, eventually, missing
 from released import COORDINATORS, GATEWAY, ReleasedCluster
 
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
@@ -252,3 +253,13 @@ def test_a_producer_gets_an_epoch_only_once_the_upgrade_is_finalized(released):
     assert "tallyfs upgrade finalize" in json.loads(subprocess.check_output(curl))["error"]
     released.run("upgrade", "finalize", "--yes")
     assert json.loads(subprocess.check_output(curl)).keys() == {"epoch"}
+
+
+def test_a_numbered_batch_with_an_oversized_line_is_recognised_after_its_gateways_upgrade():
+    if "TALLYFS_RELEASES" not in os.environ:
+        missing("TALLYFS_RELEASES isn't set")
+    released = Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0")
+    with Cluster.start(servers=3, binary=released) as cluster, cluster.another_gateway() as upgraded:
+        label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": "0"}
+        first, retry = (it.post("/f", b"paid\n" + b"z" * (2 << 20), headers=label) for it in [cluster.gateway, upgraded])
+        assert (retry.json["offsets"], retry.headers["Tallyfs-Repeat"]) == (first.json["offsets"], "true")

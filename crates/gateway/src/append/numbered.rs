@@ -24,10 +24,9 @@ impl NumberedBatch<'_> {
         &self,
         appender: &Appender,
         writers: &Writers,
-        mut records: Vec<Bytes>,
+        records: Vec<Bytes>,
     ) -> Result<(Offsets, bool), Failure> {
         let lengths: Vec<usize> = records.iter().map(Bytes::len).collect();
-        records.retain(|record| record.len() <= appender.chunk_size().max_record_bytes());
         let outcome = self.send_to_its_file(appender, writers, &records).await;
         let NumberedOutcome { offsets, record_bytes_max, is_repeat, .. } =
             outcome.map_err(|cause| match cause {
@@ -68,13 +67,16 @@ impl NumberedBatch<'_> {
         let in_any_file = if lost_through == Version(0) { digest } else { digest_at(Version(0)) };
         let alias = Some(Fingerprint::of_parts([in_any_file.as_bytes(), path.as_str().as_bytes()]));
         let name = BatchName { digest, alias };
+        // The digest covers oversized records too, since every release must give a batch the same one.
+        let fits = |record: &&Bytes| record.len() <= appender.chunk_size().max_record_bytes();
+        let records = Vec::from_iter(records.iter().filter(fits).cloned());
         appender
             .append_numbered_like(
                 attributes.on(&[]),
                 &label.producer,
                 label.epoch,
                 name,
-                records,
+                &records,
                 deadline.at,
             )
             .await
