@@ -186,6 +186,25 @@ def test_a_stream_has_a_wide_file_numbered(cluster, fs, path):
         time.sleep(0.1)
 
 
+def test_a_new_stream_since_a_time_has_what_a_trim_has_left_of_a_wide_file_and_an_older_one_fails(cluster, fs, path):
+    fill(fs, path, [])
+    fs.set_width_limits(path, min=2)
+    for number in range(32):
+        with fs.appender(path, producer=f"p{number}") as out:
+            out.append(os.urandom(200_000), key=str(number))
+        fs.numbers(path)
+    older = stream(cluster, path, since="1h")
+    start = older.initialOffset()
+    cluster.run("trim", path, "--seek", "--before", str(2 << 20), "--yes")
+    left = sorted(int(it.key) for it in fs.read(path))
+    assert left[-1] - left[0] >= len(left), "the trim left no gap"
+    reader = stream(cluster, path, since="1h")
+    assert batch(stream(cluster, path, since="1h"), None, plan(reader)) == left
+    assert keys(fs, fs.splits(path, since="1h", number_order=True)) == left
+    with pytest.raises(tallyfs.Trimmed):
+        batch(older, start, plan(older, start))
+
+
 @pytest.mark.parametrize("moved", ["/in/logs/day/app", "/in/logs/day", "/in/logs", "/in"])
 def test_a_stream_has_files_that_came_and_went_between_two_triggers(cluster, fs, path, moved):
     loaded = f"{path}/in/logs"

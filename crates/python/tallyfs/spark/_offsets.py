@@ -21,7 +21,7 @@ class Offset:
     starts: Places = field(default_factory=dict)
     """Where the batch begins, in each file of which it has any numbers."""
     known_trims: Places = field(default_factory=dict)
-    """How far each file that is new in this batch had been trimmed when the stream found it."""
+    """How far each file had been trimmed when the stream found it, until a batch begins beyond that."""
     next_move: int | None = None
     """Every file that an earlier move took out of the directory has a place. It is None while the cluster numbers no moves."""
     origins: Places = field(default_factory=dict)

@@ -89,6 +89,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         files = self._at_path(Offset())
         places: Places = {}
         origins: Places = {}
+        trims: Places = {}
         if (number := self.options.from_number) is not None:
             if self.fs.stat(self.options.path).is_directory:
                 raise Invalid("each file has its own numbers, so a directory takes no option from_number")
@@ -96,9 +97,10 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         elif (since := self.options.since) is not None:
             places = _for_each_left(files, lambda file: file.number_at(since))
             origins = _origins(files)
+            trims = _ahead_of(places, _for_each_left(files, lambda file: file.numbers().trimmed_below))
         if departures:
-            return Offset(departures.cluster, places, next_move=departures.next_move, origins=origins).to_json()
-        return Offset(files[0].cluster if files else None, places, origins=origins).to_json()
+            return Offset(departures.cluster, places, known_trims=trims, next_move=departures.next_move, origins=origins).to_json()
+        return Offset(files[0].cluster if files else None, places, known_trims=trims, origins=origins).to_json()
 
     def prepareForTriggerAvailableNow(self) -> None:
         self.final_ends = _for_each_left(self._at_path(Offset()), _File.end)
@@ -122,7 +124,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             if before.next_move is None or after.next_move is None:
                 return start if after.next_move is None else after.to_json()
             return start if 0 <= after.next_move - before.next_move < _UNSAVED_MOVES_MAX else after.to_json()
-        known_trims = {id: it.trimmed_below for id, it in new.items() if it.trimmed_below > it.first}
+        known_trims = _ahead_of(places, before.known_trims | {id: it.trimmed_below for id, it in new.items()})
         origins = before.origins | _origins([file for file in files if file.id in new])
         batch = Offset(files[0].cluster, places | stops, {id: places[id] for id in stops}, known_trims, after.next_move, origins)
         if isinstance(limit, ReadMaxBytes):
@@ -162,7 +164,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             if self.final_move is not None:
                 next_move = min(next_move, max(self.final_move, offset.next_move or 0))
             known |= {id for id, move in departures.moves.items() if move < next_move}
-            after = Offset(departures.cluster, offset.places, next_move=next_move, origins=offset.origins)
+            after = replace(offset, cluster=departures.cluster, starts={}, next_move=next_move)
         moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
         is_replaced = (moved or offset.places) and len(found) == 1 and found[0].id not in offset.places
         if is_replaced and not self.options.allow_gaps and not self.fs.stat(self.options.path).is_directory:
@@ -243,6 +245,10 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             bounds |= {"from_number": start, "skip_trimmed_below": trimmed_below}
             bounds["delivered_from"] = batch.origins.get(file.id, 0)
         return file.splits(bounds, target_bytes)
+
+
+def _ahead_of(places: Places, trims: Places) -> Places:
+    return {id: below for id, below in trims.items() if below > places.get(id, below)}
 
 
 def _origins(files: list[_File]) -> Places:
