@@ -35,7 +35,7 @@ The first fix admitted three more cases, and stories then showed each.
 
 ## Kafka's consumers
 
-- **The earliest offset** was never below a trimmed number, so a trim that passed a leap hid its loss. It is now the start of that leap, as a native reader's first number is. That costs one more request where a file has numbers below its last trim.
+- **The earliest offset** was never below a trimmed number, so a trim that passed a leap hid its loss. It is now a native reader's first number, which is no later than that leap ([W881](W881-kafka-missed-what-a-trim-left.md)).
 - **A search by time** read past every leap. It now fails with `INVALID_RECORD` if a leap that stops readers lies between the number at which a native consumer would start and its answer, and the gateway logs the offset to go on from.
   The search begins 3 s early, so a time that shortly follows a loss fails too. Answering with the leap's start was rejected: older records can follow a leap, so a job that took the answer for its end would lack them with no error.
 

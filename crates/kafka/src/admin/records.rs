@@ -13,7 +13,6 @@ use protocol::messages::housekeeping::Keep;
 use protocol::messages::numbers::{ListRuns, RUNS_PER_PAGE_MAX};
 use protocol::messages::upgrade::GetLevel;
 
-use crate::fetch::earliest;
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -97,5 +96,5 @@ async fn trim(
         }
         client.change(&trim).await?;
     }
-    earliest(client, opened, client.catalog_numbers_of(opened.clone()).await?).await
+    Ok(client.catalog_numbers_of(opened.clone()).await?.first)
 }

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Error, FileNumbers, ReadOptions, Reader, Start, StoredFrame};
+use client::{Client, Error, ReadOptions, Reader, Start, StoredFrame};
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use protocol::RecordNumber;
@@ -16,8 +16,8 @@ use rpc::{Account, MemoryBudget, Reservation};
 use runtime::{Instant, Task};
 use tokio::sync::Notify;
 
-use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
+use super::{READ_WAIT, gaps};
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -68,6 +68,8 @@ struct State {
     /// Every record below this is ready or taken.
     read_to: RecordNumber,
     start: Option<RecordNumber>,
+    /// The consumer passes trimmed numbers below this.
+    known_trim: Option<RecordNumber>,
     /// The file is known to reach this far.
     end: RecordNumber,
     /// `end` is past all that was acknowledged before the latest look-up of it, and no look-up is overdue.
@@ -116,11 +118,6 @@ pub struct Taken {
     pub end: Option<RecordNumber>,
 }
 
-/// Kafka's log start offset. A trim of a wide file may leave some records below this, with gaps between them.
-pub fn log_start(numbers: FileNumbers) -> RecordNumber {
-    numbers.first.max(numbers.trimmed_below)
-}
-
 impl Feed {
     /// In place of an `evicted` one it waits for memory before it reads, as it does anyway if the catalog shows a backlog.
     pub fn open(
@@ -148,6 +145,7 @@ impl Feed {
                 position: from,
                 read_to: from,
                 start: None,
+                known_trim: evicted.as_ref().and_then(|it| it.shared.state.lock().known_trim),
                 end: from,
                 has_found_end: false,
                 stopped: None,
@@ -282,8 +280,17 @@ impl Shared {
 
     async fn follow(&self, is_behind: bool) -> Result<Infallible, Stopped> {
         let numbers = self.client.catalog_numbers_of(self.partition.opened.clone()).await?;
+        let inherited = self.state.lock().known_trim.filter(|_| numbers.first <= self.recipient.from);
+        let known_trim = match inherited {
+            Some(below) => below,
+            None => {
+                Box::pin(gaps::known_trim(&self.client, &self.partition, numbers, self.recipient.from))
+                    .await?
+            }
+        };
         self.update(|state| {
-            state.start = Some(log_start(numbers));
+            state.known_trim = Some(known_trim);
+            state.start = Some(numbers.first);
             state.end = state.end.max(numbers.next);
         });
         let mut turn = None;
@@ -293,7 +300,7 @@ impl Shared {
                 filled: None,
             });
         }
-        let mut reader = self.open_reader().await?;
+        let mut reader = self.open_reader(known_trim).await?;
         let mut confirmed_lease = None;
         // Frames can grow a thousandfold when they are decompressed, so they wait here until there is room.
         let mut unconverted = VecDeque::new();
@@ -387,9 +394,15 @@ impl Shared {
             .max(page.numbers.trimmed_below))
     }
 
-    async fn open_reader(&self) -> Result<Reader, Error> {
+    async fn open_reader(&self, skip_trimmed_below: RecordNumber) -> Result<Reader, Error> {
         let from = Start::Number(self.recipient.from);
-        let options = ReadOptions { from, follow: true, at_least_once: true, ..ReadOptions::default() };
+        let options = ReadOptions {
+            from,
+            follow: true,
+            at_least_once: true,
+            skip_trimmed_below,
+            ..ReadOptions::default()
+        };
         self.client.reader_of(self.partition.opened.clone(), self.partition.path.as_str(), options).await
     }
 

@@ -5,9 +5,7 @@ use std::ops::Range;
 use client::{Client, Error, Opened};
 use protocol::RecordNumber;
 use protocol::level::Added;
-use protocol::messages::numbers::{FileNumbers, Leap, LeapCause, ListRuns, RUNS_PER_PAGE_MAX};
-
-use super::feed::log_start;
+use protocol::messages::numbers::{Leap, LeapCause, ListRuns, RUNS_PER_PAGE_MAX};
 
 /// The first leap that starts at one of these numbers, and whose cause `counts`.
 pub async fn first_leap_among(
@@ -26,11 +24,4 @@ pub async fn first_leap_among(
         from = page.until;
     }
     Ok(None)
-}
-
-/// Where a new consumer begins. That is the log's start, unless a trim has passed a leap and left its loss.
-pub async fn earliest(client: &Client, opened: &Opened, numbers: FileNumbers) -> Result<RecordNumber, Error> {
-    let is_loss = |cause| matches!(cause, LeapCause::GivenUp | LeapCause::DestroyedLease);
-    let leap = first_leap_among(client, opened, numbers.first..numbers.trimmed_below, is_loss).await?;
-    Ok(leap.map_or(log_start(numbers), |leap| leap.numbers.start))
 }

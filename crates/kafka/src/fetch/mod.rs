@@ -2,6 +2,7 @@
 
 mod batch;
 mod feed;
+mod gaps;
 mod losses;
 pub mod offsets;
 mod places;
@@ -23,7 +24,6 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use self::batch::{Batch, Recipient};
 use self::feed::{Feed, Status, Taken};
-pub use self::losses::earliest;
 pub use self::places::FeedPlaces;
 use self::response::Response;
 use crate::Context;

@@ -15,8 +15,7 @@ use protocol::messages::numbers::{Leap, LeapCause};
 use protocol::{RecordNumber, pack};
 
 use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
-use super::feed::log_start;
-use super::losses::{earliest, first_leap_among};
+use super::losses::first_leap_among;
 use crate::session::Session;
 use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
 use crate::{Context, errors};
@@ -79,9 +78,8 @@ async fn answer(
 }
 
 pub async fn start_of(context: &Context, partition: &Partition) -> Result<RecordNumber, ResponseError> {
-    let (client, opened) = (&context.session.client, &partition.opened);
-    let finding = async { earliest(client, opened, client.catalog_numbers_of(opened.clone()).await?).await };
-    finding.await.map_err(|error| errors::for_topic(&error))
+    let numbers = context.session.client.catalog_numbers_of(partition.opened.clone()).await;
+    numbers.map(|it| it.first).map_err(|error| errors::for_topic(&error))
 }
 
 /// An offset and its record's time.
@@ -137,7 +135,7 @@ async fn search_stored(
     time_ms: i64,
     by_stamp: RecordNumber,
 ) -> Result<Found, Error> {
-    let start = log_start(client.catalog_numbers_of(opened.clone()).await?);
+    let start = client.catalog_numbers_of(opened.clone()).await?.first;
     // The path is a directory if the topic has just grown. A search from the start is right at any size.
     let is_small =
         client.stat(path.as_str()).await?.file.is_none_or(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);

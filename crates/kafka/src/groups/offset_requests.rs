@@ -198,8 +198,7 @@ async fn fetch(
             return Ok(start.map(|it| (found.offsets.offset_of(it), String::new())));
         }
         let shown = |metadata: String| if metadata == UNCOMMITTED { String::new() } else { metadata };
-        // A trimmed wide file begins with scattered records below Kafka's log start, where a fetch would be out of range.
-        Ok(state.map(|it| (found.offsets.offset_of(it.place.max(it.known_trim.below)), shown(it.metadata))))
+        Ok(state.map(|it| (found.offsets.offset_of(it.place), shown(it.metadata))))
     };
     let outcome = match group.context.session.topics.partition(topic, partition).await {
         Ok(found) => {

@@ -22,7 +22,6 @@ use protocol::{FileId, Nonce, RecordNumber};
 use super::membership::Identity;
 use super::table::{Group, GroupKey, SLOT_BYTES};
 use super::{GroupRef, TIMER_INTERVAL};
-use crate::fetch::earliest;
 use crate::topics::LOOK_UPS_MAX;
 use crate::{Broker, Context, errors};
 
@@ -96,7 +95,7 @@ impl GroupRef<'_> {
         }
         let client = &self.context.session.client;
         let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|error| for_group(&error))?;
-        let start = earliest(client, &opened, numbers).await.map_err(|error| for_group(&error))?;
+        let start = numbers.first;
         if !is_followed {
             return Ok(Some(start));
         }

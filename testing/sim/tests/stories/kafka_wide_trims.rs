@@ -1,0 +1,93 @@
+//! Kafka's consumers of a wide file in whose numbers a trim has left gaps (T6).
+
+use client::{Client, ReadOptions, Start, Stop};
+use protocol::messages::admin::FailOver;
+use protocol::messages::width::WidthLimits;
+use protocol::{ChunkIndex, RecordNumber};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, KafkaClaim};
+
+use crate::hidden_losses::story::{PATH, SECOND};
+use crate::kafka_groups::{Member, group};
+use crate::kafka_produce::{Gateway, letters, tell};
+
+const END: u64 = 40;
+/// The value of the control record that takes a consumer over a gap. Real clients hide it.
+const MARKER: [u8; 6] = [0; 6];
+
+async fn fill(cluster: &Cluster, client: &Client, gateway: &mut Gateway) {
+    client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+    for id in 0..END.cast_signed() {
+        gateway.produce(letters(KafkaClaim { id, epoch: 0, sequence: 0 }, "a")).await.unwrap();
+    }
+    let catalog = cluster.leaders_catalog();
+    for grant in catalog.leases_of(cluster.files()[0].id) {
+        client.change(&FailOver { lease: grant.lease.id }).await.unwrap();
+    }
+    sleep(5 * SECOND).await;
+}
+
+/// Drops two chunks, and returns the numbers that are left.
+async fn trim(cluster: &Cluster, client: &Client) -> Vec<u64> {
+    let file = &cluster.files()[0];
+    let first = cluster.leaders_catalog().table().rows(file.id, ChunkIndex(0)).next().unwrap().index;
+    let until = cluster.chunk_size().start_of(first + 2);
+    cluster.release(file, until);
+    client.change(&client.prepare_trim(PATH, &Stop::Seek(until)).await.unwrap()).await.unwrap();
+    let options = ReadOptions { number_order: true, ..ReadOptions::default() };
+    let (mut reader, mut left) = (client.reader(PATH, options).await.unwrap(), Vec::new());
+    while let Some(record) = reader.next().await.unwrap() {
+        left.push(record.number.unwrap().0);
+    }
+    assert!(left[1..].windows(2).any(|pair| pair[0] + 1 < pair[1]), "the trim left no gap in {left:?}");
+    left
+}
+
+async fn fetch(gateway: &mut Gateway, from: u64) -> Result<Vec<u64>, String> {
+    let records =
+        gateway.0.fetch(RecordNumber(from), RecordNumber(END)).await.map_err(|it| it.to_string())?;
+    Ok(records.iter().filter(|(_, value)| value[..] != MARKER).map(|(number, _)| number.0).collect())
+}
+
+async fn expect_out_of_range(gateway: &mut Gateway, from: u64) {
+    let fetched = fetch(gateway, from).await;
+    let is_told = fetched.as_ref().is_err_and(|it| it.contains("OffsetOutOfRange"));
+    assert!(is_told, "the consumer isn't told of the trim: {fetched:?}");
+}
+
+#[test]
+fn a_new_consumer_gets_all_that_is_left_even_if_it_reconnects() {
+    tell(async |cluster, client, [mut gateway, mut other]| {
+        fill(cluster, &client, &mut gateway).await;
+        let left = trim(cluster, &client).await;
+        assert_eq!(gateway.watermarks().await, [left[0], END]);
+        assert_eq!(fetch(&mut gateway, left[0]).await.unwrap(), left);
+        client.seek_consumer(&group(), PATH, Start::Number(RecordNumber(left[1])), true).await.unwrap();
+        assert_eq!(Member::join(cluster).await.committed().await, Ok(left[1].cast_signed()));
+        for nth in 1..left.len() {
+            assert_eq!(fetch(&mut other, left[nth - 1] + 1).await.unwrap(), left[nth..]);
+        }
+    });
+}
+
+#[test]
+fn a_group_that_the_trim_has_overtaken_is_told() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        fill(cluster, &client, &mut gateway).await;
+        client.seek_consumer(&group(), PATH, Start::Number(RecordNumber(5)), true).await.unwrap();
+        let left = trim(cluster, &client).await;
+        assert!(left[0] < 5);
+        expect_out_of_range(&mut gateway, 5).await;
+        assert_eq!(fetch(&mut gateway, left[0]).await.unwrap(), left);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the consumer isn't told of the trim")] // Known bug W881
+fn a_consumer_with_no_group_that_the_trim_has_overtaken_is_told() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        fill(cluster, &client, &mut gateway).await;
+        trim(cluster, &client).await;
+        expect_out_of_range(&mut gateway, 5).await;
+    });
+}
