@@ -229,6 +229,23 @@ def test_a_headers_name_may_be_any_bytes(cluster):
     assert cluster.lines("/queues/latin") == [b"value"]
 
 
+def test_unusual_timestamps_survive_a_copy_in_json(cluster):
+    times = [1_700_000_000_123_456, -1, -86_400_000, 2**63 - 1, -(2**63), 1]
+    for timestamp in times:
+        produce(cluster.settings, "odd-times", [{"value": value, "timestamp": timestamp} for value in (b"x", b"")])
+    cluster.run("append", "--format", "json", "/queues/odd-copy", input=cluster.run("cat", "--format", "json", "/queues/odd-times"))
+    with consumer(cluster.settings, "odd-copy", "odd-copy") as member:
+        copied = [(it.timestamp()[1], it.value()) for it in take(member, 2 * len(times))]
+    assert copied == [(timestamp, value) for timestamp in times for value in (b"x", b"")]
+
+
+def test_append_ignores_a_users_own_field_named_timestamp_ms(cluster):
+    for value in [b"1700000000123", b"1700000000123.5", b'"1700000000123"']:
+        cluster.run("append", "--format", "json", "/own-field", input=b'{"data":"eA==","timestamp_ms":%s}' % value)
+    lines = cluster.run("cat", "--format", "json", "/own-field").splitlines()
+    assert [b"timestamp_ms" in line for line in lines] == [False] * 3
+
+
 def test_nulls_and_timestamps_reach_native_readers_and_survive_a_copy_in_json(cluster):
     sent = [
         {"key": b"k", "value": b"kept", "timestamp": 1_700_000_000_000, "headers": [("null", None), ("empty", b"")]},

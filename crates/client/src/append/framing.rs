@@ -134,10 +134,7 @@ impl OpenFrame {
         let lone_bytes = self.lone.as_ref().map_or(0, |lone| NewRecord::of(lone).packed_bytes_max());
         let fits = self.pack.bytes() + lone_bytes + record.packed_bytes_max() + fields.packed_bytes_max()
             <= self.framing.pack_bytes_max;
-        if self.is_full
-            || !fits
-            || self.pack.has_times() != fields.time_ms.is_some()
-            || self.framing.stands_alone(record)
+        if self.is_full || !fits || !self.pack.takes_time(fields.time_ms) || self.framing.stands_alone(record)
         {
             return false;
         }

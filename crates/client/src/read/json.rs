@@ -1,7 +1,6 @@
 //! A record as a line of JSON. The command line and the gateway both use this, so that they give the same text.
 
 use std::io::Write;
-use std::time::UNIX_EPOCH;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
@@ -23,7 +22,7 @@ impl Record {
             key,
             headers,
             is_null,
-            has_own_time,
+            timestamp_ms,
         } = self;
         _ = write!(out, r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"#);
         if shows_kind {
@@ -35,8 +34,8 @@ impl Record {
         if let Some(time) = time {
             _ = write!(out, r#""time":"{}","#, humantime::format_rfc3339_micros(*time));
         }
-        if *has_own_time && let Some(Ok(since_1970)) = time.map(|time| time.duration_since(UNIX_EPOCH)) {
-            _ = write!(out, r#""timestamp_ms":{},"#, since_1970.as_millis());
+        if let Some(timestamp_ms) = timestamp_ms {
+            _ = write!(out, r#""timestamp_ms":{timestamp_ms},"#);
         }
         if let Some(key) = key {
             write_base64(r#""key":"#, Some(key), ",", out);

@@ -30,8 +30,8 @@ pub struct Record {
     pub stamp: Option<SystemTime>,
     /// The time that its producer gave it, as Kafka's do, or else its [`stamp`](Self::stamp).
     pub time: Option<SystemTime>,
-    /// Its [`time`](Self::time) is its producer's.
-    pub has_own_time: bool,
+    /// Its Kafka producer's timestamp, exactly as given. It may be negative, or later than [`time`](Self::time) can show.
+    pub timestamp_ms: Option<i64>,
     /// The key that it was appended with.
     pub key: Option<Bytes>,
     /// The headers that it was appended with.

@@ -105,7 +105,7 @@ impl Unpacker {
             number: frame.number,
             stamp,
             time: stamp,
-            has_own_time: false,
+            timestamp_ms: None,
             is_null: false,
             key: None,
             headers: Headers::default(),
@@ -139,8 +139,8 @@ impl Unpacker {
         record.is_null = packed.value.is_none();
         record.key = packed.key.map(slice);
         record.headers = Headers((!packed.headers.is_empty()).then(|| slice(packed.headers.as_bytes())));
+        record.timestamp_ms = packed.time_ms;
         if let Some(time_ms) = packed.time_ms.and_then(|time| u64::try_from(time).ok()) {
-            record.has_own_time = true;
             record.time = Some(time_at(time_ms.saturating_mul(1000)));
         }
         Ok(record)

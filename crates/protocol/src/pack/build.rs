@@ -86,7 +86,7 @@ impl<'a> NewRecord<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KafkaFields<'a> {
     /// Its producer's timestamp, in milliseconds since 1970.
-    pub time_ms: Option<u64>,
+    pub time_ms: Option<i64>,
     /// Its empty value stands for null.
     pub is_null: bool,
     /// The positions of the headers whose empty values stand for null, in order.
@@ -135,18 +135,20 @@ impl PackBuilder {
         self.push_with(record, KafkaFields::default());
     }
 
-    pub fn has_times(&self) -> bool {
-        self.times.is_some()
+    /// Whether a record with this timestamp may follow the pack's others. All have times, or none. A negative time joins only
+    /// its equals, since its difference from another may overflow, and some of Kafka's clients take a negative base for none.
+    #[inline]
+    pub fn takes_time(&self, time_ms: Option<i64>) -> bool {
+        match (self.times.map(|times| times.base_ms), time_ms) {
+            (Some(0..), Some(0..)) => true,
+            (base_ms, _) => base_ms == time_ms,
+        }
     }
 
     #[inline]
     pub fn push_with(&mut self, record: &NewRecord<'_>, fields: KafkaFields<'_>) {
-        assert!(
-            self.records == 0 || self.has_times() == fields.time_ms.is_some(),
-            "all of a pack's records have times, or none"
-        );
+        assert!(self.records == 0 || self.takes_time(fields.time_ms), "a record's time suits its pack");
         let time_delta = zigzag(fields.time_ms.map_or(0, |time_ms| {
-            let time_ms = time_ms.try_into().unwrap_or(i64::MAX);
             let times = self.times.get_or_insert(Times { base_ms: time_ms, max_ms: time_ms });
             times.max_ms = times.max_ms.max(time_ms);
             time_ms - times.base_ms

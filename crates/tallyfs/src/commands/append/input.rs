@@ -9,6 +9,7 @@ use client::{Error, Line, LineSplitter};
 use protocol::frame::MAX_RECORD_BYTES;
 use protocol::pack::KafkaFields;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use tokio::sync::mpsc;
 
@@ -31,7 +32,7 @@ pub enum Item {
 pub struct Attributes {
     pub key: Option<Bytes>,
     pub headers: Vec<(String, Bytes)>,
-    timestamp_ms: Option<u64>,
+    timestamp_ms: Option<i64>,
     is_null: bool,
     null_headers: Vec<usize>,
 }
@@ -109,7 +110,7 @@ fn decode_json(text: &[u8]) -> Result<Item> {
         /// It may be null, but not missing.
         #[serde(deserialize_with = "Option::deserialize")]
         data: Option<String>,
-        timestamp_ms: Option<u64>,
+        timestamp_ms: Option<IgnoredAny>,
         key: Option<String>,
         headers: Option<Value>,
     }
@@ -121,12 +122,26 @@ fn decode_json(text: &[u8]) -> Result<Item> {
     let headers = object.headers.map(decode_headers).transpose()?.unwrap_or_default();
     let null_headers = (0..headers.len()).filter(|nth| headers[*nth].1.is_none()).collect();
     let headers = headers.into_iter().map(|(name, value)| (name, value.unwrap_or_default())).collect();
-    let attributes = Attributes { key, headers, timestamp_ms: object.timestamp_ms, is_null, null_headers };
+    let timestamp_ms = object.timestamp_ms.and_then(|_| printed_timestamp(text));
+    let attributes = Attributes { key, headers, timestamp_ms, is_null, null_headers };
     if attributes.kafka_fields().is_some() {
         return Ok(Item::Record(data, Some(Box::new(attributes))));
     }
     let has_attributes = attributes.key.is_some() || !attributes.headers.is_empty();
     Ok(Item::Record(check_record(data)?, has_attributes.then(|| Box::new(attributes))))
+}
+
+/// The producer's timestamp in a line that `cat` printed. In any other line, a field of that name is the user's own.
+fn printed_timestamp(text: &[u8]) -> Option<i64> {
+    #[derive(Deserialize)]
+    struct Printed {
+        #[serde(rename = "writer")]
+        _writer: String,
+        #[serde(rename = "seq")]
+        _sequence: u64,
+        timestamp_ms: i64,
+    }
+    serde_json::from_slice::<Printed>(text).ok().map(|line| line.timestamp_ms)
 }
 
 fn decode_headers(headers: Value) -> Result<Vec<(String, Option<Bytes>)>> {

@@ -30,7 +30,7 @@ const CREATION_DELAY: Duration = Duration::from_secs(1);
 /// With --format json or raw, a record that is empty, too large or malformed stops the command.
 ///
 /// With --format json, each line is {"data": BASE64}, and may also have "key": BASE64 and "headers": {NAME: BASE64}.
-/// A Kafka producer's record keeps its "timestamp_ms" and its nulls, and its "data" may be empty.
+/// A Kafka record, as `cat` prints it, keeps its "timestamp_ms" and its nulls, and its "data" may be empty.
 ///
 /// Exits 0 only if every record was acknowledged and none left out, and 5 if any may or may not have been stored.
 ///
