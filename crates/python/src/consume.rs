@@ -168,7 +168,7 @@ impl Batch {
         run(py, &self.batch, async |batch| batch.commit().await)
     }
 
-    /// Gives a pool's batch back, so that the next worker to ask gets it at once.
+    /// Gives the batch back. In a pool, the next worker to ask gets it at once. A lone consumer goes back to its first record.
     fn release(&self, py: Python<'_>) -> PyResult<()> {
         run(py, &self.batch, async |batch| {
             batch.release().await;

@@ -8,6 +8,7 @@ use protocol::messages::consumers::{
     BATCH_RECORDS_MAX, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerEpoch,
     ConsumerHandle, ConsumerId, ConsumerName, ConsumerState, KnownTrim, Superseded,
 };
+use protocol::messages::numbers::FileNumbers;
 use protocol::{Access, FileId, Nonce, Offset, RecordNumber, Refusal, Rights, TokenId};
 use serde::{Deserialize, Serialize};
 
@@ -150,13 +151,8 @@ impl Catalog {
 
     fn seek_consumer(&mut self, key @ (file, _): Key, number: Option<RecordNumber>) -> Result<(), Refusal> {
         self.check_may_manage(key)?;
-        let (first, known_trim) = self.beginning_of(file)?;
-        let place = number.unwrap_or(first);
-        if place < first && place < known_trim.below {
-            return Err(Refusal::Invalid(format!(
-                "number {place} has been trimmed; the file begins at number {first}"
-            )));
-        }
+        let (_, known_trim) = self.beginning_of(file)?;
+        let place = self.consumed_numbers(file).place_of_seek(number)?;
         self.check_reached(file, place)?;
         let epoch = self.new_consumer_epoch();
         let no_records = self.no_committed_records();
@@ -347,11 +343,15 @@ impl Catalog {
         self.may_have_reached(file, number).then_some(()).ok_or_else(beyond)
     }
 
-    pub(super) fn beginning_of(&self, file: FileId) -> Result<(RecordNumber, KnownTrim), Refusal> {
-        let numbers = match self.has(Feature::UnnumberedLosses) {
+    fn consumed_numbers(&self, file: FileId) -> FileNumbers {
+        match self.has(Feature::UnnumberedLosses) {
             true => self.file_numbers(file),
             false => self.tallies.get(file).numbers(),
-        };
+        }
+    }
+
+    pub(super) fn beginning_of(&self, file: FileId) -> Result<(RecordNumber, KnownTrim), Refusal> {
+        let numbers = self.consumed_numbers(file);
         Ok((numbers.first, KnownTrim { below: numbers.trimmed_below, start: self.live_file(file)?.start }))
     }
 

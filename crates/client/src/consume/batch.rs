@@ -36,6 +36,16 @@ pub struct Batch {
     pub(super) claim: Mutex<Option<Claim>>,
     pub(super) committed: Arc<AtomicU64>,
     pub(super) retries_without_limit: bool,
+    /// Unless the consumer is shared, its released batches, and the entry that this would be among them.
+    pub(super) rewind: Option<(Arc<Mutex<Vec<Released>>>, Released)>,
+}
+
+/// What a lone consumer needs to go back to a batch.
+#[derive(Clone)]
+pub(super) struct Released {
+    pub numbers: Range<RecordNumber>,
+    /// The records in the receipt of the batch before.
+    pub earlier_records: CommittedRecords,
 }
 
 impl Batch {
@@ -79,8 +89,14 @@ impl Batch {
         Ok(())
     }
 
-    /// Gives a pool's batch back, so that the next worker to ask gets it at once.
+    /// Gives the batch back, unless it has been committed. In a pool, the next worker to ask gets it at once. A lone consumer goes
+    /// back to its first record, so its later batches come again too, and a commit of one of those still covers this one.
     pub async fn release(&self) {
+        if let Some((released, this)) = &self.rewind
+            && self.committed.load(Ordering::SeqCst) < this.numbers.end.0
+        {
+            released.lock().push(this.clone());
+        }
         let claim = self.claim.lock().take();
         if let Some(claim) = claim {
             claim.release().await;

@@ -40,8 +40,13 @@ impl NamedConsumer {
         self.client.call(&GetConsumer { added: Added, file: self.opened.file, name: self.name.clone() }).await
     }
 
-    /// Each request is bound to the epoch that this caller saw, so a copy of it that arrives late changes nothing (S22).
     pub async fn change(&self, change: ConsumerChange) -> Result<Option<ConsumerState>, Error> {
+        self.send(change, false).await
+    }
+
+    /// Each request is bound to the epoch that this caller saw, so a copy of it that arrives late changes nothing (S22).
+    /// An opening is safe to repeat, so its outcome counts as unknown only as part of a seek.
+    async fn send(&self, change: ConsumerChange, is_seek: bool) -> Result<Option<ConsumerState>, Error> {
         for _ in 0..TRIES_MAX {
             let state = self.state().await?;
             let (nonce, seen) = (Nonce(runtime::random()), state.as_ref().map(|it| it.handle.epoch));
@@ -60,10 +65,10 @@ impl NamedConsumer {
                 {
                     Ok(state)
                 }
-                (ConsumerChange::Open { .. } | ConsumerChange::OpenForGroup { .. }, _) => {
-                    self.client.call(&request).await
+                (ConsumerChange::Open { .. }, _) if !is_seek => self.client.call(&request).await,
+                (ConsumerChange::Open { .. } | ConsumerChange::OpenForGroup { .. }, _) | (_, Some(_)) => {
+                    self.client.send_change(&request).await
                 }
-                (_, Some(_)) => self.client.send_change(&request).await,
                 (_, None) => Err(Error::NoConsumer { name: self.name.to_string(), path: self.path.clone() }),
             };
             if outcome != Err(Error::Fenced) {
@@ -71,6 +76,27 @@ impl NamedConsumer {
             }
         }
         Err(Error::Fenced)
+    }
+
+    async fn place_after(&self, change: ConsumerChange) -> Result<RecordNumber, Error> {
+        Ok(self.send(change, true).await?.ok_or(Error::Fenced)?.place)
+    }
+
+    /// Makes the consumer at a number, or else at the file's beginning.
+    async fn create_at(&self, number: Option<RecordNumber>) -> Result<RecordNumber, Error> {
+        let numbers = self.client.followed_numbers(self.opened.clone()).await?;
+        let place = numbers.place_of_seek(number)?;
+        if self.client.shared.identity.level().has(Feature::KafkaRosters) {
+            // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
+            let creation = ConsumerChange::OpenForGroup { place: Some(place), has_members: false };
+            return self.place_after(creation).await;
+        }
+        let beginning = self.place_after(ConsumerChange::Open { is_shared: false }).await?;
+        if number.is_none() {
+            return Ok(beginning);
+        }
+        let moved = self.place_after(ConsumerChange::Seek(number)).await;
+        moved.map_err(|error| error.after("the consumer was made at the file's beginning"))
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader, Error> {
@@ -130,14 +156,9 @@ impl Client {
             }
         };
         if create && named.state().await?.is_none() {
-            // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
-            let creation = match self.shared.identity.level().has(Feature::KafkaRosters) {
-                true => ConsumerChange::OpenForGroup { place: Some(RecordNumber(0)), has_members: false },
-                false => ConsumerChange::Open { is_shared: false },
-            };
-            named.change(creation).await?;
+            return named.create_at(number).await;
         }
-        Ok(named.change(ConsumerChange::Seek(number)).await?.ok_or(Error::Fenced)?.place)
+        named.place_after(ConsumerChange::Seek(number)).await
     }
 
     /// Gives a token the consumers of this name on a file, or on the files beneath a directory, and returns those files' paths.

@@ -15,11 +15,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use protocol::level::Feature;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
 use protocol::{CommittedRecords, RecordNumber, WriterRun};
 use runtime::Instant;
 
+use self::batch::Released;
 pub use self::batch::{Batch, BatchReceipt};
 use self::claim::Claim;
 use self::filling::Filling;
@@ -84,6 +86,8 @@ pub struct Consumer {
     committed: Arc<AtomicU64>,
     /// The records in the last batch's receipt. Until they are committed, a lone consumer's next batch commits them too.
     last_records: CommittedRecords,
+    /// The batches that a lone consumer has yet to go back for.
+    released: Arc<Mutex<Vec<Released>>>,
     fence_checked: Instant,
     /// No more of a pool's batch than this is held in memory.
     held_bytes_max: usize,
@@ -114,6 +118,7 @@ impl Client {
             live_claims: Arc::default(),
             committed: Arc::new(state.place.0.into()),
             last_records: CommittedRecords::default(),
+            released: Arc::default(),
             fence_checked: runtime::now(),
             held_bytes_max: usize::MAX,
             state,
@@ -166,6 +171,7 @@ impl Consumer {
 
     async fn next_batch(&mut self, may_wait: bool) -> Result<Option<Batch>, Error> {
         loop {
+            self.rewind().await?;
             if self.options.shared && !self.get_claim(may_wait).await? {
                 return Ok(None);
             }
@@ -181,6 +187,10 @@ impl Consumer {
             if !numbers.is_empty() {
                 self.check_state().await?;
             }
+            if !self.released.lock().is_empty() {
+                continue;
+            }
+            let earlier_records = (!self.options.shared).then(|| self.last_records.clone());
             let stands_alone = self.options.shared || self.committed.load(Ordering::SeqCst) == self.from.0;
             let receipt = BatchReceipt::new(
                 self.named.opened.cluster,
@@ -190,7 +200,9 @@ impl Consumer {
                 self.records_to_commit(stands_alone),
             );
             if !self.filling.records.is_empty() || !self.filling.skipped.is_empty() {
-                return Ok(Some(self.take_batch(receipt)));
+                let rewind = earlier_records
+                    .map(|earlier_records| (self.released.clone(), Released { numbers, earlier_records }));
+                return Ok(Some(Batch { rewind, ..self.take_batch(receipt) }));
             }
             // Duplicates take numbers too, and nobody else would commit them (T1).
             if !numbers.is_empty() && stands_alone {
@@ -203,6 +215,27 @@ impl Consumer {
                 return Ok(None);
             }
         }
+    }
+
+    /// Goes back to the first released batch that hasn't been committed, which another process may have done with its receipt.
+    async fn rewind(&mut self) -> Result<(), Error> {
+        if self.released.lock().is_empty() {
+            return Ok(());
+        }
+        let place = self.current_state().await?.place;
+        let released = std::mem::take(&mut *self.released.lock());
+        let owed = released.into_iter().filter(|it| place < it.numbers.end && it.numbers.start < self.from);
+        if let Some(first) = owed.min_by_key(|it| it.numbers.start) {
+            self.from = first.numbers.start.max(place);
+            self.last_records = first.earlier_records;
+            self.reader = None;
+            self.filling = Filling::default();
+        }
+        Ok(())
+    }
+
+    async fn current_state(&mut self) -> Result<ConsumerState, Error> {
+        self.named.state().await?.filter(|it| it.handle == self.state.handle).ok_or(Error::Fenced)
     }
 
     /// What a commit of the batch that has been filled would cover, if all of that has been read.
@@ -313,8 +346,7 @@ impl Consumer {
         let known_trim = self.state.known_trim;
         let may_have_skipped = self.from < known_trim.below && !self.options.allow_gaps;
         if may_have_skipped || self.fence_checked.elapsed() >= FENCE_CHECK_INTERVAL {
-            let state =
-                self.named.state().await?.filter(|it| it.handle == self.state.handle).ok_or(Error::Fenced)?;
+            let state = self.current_state().await?;
             if may_have_skipped && state.known_trim.start < state.file_start {
                 self.release_claim().await;
                 return Err(self.named.overtaken());
@@ -345,6 +377,7 @@ impl Consumer {
             rest,
             committed: self.committed.clone(),
             retries_without_limit: self.options.follow,
+            rewind: None,
         }
     }
 }

@@ -51,6 +51,18 @@ pub struct FileNumbers {
     pub next: RecordNumber,
 }
 
+impl FileNumbers {
+    /// Where a consumer goes that is moved to `number`, or else to the file's beginning.
+    pub fn place_of_seek(&self, number: Option<RecordNumber>) -> Result<RecordNumber, crate::Refusal> {
+        let place = number.unwrap_or(self.first);
+        if place < self.first && place < self.trimmed_below {
+            let reason = format!("number {place} has been trimmed; the file begins at number {}", self.first);
+            return Err(crate::Refusal::Invalid(reason));
+        }
+        Ok(place)
+    }
+}
+
 /// Lists the runs of a file's numbers from `from` on, as many as `limit` and [`RUNS_PER_PAGE_MAX`] allow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListRuns {

@@ -17,11 +17,11 @@ use crate::hidden_losses::story;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn plain() -> Settings {
+pub fn plain() -> Settings {
     Settings::plain(16 << 10)
 }
 
-async fn append(client: &Client, path: &str, count: usize) {
+pub async fn append(client: &Client, path: &str, count: usize) {
     let appender = client.appender(path).await.unwrap();
     for _ in 0..count {
         let noise = Vec::from_iter((0..125).flat_map(|_| runtime::random().to_le_bytes()));
@@ -29,14 +29,14 @@ async fn append(client: &Client, path: &str, count: usize) {
     }
 }
 
-async fn open(client: &Client, path: &str, shared: bool) -> Consumer {
+pub async fn open(client: &Client, path: &str, shared: bool) -> Consumer {
     client
         .consumer("c", path, ConsumeOptions { shared, batch_records: 4, ..ConsumeOptions::default() })
         .await
         .unwrap()
 }
 
-async fn next(consumer: &mut Consumer) -> Batch {
+pub async fn next(consumer: &mut Consumer) -> Batch {
     consumer.next().await.unwrap().unwrap()
 }
 
@@ -48,7 +48,7 @@ async fn commit_to_the_end(mut consumer: Consumer, count: &mut u64) -> Result<()
     Ok(())
 }
 
-async fn count_to_the_end(consumer: Consumer) -> Result<u64, Error> {
+pub async fn count_to_the_end(consumer: Consumer) -> Result<u64, Error> {
     let mut count = 0;
     commit_to_the_end(consumer, &mut count).await.map(|()| count)
 }
