@@ -84,6 +84,24 @@ def test_consumers_are_told_once_of_an_accepted_loss_even_if_no_record_follows()
         consumers.expect_a_stop(tallyfs.Lost, r"between offsets \d+ and \d+, .* repeats allowed", [])
 
 
+def test_followers_say_that_they_are_waiting_for_a_seal_to_find_their_start(caplog):
+    with ThreadPoolExecutor() as pool, Operator.of_new_cluster(servers=3) as operator:
+        operator.run("append", PATH, input=b"a\n")
+        operator.stop(*operator.servers)
+        fs = tallyfs.connect(operator.cluster.addrs, timeout=TIMEOUT)
+        record = pool.submit(lambda: next(fs.read(PATH, since="1h", follow=True)))
+        argv = [BINARY, "--cluster", operator.cluster.addrs, "tail", "-f", PATH]
+        with contextlib.ExitStack() as stack:
+            try:
+                eventually("Python says so", lambda: "waiting for a seal" in caplog.text)
+                tail = stack.enter_context(running(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+                assert b"waiting for a seal" in pool.submit(tail.stderr.readline).result(TIMEOUT)
+            finally:
+                operator.start(*operator.servers)
+                assert record.result(TIMEOUT).data == b"a"
+            assert tail.stdout.readline() == b"a\n"
+
+
 def test_followers_say_that_they_are_waiting_for_a_seal_and_then_go_on(caplog):
     with ThreadPoolExecutor() as pool, Operator.of_new_cluster(servers=3) as operator:
         operator.run("append", PATH, input=b"a\n")

@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::mem;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -52,7 +52,7 @@ struct Caller {
     is_client: bool,
     members: Arc<Mutex<Members>>,
     /// Keeps `members` up to date, from the first call on. A chunkserver has no need of it, since heartbeats' replies do that.
-    refreshing: OnceLock<Task>,
+    refreshing: Mutex<Option<Task>>,
     servers: Mutex<Servers>,
     route: Mutex<Route>,
     /// For clients' calls. Those of chunkservers are few, and keep leases alive, so they never wait.
@@ -86,7 +86,7 @@ impl CoordinatorClient {
             is_client: !identity.is_node(),
             pool: Arc::new(Pool::new(identity.to_coordinators().allowing_aliases(true))),
             members: Arc::new(Mutex::new(Members::new(seeds))),
-            refreshing: OnceLock::new(),
+            refreshing: Mutex::default(),
             servers: Mutex::new(Servers::new(identity)),
             route: Mutex::default(),
             window: Window::default(),
@@ -113,14 +113,19 @@ impl CoordinatorClient {
         if request.access() == Access::Chunkserver {
             return self.0.call(purpose, request, timeout).await;
         }
-        self.0
-            .refreshing
-            .get_or_init(|| Task::spawn(members::refresh(self.0.members.clone(), self.0.pool.clone())));
+        self.keep_members_fresh();
         // A call may hold a place in the window, in the line for one, or in the line for `discovering`. So it runs in a task of
         // its own, since its future may be put aside unpolled, as a reader's is between two records, and would then keep the
         // other calls out.
         let (caller, request) = (self.0.clone(), request.clone());
         Task::spawn(async move { caller.call(purpose, &request, timeout).await }).await
+    }
+
+    fn keep_members_fresh(&self) {
+        let mut refreshing = self.0.refreshing.lock();
+        if !refreshing.as_mut().is_some_and(Task::is_running) {
+            *refreshing = Some(Task::spawn(members::refresh(self.0.members.clone(), self.0.pool.clone())));
+        }
     }
 
     /// Hears from the leader, if there is one within `timeout`, so that the caller's identity has the cluster's level.

@@ -28,6 +28,7 @@ struct Entry {
     fetched_at: Instant,
     /// `None` while a renewal is under way.
     renew_at: Option<Instant>,
+    renewal_began: Instant,
     expires_at: Instant,
 }
 
@@ -84,7 +85,13 @@ impl FileTokenCache {
         let renew_at = Some(fetched_at + runtime::jitter(lifetime / 3));
         entries.insert(
             file,
-            Entry { file_token: Some(file_token), fetched_at, renew_at, expires_at: fetched_at + lifetime },
+            Entry {
+                file_token: Some(file_token),
+                fetched_at,
+                renew_at,
+                renewal_began: fetched_at,
+                expires_at: fetched_at + lifetime,
+            },
         );
         Ok(file_token)
     }
@@ -100,9 +107,13 @@ impl AuthorizationSource for FileTokenCache {
             file_token: None,
             fetched_at: now,
             renew_at: Some(now),
+            renewal_began: now,
             expires_at: now,
         });
-        if entry.renew_at.take_if(|time| *time <= now).is_some() {
+        // A renewal that is long overdue has vanished with its tokio runtime.
+        if entry.renew_at.unwrap_or(entry.renewal_began + 2 * RENEWAL_TIMEOUT) <= now {
+            entry.renew_at = None;
+            entry.renewal_began = now;
             let cache = self.clone();
             runtime::spawn(async move {
                 runtime::with_panic_handler(cache.renew(file), || cache.retry_renewal(file)).await

@@ -1,6 +1,8 @@
 //! The Python `Reader` and `Record`.
 
 use std::borrow::Cow;
+use std::cell::Cell;
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
@@ -78,7 +80,38 @@ impl State {
     }
 }
 
+fn seal_warning(wait: Error) -> String {
+    format!("waiting for a seal, since {wait}")
+}
+
+fn logger(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+    py.import("logging")?.call_method1("getLogger", ("tallyfs",))
+}
+
 impl Reader {
+    pub fn open(
+        py: Python<'_>,
+        client: &client::Client,
+        path: &str,
+        options: client::ReadOptions,
+    ) -> PyResult<Self> {
+        let runtime = ProcessRuntime::current(py)?;
+        let new_wait = Cell::new(None);
+        let mut opening = pin!(client.reader_with_warnings(path, options, |wait| new_wait.set(Some(wait))));
+        loop {
+            let step = runtime.poll_until(py, None, |context| match opening.as_mut().poll(context) {
+                Poll::Ready(opened) => Poll::Ready(ControlFlow::Break(opened)),
+                Poll::Pending => {
+                    new_wait.take().map(ControlFlow::Continue).map_or(Poll::Pending, Poll::Ready)
+                }
+            })?;
+            match step {
+                ControlFlow::Break(opened) => return Self::new(py, opened.map_err(raise)?),
+                ControlFlow::Continue(wait) => logger(py)?.call_method1("warning", (seal_warning(wait),))?,
+            };
+        }
+    }
+
     pub fn new(py: Python<'_>, reader: client::Reader) -> PyResult<Self> {
         let state =
             Mutex::new(State { seal_watch: reader.seal_watch(), reader, latest: None, put_back: None });
@@ -100,9 +133,7 @@ impl Reader {
                 let mut state = lock(state);
                 let polled = state.poll_next(py, context);
                 warning = match &polled {
-                    Poll::Pending => {
-                        state.seal_watch.new_wait().map(|wait| format!("waiting for a seal, since {wait}"))
-                    }
+                    Poll::Pending => state.seal_watch.new_wait().map(seal_warning),
                     Poll::Ready(Err(skipped @ Error::Undecodable { .. })) => Some(skipped.to_string()),
                     Poll::Ready(_) => None,
                 };
@@ -122,7 +153,7 @@ impl Reader {
                 Poll::Ready(Ok(Some(record)))
             });
             let Some(warning) = warning else { return next?.map_err(raise) };
-            let logger = py.import("logging")?.call_method1("getLogger", ("tallyfs",))?;
+            let logger = logger(py)?;
             logger.call_method1("warning", ("%s", warning))?;
         }
     }

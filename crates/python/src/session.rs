@@ -117,7 +117,7 @@ impl Session {
 
     fn read(&self, py: Python<'_>, path: &str, arguments: ReadArguments) -> PyResult<Reader> {
         let options = arguments.into_options(self.timeout).map_err(raise)?;
-        Reader::new(py, self.run(py, async |client| client.reader(path, options).await)?)
+        Reader::open(py, &self.client(ProcessRuntime::current(py)?), path, options)
     }
 
     fn order_warning(&self, py: Python<'_>, path: &str) -> PyResult<Option<&'static str>> {

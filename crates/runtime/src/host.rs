@@ -28,6 +28,10 @@ pub trait Host: Clock + Net + Disk {
         1
     }
 
+    fn executor_id(&self) -> Option<ExecutorId> {
+        None
+    }
+
     fn random(&self) -> u64;
 
     fn cover(&self, name: &'static str);
@@ -63,6 +67,15 @@ impl Drop for Entered {
 /// How many threads run this process's tasks, not counting disk threads.
 pub fn worker_count() -> usize {
     with(|host| host.worker_count())
+}
+
+/// Tells one tokio runtime from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExecutorId(pub(crate) tokio::runtime::Id);
+
+/// The tokio runtime that the caller is on, if any. The tasks and timers that it starts end with that runtime.
+pub fn executor_id() -> Option<ExecutorId> {
+    with(|host| host.executor_id())
 }
 
 /// A random number, which is unpredictable on a real machine, even across a `fork`.

@@ -86,13 +86,24 @@ impl<T: Send + 'static> Task<T> {
     }
 }
 
+impl Task {
+    /// Whether the work has neither ended nor vanished with its tokio runtime. Once this is false, don't await the task.
+    pub fn is_running(&mut self) -> bool {
+        self.result.try_recv() == Err(oneshot::error::TryRecvError::Empty)
+    }
+}
+
 impl<T> Future for Task<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        if self.result.is_terminated() {
+            return Poll::Pending;
+        }
         match ready!(Pin::new(&mut self.result).poll(context)) {
             Ok(done) => Poll::Ready(done.expect("a background task panicked")),
-            // Work vanishes without a result only when its process is going down, and the waiter with it.
+            // Work vanishes without a result only with its process or its tokio runtime. An owner that may outlive
+            // that runtime has to notice for itself.
             Err(_) => Poll::Pending,
         }
     }

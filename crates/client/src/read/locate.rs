@@ -224,8 +224,7 @@ impl Locator {
     fn note_seal_wait(&mut self, planned: &Result<(), Error>) {
         let earlier = self.seal_wait.take();
         if let Err(Error::Unsealed { offset }) = *planned {
-            let same = earlier.filter(|wait| wait.offset == offset);
-            self.seal_wait = same.or_else(|| Some(self.source.seal_waits.begin(offset)));
+            self.seal_wait = Some(self.source.seal_waits.keep(earlier, offset));
         }
     }
 
@@ -347,7 +346,10 @@ impl Locator {
     /// has timed out.
     pub async fn handle_failure(&mut self, error: Error) -> Result<(), Error> {
         self.open = None;
-        let (since, failures) = self.failing_since.take().unwrap_or((runtime::now(), 0));
+        if self.source.awaits_seals {
+            self.note_seal_wait(&Err(error.clone()));
+        }
+        let (mut since, failures) = self.failing_since.take().unwrap_or((runtime::now(), 0));
         let config = self.source.client.config();
         let may_skip = self.source.allows_repeats
             && matches!(
@@ -358,6 +360,11 @@ impl Locator {
             _ if !error.is_transient() => return Err(error),
             (ReadMode::Follow, _) => Duration::MAX,
             _ if may_skip => config.finalize_timeout,
+            (_, Error::Unsealed { .. }) if self.source.awaits_seals => {
+                // Any other failure that follows the wait gets its whole time.
+                since = runtime::now();
+                Duration::MAX
+            }
             // Only a repair that is already under way could help.
             (_, Error::Damaged { .. }) => config.finalize_timeout.min(self.source.give_up_after),
             _ => self.source.give_up_after,

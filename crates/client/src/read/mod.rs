@@ -61,7 +61,7 @@ use futures::FutureExt;
 use protocol::messages::consumers::KnownTrim;
 use protocol::messages::layout::Layout;
 use protocol::{Offset, RecordNumber, Version, WriterRun};
-use runtime::Task;
+use runtime::{ExecutorId, Task};
 
 pub use self::cursor::Cursor;
 use self::cursor::Origin;
@@ -117,13 +117,15 @@ pub struct Reader {
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Option<(Offset, Layout)>>>,
     first_skipped: Option<Error>,
+    /// The tokio runtime that has the pipeline's tasks and timers.
+    executor: Option<ExecutorId>,
 }
 
 impl Reader {
     fn new(source: SourceFile, cursor: Cursor, query: Query) -> Self {
         let start = cursor.position();
         let mut reader = Self {
-            pipeline: Pipeline::new(source, query, cursor.clone()),
+            pipeline: Pipeline::new(SourceFile { awaits_seals: false, ..source }, query, cursor.clone()),
             ready: Unpacker::default(),
             ready_finality: Finality::Final,
             last_returned: None,
@@ -143,6 +145,7 @@ impl Reader {
             provisional_deliveries: cursor.provisional_deliveries,
             pruning: None,
             first_skipped: None,
+            executor: runtime::executor_id(),
         };
         reader.prune_provisional_deliveries(Duration::ZERO);
         reader
@@ -200,6 +203,12 @@ impl Reader {
         self.last_returned = None;
         // A follower may wait here for ever, and mustn't stay charged for its last pack.
         self.ready = Unpacker::default();
+        if let Some(current) = runtime::executor_id()
+            && self.executor.replace(current) != Some(current)
+        {
+            // The last runtime may have ended.
+            self.restart();
+        }
         self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
         self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
         let RecordBatch { deliveries, lease, start, end, finality, next_number, newest_lease } =
@@ -207,8 +216,7 @@ impl Reader {
                 Step::Batch(batch) => batch,
                 Step::End => return Ok(false),
                 Step::Restart => {
-                    self.pruning = None;
-                    self.pipeline.start(self.cursor());
+                    self.restart();
                     return Ok(true);
                 }
             };
@@ -222,6 +230,11 @@ impl Reader {
         // A reader that takes only one batch prunes its cursor too.
         self.finish_pruning();
         Ok(true)
+    }
+
+    fn restart(&mut self) {
+        self.pruning = None;
+        self.pipeline.start(self.cursor());
     }
 
     /// Returns the next record if it is already buffered, without waiting. `None` is not the end of the file, but it

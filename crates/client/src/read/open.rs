@@ -9,6 +9,7 @@ use super::cursor::Origin;
 use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::Position;
+use super::seal_wait::{SealWaits, SealWatch};
 use super::source_file::SourceFile;
 use super::time::Bound;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
@@ -23,19 +24,61 @@ impl Client {
     /// cluster, and
     /// [`Error::AmbiguousOffset`] or [`Error::AmbiguousLast`] where the file was wide.
     pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
+        self.reader_at_path(path, options, SealWaits::default()).await
+    }
+
+    /// Like [`reader`](Self::reader), but calls `warn` if a seal holds a follower up before it has a [`SealWatch`].
+    #[doc(hidden)]
+    pub async fn reader_with_warnings(
+        &self,
+        path: &str,
+        options: ReadOptions,
+        warn: impl Fn(Error),
+    ) -> Result<Reader, Error> {
+        let waits = SealWaits::default();
+        let mut watch = SealWatch::new(waits.clone());
+        let follows = options.follow;
+        let mut opening = Box::pin(self.reader_at_path(path, options, waits));
+        loop {
+            tokio::select! {
+                biased;
+                opened = &mut opening => return opened,
+                wait = watch.next_wait(), if follows => warn(wait),
+            }
+        }
+    }
+
+    async fn reader_at_path(
+        &self,
+        path: &str,
+        options: ReadOptions,
+        waits: SealWaits,
+    ) -> Result<Reader, Error> {
         if options.follow {
             self.refuse_in_snapshot("followed, since it never grows")?;
         }
-        self.reader_of(self.open(path, false).await?, path, options).await
+        self.open_reader(self.open(path, false).await?, path, options, waits).await
     }
 
     /// Like [`reader`](Self::reader), for a file that has been looked up. `path` only names it in errors.
     #[doc(hidden)]
     pub async fn reader_of(&self, opened: Opened, path: &str, options: ReadOptions) -> Result<Reader, Error> {
+        self.open_reader(opened, path, options, SealWaits::default()).await
+    }
+
+    async fn open_reader(
+        &self,
+        opened: Opened,
+        path: &str,
+        options: ReadOptions,
+        seal_waits: SealWaits,
+    ) -> Result<Reader, Error> {
         super::window::check_window(&options.from, options.to.as_ref())?;
         if options.is_numbered() {
             let source = SourceFile {
                 allows_repeats: options.allow_repeats,
+                seal_waits,
+                awaits_seals: options.follow,
                 ..self.source(opened, options.give_up_after)
             };
             return Box::pin(source.numbered_reader(path, options)).await;
@@ -49,6 +92,8 @@ impl Client {
         let amended = as_of.as_ref().map_or(*opened.amended, |cursor| cursor.amended);
         let source = SourceFile {
             hold_back_for: options.hold_back_for,
+            seal_waits,
+            awaits_seals: options.follow,
             allows_repeats: options.allow_repeats || matches!(options.from, Start::End | Start::Last(_)),
             ..self.source(opened, options.give_up_after)
         };
@@ -149,6 +194,7 @@ impl Client {
             retried: Default::default(),
             known_amendment: None,
             seal_waits: Default::default(),
+            awaits_seals: false,
         }
     }
 }

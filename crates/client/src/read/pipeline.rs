@@ -134,6 +134,7 @@ impl Pipeline {
 
     /// Builds the stages for a reader that has returned just what `cursor` covers.
     pub fn start(&mut self, cursor: Cursor) {
+        self.listing = None;
         let outdated = Arc::new(Notify::new());
         self.source.known_amendment = Some((amendments::last_version(&self.amendments), outdated.clone()));
         if cursor.number.is_some() {

@@ -32,6 +32,11 @@ impl SealWaits {
         wait
     }
 
+    /// Goes on with the `earlier` wait if it is at `offset`, and otherwise begins one.
+    pub fn keep(&self, earlier: Option<Arc<SealWait>>, offset: Offset) -> Arc<SealWait> {
+        earlier.filter(|wait| wait.offset == offset).unwrap_or_else(|| self.begin(offset))
+    }
+
     /// The lowest offset at which a scan has waited for long.
     pub fn overdue(&self) -> Option<Offset> {
         let waits = self.0.lock();

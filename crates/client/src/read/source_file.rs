@@ -43,6 +43,8 @@ pub struct SourceFile {
     /// The version of the last amendment that the reader knows of, and where to say that the file has another.
     pub known_amendment: Option<(Version, Arc<Notify>)>,
     pub seal_waits: SealWaits,
+    /// A follower is finding its start, so no wait for a seal has a limit.
+    pub awaits_seals: bool,
 }
 
 impl SourceFile {

@@ -46,6 +46,10 @@ impl Host for Linux {
         overflow::worker_count()
     }
 
+    fn executor_id(&self) -> Option<crate::ExecutorId> {
+        tokio::runtime::Handle::try_current().ok().map(|handle| crate::ExecutorId(handle.id()))
+    }
+
     fn random(&self) -> u64 {
         // Asking the kernel each time leaves no state for a forked child to share with its parent (S8).
         rand::rngs::SysRng.try_next_u64().expect("the kernel gives random bytes")

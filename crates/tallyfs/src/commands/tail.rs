@@ -114,7 +114,8 @@ impl Tail {
             ..global.cluster.read_options()
         };
         let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());
-        let reader = client.reader(self.path.as_str(), options.clone()).await;
+        let warn = |wait| say!("waiting for a seal, since {wait}");
+        let reader = client.reader_with_warnings(self.path.as_str(), options.clone(), warn).await;
         let instead =
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
@@ -122,8 +123,7 @@ impl Tail {
         let mut seal_watch = reader.seal_watch();
         let _reporting = runtime::Task::spawn(async move {
             loop {
-                let wait = seal_watch.next_wait().await;
-                say!("waiting for a seal, since {wait}");
+                warn(seal_watch.next_wait().await);
             }
         });
         let format = Format::choose(self.format, global.json);

@@ -84,3 +84,37 @@ fn a_client_and_its_appender_outlive_the_runtime_that_first_used_them() {
         }));
     }
 }
+
+fn on_a_new_runtime<T>(work: impl Future<Output = T>) -> T {
+    let limited = async { tokio::time::timeout(TIMEOUT, work).await.expect("it hung") };
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(Box::pin(limited))
+}
+
+#[test]
+fn a_reader_and_a_consumer_outlive_each_runtime_that_uses_them() {
+    const COUNT: u32 = 60;
+    let cluster = Cluster::new(Shape::default());
+    let config = client::Config { read_bytes: 16 << 10, ..Default::default() };
+    let client = on_a_new_runtime(async { Client::new(cluster.addrs().split(',').map(Into::into), config) });
+    let append = |numbers: std::ops::Range<u32>| {
+        on_a_new_runtime(async {
+            let appender = client.appender_with(PATH, uncompressed()).await.unwrap();
+            for number in numbers {
+                appender.append(record(number)).await.unwrap().await.unwrap();
+            }
+        })
+    };
+    append(0..COUNT);
+    let options = ReadOptions { follow: true, ..ReadOptions::default() };
+    let mut follower = on_a_new_runtime(client.reader(PATH, options)).unwrap();
+    let options = client::ConsumeOptions { batch_records: 1, ..Default::default() };
+    let mut consumer = on_a_new_runtime(client.consumer("c", PATH, options)).unwrap();
+    for number in 0..COUNT {
+        assert!(on_a_new_runtime(follower.next()).unwrap().unwrap().data == record(number));
+        assert!(on_a_new_runtime(consumer.next()).unwrap().unwrap().records[0].data == record(number));
+    }
+    // A call that is cancelled leaves its timers and its long poll behind.
+    assert!(on_a_new_runtime(runtime::timeout(Duration::from_millis(100), follower.next())).is_err());
+    append(COUNT..COUNT + 1);
+    assert!(on_a_new_runtime(follower.next()).unwrap().unwrap().data == record(COUNT));
+}

@@ -72,11 +72,16 @@ impl SourceFile {
         let (list, marks) = self.find_marks().await?;
         let marks = list.leases.iter().map(|listed| listed.lease.id.version).zip(marks).collect();
         let request = AwaitNumbered { added: Added, file: self.file, version: list.version, marks };
+        let mut seal_wait = None;
         loop {
+            if self.awaits_seals {
+                let skipped = self.skipped_offset().await?;
+                seal_wait = skipped.map(|offset| self.seal_waits.keep(seal_wait, offset));
+            }
             if let Some(end) = self.call(&request).await? {
                 return Ok(end);
             }
-            if began.elapsed() >= self.give_up_after {
+            if began.elapsed() >= self.give_up_after && !self.awaits_seals {
                 let reason = "the file's last records have no numbers yet, since a failover's seal isn't final; try again, or see `tallyfs status`";
                 let skipped = self.skipped_offset().await?.map(|offset| Error::Unsealed { offset });
                 return Err(skipped.unwrap_or(Error::Unavailable(reason.to_owned())));

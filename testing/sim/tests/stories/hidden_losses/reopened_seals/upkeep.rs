@@ -144,3 +144,33 @@ fn a_follower_says_when_it_is_waiting_for_a_seal() {
         assert_eq!((drain(&mut follower).await, watch.waiting()), ((String::new(), None), None));
     });
 }
+
+#[test]
+fn followers_that_start_while_a_seal_waits_outlast_it() {
+    Story::on(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
+        let began = runtime::wall_time();
+        let (_, replicas) = append(cluster, &client, "ab").await;
+        replicas.iter().for_each(|server| server.stop(Stop::PowerCut));
+        sleep(30 * SECOND).await;
+        let starts = [
+            (Start::Last(10), false, "abc"),
+            (Start::Last(10), true, "abc"),
+            (Start::End, true, "c"),
+            (Start::Time(began - 3600 * SECOND), false, "abc"),
+            (Start::Time(runtime::wall_time()), false, "c"),
+            (Start::Time(runtime::wall_time()), true, "c"),
+        ];
+        let opening = futures::future::join_all(starts.iter().cloned().map(|(from, number_order, _)| {
+            client.reader(PATH, ReadOptions { from, number_order, ..following() })
+        }));
+        let returning = async {
+            sleep(100 * SECOND).await;
+            replicas.iter().for_each(|server| server.restart());
+        };
+        let (followers, ()) = tokio::join!(opening, returning);
+        append(cluster, &client, "c").await;
+        for (follower, (.., expected)) in followers.into_iter().zip(starts) {
+            assert_eq!(drain(&mut follower.unwrap()).await, (expected.to_owned(), None));
+        }
+    });
+}
