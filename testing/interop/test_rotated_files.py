@@ -1,13 +1,16 @@
 """Jobs and streams go by a file's id. The streams here are driven as Spark drives them, one call at a time."""
 
+import json
 import multiprocessing
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pyarrow
 import pytest
 import tallyfs
+from harness import Cluster
 from operating import Operator
 from pyspark.sql.streaming.datasource import ReadAllAvailable
 from tallyfs.spark import TallyfsDataSource
@@ -125,6 +128,22 @@ def test_a_stream_of_one_file_fails_at_a_rotation_that_has_replaced_its_old_file
         fill(fs, path, [number])
     with pytest.raises(tallyfs.NotFound, match="has been rotated"):
         plan(stream(cluster, path), first)
+
+
+@pytest.mark.known_bug("H896", "may have unread records")
+def test_a_stream_goes_on_once_a_file_that_it_has_read_is_archived_beyond_its_token():
+    with Cluster.start(flags=["--secure"]) as cluster:
+        operator = Path(cluster.nodes[0]["dir"]).parent / "credentials/operator.pem"
+        create = ["--credentials", operator, "token", "create", "--json", "--rights", "read", "--path"]
+        narrow, wide = (json.loads(cluster.run(*create, path))["token"] for path in ["/logs", "/"])
+        fs = tallyfs.connect(cluster.addrs, token=operator.with_name("admin.token").read_text().strip())
+        fill(fs, "/logs/monday", [0])
+        first = plan(stream(cluster, "/logs", token=narrow))
+        fs.mv("/logs/monday", "/archived")
+        fill(fs, "/logs/tuesday", [1])
+        for token in [wide, narrow]:
+            reader = stream(cluster, "/logs", token=token)
+            assert batch(reader, first, plan(reader, first)) == [1]
 
 
 def test_a_moved_file_isnt_taken_for_removed_while_the_loaded_path_is_missing(cluster, fs, path, monkeypatch):

@@ -206,7 +206,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
                 if not self.options.allow_gaps:
                     raise Denied(
                         f"the file with id {id} has left {self.options.path}, and may have unread records ({error}); "
-                        "put it back, or set the option allow_gaps to go on without them"
+                        "use a token that can read it there, put it back, or set the option allow_gaps to go on without them"
                     ) from None
             self.gone[id] = time.monotonic() + _RECHECK_SECONDS
             return None
