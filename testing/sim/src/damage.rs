@@ -68,7 +68,20 @@ impl<'a> StoredReplica<'a> {
         let is_bad = |(id, extent): &(SegmentId, Extent)| {
             self.log_device.has_bad_sector_in(id.path(&self.log_home), extent.offsets())
         };
-        self.disk.has_bad_sector(self.name.path(self.dir)) || self.extents.iter().any(is_bad)
+        if self.name.is_whole || self.extents.is_empty() {
+            return self.disk.has_bad_sector(self.name.path(self.dir)) || self.extents.iter().any(is_bad);
+        }
+        // No read meets the parts of the file that the log's extents are laid over.
+        let mut covered = Vec::from_iter(self.extents.iter().map(|(_, it)| (it.position, it.end())));
+        covered.sort_unstable();
+        covered.push((u32::MAX, u32::MAX));
+        let mut from = 0;
+        let is_file_bad = covered.into_iter().any(|(start, end)| {
+            let uncovered = from as usize..start as usize;
+            from = end.max(from);
+            !uncovered.is_empty() && self.disk.has_bad_sector_in(self.name.path(self.dir), uncovered)
+        });
+        is_file_bad || self.extents.iter().any(is_bad)
     }
 
     /// The device that has one of its [places](Self::places).

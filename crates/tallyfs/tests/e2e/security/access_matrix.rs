@@ -45,7 +45,7 @@ enum Needs {
 fn needs(method: u16) -> Needs {
     match method {
         303 | 790 | 795 | 804 | 807 => Needs::Nothing,
-        100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
+        100 | 101 | 203 | 737 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
         160 | 280 | 281 => Needs::AnyRightSomewhere,
@@ -58,10 +58,10 @@ fn needs(method: u16) -> Needs {
         738 | 739 | 745 => Needs::AdminTarget,
         420 | 421 | 530 => Needs::Chunkserver,
         670 | 671 => Needs::Coordinator,
-        250..=255 => Needs::ReadTarget,
+        250..=255 | 830 | 831 => Needs::ReadTarget,
         256 => Needs::Observer,
         270 => Needs::AnyRightOnTarget,
-        271 => Needs::AppendTarget,
+        271 | 880 => Needs::AppendTarget,
         272 => Needs::AdminTarget,
         273 => Needs::Gateway,
         274 => Needs::ReadTarget,

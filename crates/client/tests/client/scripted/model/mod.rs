@@ -132,7 +132,9 @@ impl Run {
         let Ok(mut reader) = cluster.open(ReadOptions { from: from.clone(), ..options.clone() }).await else {
             return;
         };
-        chain.lowest = reader.cursor().offset();
+        // A follower in offset order resumes with a seek, so another may have given anything before it.
+        let resumes = options.offset_order && matches!(from, Start::Seek(_));
+        chain.lowest = if resumes { Offset(0) } else { reader.cursor().offset() };
         match from {
             Start::End | Start::Last(_) => {
                 self.mark_before(&mut chain, Copy::is_before_end);
