@@ -113,12 +113,15 @@ impl FileReader<'_> {
             1 => (self.last_records(), 0),
             _ => (Start::Cursor(reader.cursor()), self.cluster.random().spread(1..=50)),
         };
+        let resumed_at = self.resumed_at.get();
         let mut other = self.open(ReadOptions { from, ..self.any_order() }).await?;
         for _ in 0..records {
             let Ok(Ok(Some(_))) = runtime::timeout(Duration::from_millis(200), other.next()).await else {
                 break;
             };
         }
+        // The relay goes on from its own cursor, so its stops are judged by where it began, and not by where the other did.
+        self.resumed_at.set(resumed_at);
         Ok(Stop::Cursor(other.cursor()))
     }
 
