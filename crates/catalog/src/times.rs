@@ -60,6 +60,14 @@ impl ClockDifferences {
         time_at(second, difference) + ROW_MARGIN
     }
 
+    /// When a file that is older than stamps had its last chunks without them recorded. The list begins as level 0 ends, and
+    /// that level's leases are handed over at once.
+    fn end_of_unstamped(&self, file_created: TimeOfDay) -> Option<Uptime> {
+        let &(second, difference) = self.0.first()?;
+        (second > 0 && file_created < time_at(second, difference))
+            .then(|| Uptime(Duration::from_secs(second + 1)))
+    }
+
     /// The second of uptime of each step, with the times before and after it.
     fn steps(&self) -> impl DoubleEndedIterator<Item = (u64, TimeOfDay, TimeOfDay)> {
         self.0
@@ -194,14 +202,23 @@ impl Catalog {
                 chunks.push(first.max(start)..lease.chunks.end);
             }
         }
-        chunks.push(last_earlier.map_or(start, |index| index + 1)..ChunkIndex(u32::MAX));
+        // Chunks with no stamps go by their rows, so they can hold a time back before earlier stamps. It stays there once they are trimmed.
+        let created = self.node(self.source_of(file)).map_or(TimeOfDay(0), |node| node.created.into());
+        let has_trimmed_later = !stored.newest_trimmed.is_none_or(was_earlier);
+        let is_held = has_trimmed_later
+            && !self.head.clock_differences.end_of_unstamped(created).is_none_or(was_earlier);
+        chunks.push(match last_earlier {
+            Some(index) => index + 1..ChunkIndex(u32::MAX),
+            None if is_held => start..start,
+            None => start..ChunkIndex(u32::MAX),
+        });
 
         let first_provisional = self.provisional.first_of(file).map(|seal| seal.first);
         // A trim that left no time was made before the upgrade was finalized.
         let is_undated =
             may_have_undated_trims(stored) && !self.head.settled.is_some_and(|it| was_earlier(it.since));
-        let later_trim = (is_undated || !stored.newest_trimmed.is_none_or(was_earlier)).then(|| LaterTrim {
-            file_created: self.node(self.source_of(file)).map_or(TimeOfDay(0), |node| node.created.into()),
+        let later_trim = (is_undated || has_trimmed_later).then(|| LaterTrim {
+            file_created: created,
             was_wide: !stored.newest_trimmed_wide.is_none_or(was_earlier),
             is_undated,
         });

@@ -207,8 +207,12 @@ impl SourceFile {
             gaps: Vec::new(),
         };
         let mut head = Later::At(self.chunk_boundary(ChunkIndex(0)));
-        for chunks in candidates.chunks {
-            head = walk.go_through(chunks).await?;
+        for chunks in &candidates.chunks {
+            head = walk.go_through(chunks.clone()).await?;
+        }
+        if let Some(mut start) = candidates.chunks.last().filter(|it| it.is_empty()).map(|it| it.start) {
+            walk.arrive(&mut start).await?;
+            head = Later::At(self.chunk_boundary(start));
         }
         if bound == Bound::Number {
             walk.check_finalized()?;
@@ -296,17 +300,23 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
+    /// Gives the layout from `at` on, and moves `at` past whatever has been trimmed.
+    async fn arrive(&mut self, at: &mut ChunkIndex) -> Result<Layout, Error> {
+        let layout = self.source.locate(*at, CHUNKS_PER_LAYOUT).await?;
+        self.version = self.version.max(layout.version);
+        self.is_amended |= *layout.amended > Version(0);
+        *at = (*at).max(self.source.chunk_size.index_of(layout.start));
+        if first_lease(&layout).is_none_or(|(_, first)| *at < first) {
+            self.gaps.push(self.source.chunk_size.start_of(*at));
+        }
+        Ok(layout)
+    }
+
     /// Gives the place at which the walk has stopped, which is the head's if `chunks` has no end.
     async fn go_through(&mut self, chunks: Range<ChunkIndex>) -> Result<Later, Error> {
         let mut at = chunks.start;
         while at < chunks.end {
-            let layout = self.source.locate(at, CHUNKS_PER_LAYOUT).await?;
-            self.version = self.version.max(layout.version);
-            self.is_amended |= *layout.amended > Version(0);
-            at = at.max(self.source.chunk_size.index_of(layout.start));
-            if first_lease(&layout).is_none_or(|(_, first)| at < first) {
-                self.gaps.push(self.source.chunk_size.start_of(at));
-            }
+            let layout = self.arrive(&mut at).await?;
             let Some((lease, _)) = first_lease(&layout).filter(|(_, first)| *first < chunks.end) else {
                 match layout.next_page().filter(|next| at < *next) {
                     Some(next) => at = next,

@@ -42,6 +42,7 @@ pub struct TimeCandidates {
     /// The leader's time of day.
     pub now: TimeOfDay,
     /// In order. Each but the last is the rest of a concurrent lease's range, and the last has no end.
+    /// But the last is empty if the time lies at the file's start, whatever the stamps there say.
     pub chunks: Vec<Range<ChunkIndex>>,
     /// The file's lowest chunk that a second seal could still shorten (S13).
     pub first_provisional: Option<ChunkIndex>,

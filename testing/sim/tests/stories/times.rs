@@ -132,6 +132,32 @@ fn records_from_before_the_upgrade_go_by_their_chunks_time_or_the_next_stamp() {
     });
 }
 
+/// The chunk of "ab" has no stamp, and its row's time is after `middle`. So the stamped records behind it count as later too.
+#[test]
+fn a_trim_of_records_from_before_the_upgrade_moves_no_record_into_a_window_that_has_been_read() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level::OLDEST.into();
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let began = wall_time();
+        sleep(10 * SECOND).await;
+        append(cluster, &client, "ab").await;
+        cluster.finalize().await.unwrap();
+        sleep(SECOND).await;
+        append(cluster, &client, "cd").await;
+        let middle = quiet_moment().await;
+        append(cluster, &client, "e").await;
+        sleep(8 * SECOND).await;
+        let end = quiet_moment().await;
+        assert_eq!(read_window(&client, began, middle).await, "");
+        assert_eq!(read_window(&client, middle, end).await, "abcde");
+        trim_the_first_chunk(&client).await;
+        assert_eq!(read_every_way(&client, middle, end, false).await, Err(Error::WindowTrimmed));
+        assert_eq!(read_every_way(&client, middle, end, true).await.unwrap(), "cde");
+        assert_eq!(read_every_way(&client, began, middle, true).await.unwrap(), "");
+        assert_eq!(read_every_way(&client, end, wall_time(), false).await.unwrap(), "");
+    });
+}
+
 type Sequences = BTreeMap<WriterId, Vec<Sequence>>;
 
 /// Adds all that a reader gives to `read`, and returns those records' times.
