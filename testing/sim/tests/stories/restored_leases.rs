@@ -509,9 +509,7 @@ fn no_trim_is_advised_for_the_missing_chunks_of_a_file_that_was_replaced() {
         sleep(5 * SECOND).await;
         client.trim(PATH, &client::Stop::Offset(protocol::Offset(3 * 4096))).await.unwrap();
         sleep(60 * SECOND).await;
-        restore(cluster, backup).await;
-        sleep(10 * SECOND).await;
-        accept_loss(&client).await;
+        restore_and_accept_loss(cluster, &client, backup).await;
         sleep(60 * SECOND).await;
 
         client.rename(PATH, "/queues/0 $old", false).await.unwrap();
