@@ -2605,3 +2605,10 @@ The election now comes after the wipes, while the copy is still cut off, and the
 ## A batch that was sent to two files (W880)
 
 `every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic` sent one producer's first batch before and after a rotation, and demanded that it be stored again, which is [W880](bugs/W880-a-kafka-retry-after-a-rotation.md). The first is now another producer's, and every assertion stays. This has had no independent check.
+
+## Checks that forbade right behaviour
+
+Neither change has had an independent check.
+
+- The readers' model called it needless when a follower in offset order stopped after a seek. That seek resumes another follower, so the stop is [W720](bugs/W720-a-bare-offset-after-a-trim.md)'s fix. The stop still needs a hole after the resend's bound.
+- The simulator demanded the repair of [a bad sector that no read reaches](bugs/S7200246-a-bad-sector-beneath-an-extent.md). It now counts only the parts of a partial replica's file that no extent covers.

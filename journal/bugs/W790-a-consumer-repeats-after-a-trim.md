@@ -36,3 +36,8 @@ A consumer can now stop where it went on. That takes a resend whose first copy i
 - Its commits had no list: before finalizing, from a Kafka group, or of a batch that the gateway streamed.
 - It has forgotten records of the failed lease, and a retention rule, `trim --age`, `trim --size` or Kafka's `DeleteRecords` has cut just behind it.
 - A trim has overtaken another worker's unfinished batch.
+
+## A needless stop
+
+An independent test of this fix found it, and it is open. `consumers_horizon` keeps only a lease that failed over, but one that is moved for a cut-off writer has resends too.
+A trim of such a lease stops a consumer whose list is incomplete: one with over 64 writers, or one whose list began in that lease. No fix has been tried.

@@ -151,7 +151,7 @@ impl Catalog {
 
     fn seek_consumer(&mut self, key @ (file, _): Key, number: Option<RecordNumber>) -> Result<(), Refusal> {
         self.check_may_manage(key)?;
-        let (_, known_trim) = self.beginning_of(file)?;
+        let (first, known_trim) = self.beginning_of(file)?;
         let place = self.consumed_numbers(file).place_of_seek(number)?;
         self.check_reached(file, place)?;
         let epoch = self.new_consumer_epoch();
