@@ -2612,3 +2612,10 @@ Neither change has had an independent check.
 
 - The readers' model called it needless when a follower in offset order stopped after a seek. That seek resumes another follower, so the stop is [W720](bugs/W720-a-bare-offset-after-a-trim.md)'s fix. The stop still needs a hole after the resend's bound.
 - The simulator demanded the repair of [a bad sector that no read reaches](bugs/S7200246-a-bad-sector-beneath-an-extent.md). It now counts only the parts of a partial replica's file that no extent covers.
+
+## A moved file's servers got the new file's lease (W880)
+
+`a_retry_waits_for_a_moved_file_that_cannot_be_searched_until_it_is_back_or_removed` killed the moved file's three servers, and made the new file in the same instant. It supposed that the new file would be healthy.
+But the leader hadn't missed those servers yet, and happened to place the new file's first lease on exactly them. That lease was skipped, and a Kafka producer waits for its seal (K2), as the limit of promise 12 says.
+The trace showed that the search of earlier files did end with the removal. The new file is now made 5 s later, and the story asserts that it has no unsealed lease but its current one.
+Every other assertion stays, and the first timeout can now have no cause but the moved file. This has had no independent check.

@@ -93,8 +93,12 @@ fn a_retry_waits_for_a_moved_file_that_cannot_be_searched_until_it_is_back_or_re
             let holders = replicas(cluster);
             client.rename(PATH, "/old", false).await.unwrap();
             holders.iter().for_each(|it| it.stop(Stop::Crash));
+            // Until the leader misses them, they may get the new file's lease too, and producers would wait for its seal.
+            sleep(5 * SECOND).await;
             write_each(&client, PATH, "x").await;
             sleep(CACHE_EXPIRY).await;
+            let new_file = client.stat(PATH).await.unwrap().id;
+            assert_eq!(cluster.leaders_catalog().leases_of(new_file).count(), 1);
             assert_eq!(deliver(&mut gateway, batch("a")).await, Err(RequestTimedOut));
             if is_removed {
                 client.remove("/old", false).await.unwrap();
