@@ -2619,3 +2619,11 @@ Neither change has had an independent check.
 But the leader hadn't missed those servers yet, and happened to place the new file's first lease on exactly them. That lease was skipped, and a Kafka producer waits for its seal (K2), as the limit of promise 12 says.
 The trace showed that the search of earlier files did end with the removal. The new file is now made 5 s later, and the story asserts that it has no unsealed lease but its current one.
 Every other assertion stays, and the first timeout can now have no cause but the moved file. This has had no independent check.
+
+## H870's story, which depended on a lease's placement
+
+`a_reader_by_number_that_forgets_a_record_that_was_put_back_does_not_take_it_for_cut` supposed that "c" had its number before "z" was appended. But a lease with a base is numbered alone (T4), and it is ended for a record that was put back only when somebody waits for numbers.
+In the failing run, the restart that mounted the late disk caused a failover. The successor had yet to reach its idle timeout of 60 s when "z" came, so the order was "abzrc". That is allowed, since "c" was never acknowledged.
+On one commit, the old story passed on seeds 1, 3 and 5, and failed on 0, 2 and 4.
+
+The story now reads "abc" by number before it appends "z", which makes the premise true and asserts it. It keeps its last assertion, and runs on seeds 0 and 1. It passed on all six, and fails with `MayRepeat` without H870's fix. This has had no independent check.

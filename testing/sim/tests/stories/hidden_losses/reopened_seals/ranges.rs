@@ -150,8 +150,10 @@ fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies
 /// The reader has room for one writer, so "z" makes it forget that of "c". Then a writer that was paused resends "r".
 #[test]
 fn a_reader_by_number_that_forgets_a_record_that_was_put_back_does_not_take_it_for_cut() {
-    eager().tell_twins(async |cluster, client| {
+    eager().tell_twins_each(0..2, async |cluster, client| {
         cut_with_letters_in_flight(cluster, &client, "c", false).await.mount().await;
+        // A lease that is still open would be numbered before "c" (T4), unless somebody waits for the numbers.
+        expect(&client, ReadOptions { number_order: true, ..Default::default() }, "abc").await;
         let (lease, _) = append(cluster, &client, "z").await;
         let (writer, data) = (WriterId(1), record(b'r'));
         let kind = Kind::Resent { look_back_to: Offset(0) };
