@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from harness import Cluster, eventually, running
-from test_foreign_disks import servers_of, stop
+from test_foreign_disks import disk_of, stop
 
 
 def open_files(pid):
@@ -16,9 +16,8 @@ def open_files(pid):
 
 def test_a_server_lets_go_of_a_disk_that_has_been_replaced():
     with Cluster.start(servers=3) as cluster:
-        stop(cluster, servers_of(cluster)[:1])
-        argv = servers_of(cluster)[0]["argv"]
-        disk = Path(argv[argv.index("--dir") + 1]).resolve()
+        argv = stop(cluster)
+        disk = disk_of(argv).resolve()
         with running(argv) as server:
             cluster.run("append", "/f", input=b"one\n")
             pulled = disk.rename(disk.with_name("pulled"))

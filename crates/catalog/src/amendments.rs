@@ -71,7 +71,8 @@ impl Catalog {
             false => self.tally_give_up(handle.lease, place),
         }
         if self.has(Feature::UnnumberedLosses) {
-            self.spare_batches(file, offset..self.chunk_size().start_of(handle.index + 1));
+            let size = self.chunk_size();
+            self.spare_batches(file, offset..size.start_of(handle.index) + u64::from(size.bytes()));
         }
         self.note_loss(file);
         self.amend_once(file, offset, AmendmentKind::GivenUp);
