@@ -42,7 +42,7 @@ pub struct TimeOfDayClock {
     ahead_since: Option<Instant>,
     /// Votes that were held up, as by a pause of the leader, can make the clocks seem behind for less than this.
     patience: Duration,
-    /// The time has gone back, and the file tokens from before that have yet to be ended.
+    /// The time has gone back, and that has yet to be logged.
     pub has_gone_back: bool,
 }
 
