@@ -127,7 +127,12 @@ impl Client {
             }
             Start::Number(_) => unreachable!("such a read is numbered"),
             Start::Time(at) => {
-                let cut = source.cut_at_time(at, Bound::Start).await?;
+                let mut cut = source.cut_at_time(at, Bound::Start).await?;
+                if options.allow_repeats
+                    && let Some(earlier) = Box::pin(source.start_after_trims(at, options.until())).await?
+                {
+                    cut = source.cut_at_time(earlier, Bound::Start).await?;
+                }
                 undated.insert_all(&cut.undated);
                 let position = source.position_at(&cut);
                 if !options.allow_repeats

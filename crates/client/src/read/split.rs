@@ -198,7 +198,7 @@ impl Client {
         let split = |opened: Opened, path: String| async move {
             let source = self.source(opened.clone(), self.config().timeout);
             let since = if let Start::Time(time) = options.from { Some(time) } else { None };
-            let until = if let Some(Stop::Time(time)) = options.to { Some(time) } else { None };
+            let until = options.until();
             let within = match since.or(until) {
                 Some(_) if !options.is_numbered() => Some(source.offsets_between(since, until).await?.0),
                 _ => None,

@@ -135,7 +135,12 @@ impl SourceFile {
             undated.insert_all(&cut.undated);
         }
         if let Some(since) = since {
-            let cut = self.cut_at_time(since, Bound::Start).await?;
+            let mut cut = self.cut_at_time(since, Bound::Start).await?;
+            if until.is_some()
+                && let Some(earlier) = Box::pin(self.start_after_trims(since, until)).await?
+            {
+                cut = self.cut_at_time(earlier, Bound::Start).await?;
+            }
             offsets = offsets.without(&self.position_at(&cut).passed());
             undated.insert_all(&cut.undated);
         }

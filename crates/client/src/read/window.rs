@@ -1,6 +1,6 @@
 //! What a read between two times is owed: all of its records, or an error (T10).
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use protocol::level::Added;
 use protocol::messages::places::{FindTime, LaterTrim, SETTLING_DELAY};
@@ -13,8 +13,16 @@ use crate::{Error, ReadOptions, Start, Stop};
 impl ReadOptions {
     /// A read between two times may follow another, which delivered all that is before it.
     pub(super) fn is_window(&self) -> bool {
-        matches!((&self.from, &self.to), (Start::Time(_), Some(Stop::Time(_))))
+        matches!(self.from, Start::Time(_)) && self.until().is_some()
     }
+
+    pub(super) fn until(&self) -> Option<SystemTime> {
+        if let Some(Stop::Time(time)) = self.to { Some(time) } else { None }
+    }
+}
+
+fn start_of_second(time: SystemTime) -> SystemTime {
+    TimeOfDay::from(time).whole_second().into()
 }
 
 /// Refuses a window that ends before it starts.
@@ -33,10 +41,24 @@ impl SourceFile {
     /// resolved, since a reader notices any later trim for itself.
     pub async fn is_window_trimmed(&self, from: &Start, to: Option<&Stop>) -> Result<bool, Error> {
         let (&Start::Time(since), Some(&Stop::Time(until))) = (from, to) else { return Ok(false) };
+        self.may_have_trimmed(since, Some(until)).await
+    }
+
+    /// An earlier time for a read that goes on after a trim, if it needs one to miss nothing. A resend's stamp is rounded down
+    /// to its second, so a chunk that has been trimmed may be all that put it after `since`. Ask once that has been resolved.
+    pub async fn start_after_trims(
+        &self,
+        since: SystemTime,
+        until: Option<SystemTime>,
+    ) -> Result<Option<SystemTime>, Error> {
+        Ok(self.may_have_trimmed(since, until).await?.then(|| start_of_second(since)))
+    }
+
+    async fn may_have_trimmed(&self, since: SystemTime, until: Option<SystemTime>) -> Result<bool, Error> {
         let candidates = self.call(&FindTime { added: Added, file: self.file, time: since.into() }).await?;
         let trim = candidates.gone.map_or(Some(LaterTrim::UNDATED), |gone| gone.later_trim);
         let Some(trim) = trim else { return Ok(false) };
-        if since == until || TimeOfDay::from(until) + SETTLING_DELAY < trim.file_created {
+        if until.is_some_and(|it| since == it || TimeOfDay::from(it) + SETTLING_DELAY < trim.file_created) {
             return Ok(false);
         }
         Ok(trim.was_wide || !self.has_trimmed_only_before(since, trim.is_undated).await?)
@@ -51,12 +73,22 @@ impl SourceFile {
         if self.locate(ChunkIndex(0), 1).await?.trimmed_to == Offset(0) {
             return Ok(true);
         }
-        let start = self.position_at_time(time, Bound::Start).await?.lowest();
+        let start = self.end_of_earlier(time).await?;
         let first = first_lease(&self.locate(ChunkIndex(0), 1).await?);
         let Some((first, _)) = first.filter(|(_, chunk)| self.chunk_size.start_of(*chunk) < start) else {
             return Ok(false);
         };
         Ok(!may_have_been_wide || self.follows_leases_below(start, first).await?)
+    }
+
+    /// Where the frames end that are known to be from before `time`. A resend in the same second isn't, by its own stamp.
+    async fn end_of_earlier(&self, time: SystemTime) -> Result<Offset, Error> {
+        let offset_at = async |time| self.position_at_time(time, Bound::Start).await.map(|it| it.lowest());
+        let (end, second) = (offset_at(time).await?, start_of_second(time));
+        if offset_at(second + Duration::from_micros(1)).await? < end {
+            return Ok(end);
+        }
+        offset_at(second).await
     }
 
     /// Whether every lease before `first` precedes the lease of the last frame before `offset`.
@@ -72,7 +104,7 @@ impl SourceFile {
     pub async fn trim_limit_for_window(&self, time: SystemTime) -> Result<Offset, Error> {
         let candidates = self.call(&FindTime { added: Added, file: self.file, time: time.into() }).await?;
         if candidates.gone.is_none_or(|gone| gone.later_trim.is_some_and(|trim| trim.is_undated)) {
-            let start = self.position_at_time(time, Bound::Start).await?.lowest();
+            let start = self.end_of_earlier(time).await?;
             return Ok(self.chunk_before(start).await?.map_or(start, |(chunk, _)| chunk));
         }
         let first = candidates.chunks.iter().find(|chunks| !chunks.is_empty());

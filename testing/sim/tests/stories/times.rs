@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use client::{AppendOptions, Bucket, Client, Error, ReadOptions, Reader, Split, Start, Stop, WidthLimits};
 use protocol::level::Level;
-use protocol::{Sequence, WriterId};
+use protocol::{Sequence, TimeOfDay, WriterId};
 use runtime::{sleep, wall_time};
 use tallyfs_sim::{Cluster, Settings, Story};
 
@@ -329,6 +329,36 @@ fn a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_the_window_bef
             assert!(matches!(read, (_, Some(Error::MayRepeat { .. }))), "{read:?}");
         }
         assert_eq!(read_from(Start::Seek(file.start)).await, ("b".to_owned(), None));
+    });
+}
+
+/// The resend of "c" keeps only its stamp's second, which begins before `middle`. The trimmed "b" was all that held it after.
+#[test]
+fn a_resend_with_a_rounded_stamp_hides_no_trim_from_its_window() {
+    usual().tell(async |cluster, client| {
+        let began = wall_time();
+        let (_, [primary, ..]) = append(cluster, &client, "a").await;
+        let appender = client.appender(PATH).await.unwrap();
+        let next_second = SystemTime::from(TimeOfDay::from(wall_time() + 2 * SECOND).whole_second());
+        sleep(next_second.duration_since(wall_time()).unwrap()).await;
+        let middle = quiet_moment().await;
+        appender.append("b").await.unwrap().await.unwrap();
+        primary.machine.pause();
+        let resent = appender.append("c").await.unwrap();
+        sleep(SECOND / 50).await;
+        primary.stop(tallyfs_sim::Stop::Crash);
+        resent.await.unwrap();
+        primary.restart();
+        sleep(20 * SECOND).await;
+        let end = quiet_moment().await;
+        let mut reader = client.reader(PATH, window(middle, end)).await.unwrap();
+        assert!(read_into(&mut reader, &mut Sequences::new()).await.contains(&next_second));
+        assert_eq!(read_window(&client, began, middle).await, "a");
+        assert_eq!(read_window(&client, middle, end).await, "bc");
+        trim_the_first_chunk(&client).await;
+        assert_eq!(read_every_way(&client, middle, end, false).await, Err(Error::WindowTrimmed));
+        assert_eq!(read_every_way(&client, middle, end, true).await.unwrap(), "c");
+        assert_eq!(read_every_way(&client, next_second + SECOND, end, true).await.unwrap(), "");
     });
 }
 

@@ -121,7 +121,7 @@ impl SourceFile {
             self.check_cursor(cursor, path)?;
             cursor.number.ok_or_else(|| not_by_number("use the cursor of a read in another order"))
         };
-        let is_window = options.is_window();
+        let (is_window, until) = (options.is_window(), options.until());
         let mut unchecked = OffsetSet::default();
         let mut loss = None;
         let mut before_stop = OffsetSet::default();
@@ -166,7 +166,12 @@ impl SourceFile {
                 self.cursor_at_number(start)
             }
             Start::Time(time) => {
-                let (cut, number) = self.numbered_cut(*time).await?;
+                let (mut cut, mut number) = self.numbered_cut(*time).await?;
+                if (is_window || options.allow_repeats)
+                    && let Some(earlier) = Box::pin(self.start_after_trims(*time, until)).await?
+                {
+                    (cut, number) = self.numbered_cut(earlier).await?;
+                }
                 unchecked.insert_all(&cut.undated);
                 unchecked.insert_all(&before_stop.without(&self.position_at(&cut).passed()));
                 if !options.allow_repeats {
