@@ -146,9 +146,16 @@ impl Fleet {
                     let health = ChunkHealth { status_table: &status_table, handle, holders: row.holders };
                     let planned = match health.priority() {
                         Some(priority) => {
-                            choose_repair_move(&self.catalog, &self.registry, &health, priority, None, |_| {
-                                true
-                            })
+                            let Self { catalog, registry, .. } = self;
+                            choose_repair_move(
+                                catalog,
+                                registry,
+                                &health,
+                                priority,
+                                None,
+                                |_| true,
+                                |_| false,
+                            )
                         }
                         None => {
                             find_rebalance_move(&self.catalog, &health, &row, scan.rebalance_reach, |_| true)

@@ -23,6 +23,7 @@ pub fn choose_repair_move(
     priority: Priority,
     excluded: Option<DiskNumber>,
     has_room: impl Fn(DiskNumber) -> bool,
+    is_busy: impl Fn(DiskNumber) -> bool,
 ) -> Option<Move> {
     let ChunkHealth { status_table, handle, holders } = *health;
     let choose = |excluded| {
@@ -43,7 +44,12 @@ pub fn choose_repair_move(
         let is_useful = |disk| priority != Priority::RackSpread || health.gains_rack(replaces, disk);
         let is_acceptable =
             |disk| is_eligible(disk) && has_room(disk) && !holders.contains(disk) && is_useful(disk);
-        Some(Move { target: registry.place_copy(catalog, &staying, is_acceptable)?, replaces })
+        // A move that can wait does so for the best target.
+        let is_busy = |disk| priority < Priority::Drain && is_busy(disk);
+        Some(Move {
+            target: registry.place_copy_avoiding(catalog, &staying, is_acceptable, is_busy)?,
+            replaces,
+        })
     };
     choose(excluded).or_else(|| excluded.and_then(|_| choose(None)))
 }

@@ -21,11 +21,25 @@ impl ServerRegistry {
         holders: &[DiskNumber],
         is_acceptable: impl Fn(DiskNumber) -> bool,
     ) -> Option<DiskNumber> {
+        self.place_copy_avoiding(catalog, holders, is_acceptable, |_| false)
+    }
+
+    /// Like [`place_copy`](Self::place_copy), but a busy disk is passed over for one that is as good for racks and copysets.
+    pub fn place_copy_avoiding(
+        &self,
+        catalog: &Catalog,
+        holders: &[DiskNumber],
+        is_acceptable: impl Fn(DiskNumber) -> bool,
+        is_busy: impl Fn(DiskNumber) -> bool,
+    ) -> Option<DiskNumber> {
         let servers: Vec<_> = holders.iter().map(|disk| catalog.disk(*disk).server).collect();
         let racks: Vec<&str> = servers.iter().filter_map(|it| Some(&*catalog.server(*it)?.rack)).collect();
-        let completions =
-            if self.copysets.len() > SMALL_CLUSTER_SERVERS { self.completions(&servers) } else { Vec::new() };
-        let cost = |disk: &DiskNumber| self.copy_cost(*disk);
+        let is_small = self.copysets.len() <= SMALL_CLUSTER_SERVERS;
+        let completions = if is_small { Vec::new() } else { self.completions(&servers) };
+        let cost = |disk: &DiskNumber| {
+            let (is_stalled, cost) = self.copy_cost(*disk);
+            (is_stalled, is_busy(*disk), cost)
+        };
         let disk_on = |server: ServerNumber| {
             let disks = self.disks_with_space(server).filter(|_| !servers.contains(&server));
             disks.filter(|disk| is_acceptable(*disk)).min_by_key(cost)
@@ -35,7 +49,12 @@ impl ServerRegistry {
             let neighbour = |ring| {
                 let from = servers.first().map_or_else(runtime::random, |server| position(ring, *server));
                 let walk = self.copysets.walk(ring, from).filter(|(_, rack)| is_rack_acceptable(rack));
-                walk.map(|(server, _)| server).find_map(disk_on)
+                // Among a few servers, the same one may come next in every ring, and would be given all the copies.
+                let reach = if is_small { SMALL_CLUSTER_SERVERS } else { 1 };
+                walk.map(|(server, _)| server)
+                    .filter_map(disk_on)
+                    .take(reach)
+                    .min_by_key(|disk| is_busy(*disk))
             };
             // Costs change only with heartbeats, so always taking the best would send it everything.
             let first = runtime::random_below(RINGS as u64) as usize;

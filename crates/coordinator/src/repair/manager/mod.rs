@@ -336,15 +336,12 @@ impl RepairManager {
         priority: Priority,
         plan: Plan,
     ) -> Result<Job, Skip> {
-        let Context { config, status_table, now, .. } = *context;
+        let Context { status_table, now, .. } = *context;
         let transfers = plan.flows.iter().map(|flow| {
             let (from, to) = (status_table.status(flow.from).location, status_table.status(flow.to).location);
             (Transfer { from, to: Some(to), urgent: priority == Priority::LastCopy }, flow.bytes)
         });
-        let has_capacity = |disk: &DiskNumber| {
-            let ahead = if priority == Priority::LastCopy { 0 } else { self.demands.load_of(*disk) };
-            ahead + self.jobs_on(*disk) < config.copies_per_disk_max
-        };
+        let has_capacity = |disk: &DiskNumber| self.has_capacity(context, *disk, priority);
         let disks = plan.disks();
         if !disks.iter().all(has_capacity) || !transfers.clone().all(|(it, _)| self.budget.allows(&it, now)) {
             // A failed disk may give nothing however often it is tried, so its chunks hold up no others. The next scan
@@ -364,6 +361,12 @@ impl RepairManager {
         disks.iter().for_each(|disk| *self.jobs_by_disk.entry(*disk).or_default() += 1);
         let failures = self.retries.get(&handle).map_or(0, |retry| retry.failures);
         Ok(Job { handle, row: plan.row, work: plan.work, spread_over, priority, failures, disks })
+    }
+
+    /// Whether a disk may take part in one more job.
+    fn has_capacity(&self, context: &Context, disk: DiskNumber, priority: Priority) -> bool {
+        let ahead = if priority == Priority::LastCopy { 0 } else { self.demands.load_of(disk) };
+        ahead + self.jobs_on(disk) < context.config.copies_per_disk_max
     }
 
     fn jobs_on(&self, disk: DiskNumber) -> u32 {

@@ -148,7 +148,8 @@ impl RepairManager {
             return Ok(Plan { row: *row, work: Work::Uncode(pieces.pieces), flows: Vec::new() });
         }
         let has_room = |disk| self.has_room(context, disk, priority);
-        let to = plan::choose_repair_move(catalog, registry, &health, priority, avoided, has_room)
+        let is_busy = |disk| !self.has_capacity(context, disk, priority);
+        let to = plan::choose_repair_move(catalog, registry, &health, priority, avoided, has_room, is_busy)
             .ok_or_else(|| Skip::Stuck(NO_TARGET.to_owned()))?;
         // The holder of any piece gives the whole chunk, which it gathers from the others.
         let mut gatherers = Vec::from_iter(pieces.pieces.disks().filter(|disk| !row.holders.contains(*disk)));

@@ -33,10 +33,10 @@ impl RepairManager {
                 find_rebalance_move(catalog, &health, row, self.rebalance_reach, is_free)
             })?
         } else {
-            plan::choose_repair_move(catalog, registry, &health, priority, avoided, |disk| {
-                self.has_room(context, disk, priority)
-            })
-            .ok_or_else(|| Skip::Stuck(NO_TARGET.to_owned()))?
+            let has_room = |disk| self.has_room(context, disk, priority);
+            let is_busy = |disk| !self.has_capacity(context, disk, priority);
+            plan::choose_repair_move(catalog, registry, &health, priority, avoided, has_room, is_busy)
+                .ok_or_else(|| Skip::Stuck(NO_TARGET.to_owned()))?
         };
         check_target_is_settled(context, to.target, priority)?;
 

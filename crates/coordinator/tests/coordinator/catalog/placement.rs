@@ -493,6 +493,23 @@ fn a_further_copy_goes_to_another_rack_or_failing_that_another_server() {
 }
 
 #[test]
+fn a_copy_passes_over_a_busy_disk_but_keeps_to_its_rack() {
+    with_servers(12, 3, |harness| {
+        let holders = [0, 1].map(|id| harness.log.disk_number(DiskId(id)).unwrap());
+        let id = |disk| harness.log.disk(disk).id.0;
+        let targets = |idle: u64| {
+            let is_busy = |disk| id(disk) != idle;
+            let place = |_| harness.registry.place_copy_avoiding(&harness.log, &holders, |_| true, is_busy);
+            (0..50).map(place).map(|disk| id(disk.unwrap())).collect::<BTreeSet<_>>()
+        };
+        for idle in [2, 5, 8, 11] {
+            assert_eq!(targets(idle), BTreeSet::from([idle]));
+        }
+        assert!(targets(3).iter().all(|server| server % 3 == 2));
+    });
+}
+
+#[test]
 fn a_lease_avoids_a_stalled_disk_that_is_the_last_of_its_rack() {
     // Server 2 is alone in its rack.
     with_servers(5, 3, |harness| {
