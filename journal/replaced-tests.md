@@ -2539,7 +2539,7 @@ The operator now does what the error says, but only after that error, and only i
 
 ## The mends of that check
 
-These carry out the check of 55bbf17e to bb0c238a. Each only adds demands, and none has had an independent check of its own.
+These carry out the check of 55bbf17e to bb0c238a. Each only adds demands. They are checked below.
 
 | Test | What it demands now |
 |---|---|
@@ -2585,11 +2585,11 @@ The same person looked at where each stands. A row with an asterisk rests on the
 
 ## Another token's sequence numbers (H761)
 
-`no_batch_is_called_stored_because_another_token_has_used_its_sequence_number` demanded `OUT_OF_ORDER_SEQUENCE_NUMBER`, which broke promise 88. `a_batch_is_stored_though_another_token_has_used_its_sequence_number` has the same rival, and demands that the batch be stored at a new offset and read back, before and after the fold. This has had no independent check.
+`no_batch_is_called_stored_because_another_token_has_used_its_sequence_number` demanded `OUT_OF_ORDER_SEQUENCE_NUMBER`, which broke promise 88. `a_batch_is_stored_though_another_token_has_used_its_sequence_number` has the same rival, and demands that the batch be stored at a new offset and read back, before and after the fold. It is checked below.
 
 ## The trims of the test of every reader, and consumers that stop (W790, W720)
 
-These have had no independent check.
+These are checked below.
 
 | Test | Why it changed | What it demands now |
 |---|---|---|
@@ -2600,15 +2600,15 @@ These have had no independent check.
 ## H210's story with an election
 
 `a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too` was marked, and failed for two reasons. Its election came while the lease's three servers were newly dead, so the new leader granted them another lease, which the wipes then lost.
-The election now comes after the wipes, while the copy is still cut off, and the story fails without H210's fix. The lost lease is H861, whose marked story doesn't depend on where a lease is placed. Nobody else has checked this yet.
+The election now comes after the wipes, while the copy is still cut off, and the story fails without H210's fix. The lost lease is H861, whose marked story doesn't depend on where a lease is placed. It is checked below.
 
 ## A batch that was sent to two files (W880)
 
-`every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic` sent one producer's first batch before and after a rotation, and demanded that it be stored again, which is [W880](bugs/W880-a-kafka-retry-after-a-rotation.md). The first is now another producer's, and every assertion stays. This has had no independent check.
+`every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic` sent one producer's first batch before and after a rotation, and demanded that it be stored again, which is [W880](bugs/W880-a-kafka-retry-after-a-rotation.md). The first is now another producer's, and every assertion stays. It is checked below.
 
 ## Checks that forbade right behaviour
 
-Neither change has had an independent check.
+Both are checked below.
 
 - The readers' model called it needless when a follower in offset order stopped after a seek. That seek resumes another follower, so the stop is [W720](bugs/W720-a-bare-offset-after-a-trim.md)'s fix. The stop still needs a hole after the resend's bound.
 - The simulator demanded the repair of [a bad sector that no read reaches](bugs/S7200246-a-bad-sector-beneath-an-extent.md). It now counts only the parts of a partial replica's file that no extent covers.
@@ -2618,7 +2618,7 @@ Neither change has had an independent check.
 `a_retry_waits_for_a_moved_file_that_cannot_be_searched_until_it_is_back_or_removed` killed the moved file's three servers, and made the new file in the same instant. It supposed that the new file would be healthy.
 But the leader hadn't missed those servers yet, and happened to place the new file's first lease on exactly them. That lease was skipped, and a Kafka producer waits for its seal (K2), as the limit of promise 12 says.
 The trace showed that the search of earlier files did end with the removal. The new file is now made 5 s later, and the story asserts that it has no unsealed lease but its current one.
-Every other assertion stays, and the first timeout can now have no cause but the moved file. This has had no independent check.
+Every other assertion stays, and the first timeout can now have no cause but the moved file. It is checked below.
 
 ## H870's story, which depended on a lease's placement
 
@@ -2626,4 +2626,46 @@ Every other assertion stays, and the first timeout can now have no cause but the
 In the failing run, the restart that mounted the late disk caused a failover. The successor had yet to reach its idle timeout of 60 s when "z" came, so the order was "abzrc". That is allowed, since "c" was never acknowledged.
 On one commit, the old story passed on seeds 1, 3 and 5, and failed on 0, 2 and 4.
 
-The story now reads "abc" by number before it appends "z", which makes the premise true and asserts it. It keeps its last assertion, and runs on seeds 0 and 1. It passed on all six, and fails with `MayRepeat` without H870's fix. This has had no independent check.
+The story now reads "abc" by number before it appends "z", which makes the premise true and asserts it. It keeps its last assertion, and runs on seeds 0 and 1. It passed on all six, and fails with `MayRepeat` without H870's fix. It is checked below.
+
+## An independent review of the changes from f8779cfb to 4f0e3ecb
+
+Somebody who wrote none of them read every change to an existing test, checker or model, and made and ran the mends.
+
+### Looser than they had to be
+
+| Test | Was the old one wrong? | Verdict | Mend |
+|---|---|---|---|
+| H210's story with an election | **No.** It showed a real bug, H861 | Its timing was changed so that it passes. The new order is a sound test of H210 | The old order runs too, marked for H861 |
+| `plan_trim` | Yes: `locate` lists an empty chunk for an unsealed lease | It also left out the full chunks of an open lease, so no trim cut into one | It stops only at the first open or unsealed chunk |
+| The simulator's consumers | Yes: they forbade the stop that W790's fix needs | They excused that stop even with gaps allowed. They still excuse it at any resend with a hole after its bound, so only `trimmed_first_copies.rs` and W790's own test show that a consumer with a full list goes on | A consumer that allows gaps may never stop there |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| A seek in offset order, in the readers' model and the simulator | The old ones were wrong, since that follower resumes another. It is now judged as a read from an offset is, and every other seek as before |
+| The relay's `resumed_at` | The old one was wrong: a reader that was opened only to make a bound overwrote it |
+| Covered bad sectors in `damage.rs` | The old one was wrong. The excuse needs a partial replica, and a sector that is wholly beneath extents. Those extents, the bytes and the digest are still checked |
+| `commit_once` | Stricter: a trim excuses a repeat only of a record that was given with gaps allowed |
+| `true_stops`, `header_at`, `scan_by_windows`, `put_clocks_right`, `accept_loss`, `checked_seek` and `unread_replies_keep_nothing…` | Each only narrows an excuse or adds a demand |
+| H761's story | The old one demanded a refusal that broke promise 88. The new one demands the exact offsets and reads the records back, after at most one retry |
+| `every_call_agrees_on_the_offsets…` | The old one demanded W880. Its assertions are the same |
+| W815's story, and the other stories of `kafka_topics.rs` | W815's lost its mark and has more demands. The rest were moved unchanged |
+| `test_every_reader.py` | Stricter: consumers run during the racing trims, and W790's test allows no error |
+| `kafka_seals.rs`, `kafka_refusals.rs`, `restored_leases.rs`, `test_foreign_disks.py` and the e2e tests of coding | They share set-ups now, with the same faults, times and demands |
+| The check of the promises | Stricter: three clones, two images under the timeout, and an operator after a power cut now count as broken |
+| The access matrix, the wire's fuzzing, the lab's floods, `test_consumer_owners.py` and level 2's golden file | They follow new requests and fields |
+
+### Promises that had become weaker
+
+`docs/promises.md` had stated these as limits, and the known issues lacked all but L210: the operator after a power cut ([H970](bugs/H970-readers-wait-for-a-dead-third-disk.md)), Kafka's retries after a rotation (W880), a witness on an old image (L210), and a wide file's cursor after a restore.
+Each is now named as a bug. So are two that only the guides stated: a seek that a consumer with `assign` undoes, and the leases that wait for witnesses.
+Allowing gaps had been exempted from all of promises 95 and 96, and two guides had softened "an end of file is true". Both are restored, with their exact exceptions.
+
+## An independent review of the changes since 4f0e3ecb
+
+| Test | Verdict |
+|---|---|
+| `a_retry_waits_for_a_moved_file…` | The old one rested on where a lease was placed: its producer waited for the seal of a lease whose three servers were all down. The new one keeps every assertion |
+| H870's story | The old one supposed an order of numbers that T4 doesn't promise. The new one asserts that premise, and runs on more seeds |

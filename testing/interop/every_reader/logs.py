@@ -114,8 +114,7 @@ class Logs:
             with self._moving:
                 chunks = self.operator.json("locate", self.path(file)).get("chunks", [])
             # A failed lease is listed with a chunk even if it has stored nothing, and the next lease then fills that chunk.
-            unsealed_leases = {chunk["version"] for chunk in chunks if chunk["state"] in ("open", "unsealed")}
-            sealed = list(itertools.takewhile(lambda chunk: chunk["version"] not in unsealed_leases, chunks))
+            sealed = list(itertools.takewhile(lambda chunk: chunk["state"] not in ("open", "unsealed"), chunks))
             end = (sealed[-1]["index"] + 1) * CHUNK_BYTES if sealed else 0
             return end if end > last else 0
 

@@ -13,6 +13,7 @@ BREAKS = {
     "W620": [140], "W720": [27, 135], "W722": [29, 135, 138], "W760": [101], "W810": [103, 125], "W815": [103], "W881": [103],
     "W830": [6, 102], "W840": [65], "W841": [27], "W842": [58], "W850": [103],
     "X10": [89], "X11": [89],
+    "H970": [12, 186], "W880": [101],
 }
 # The known issues that have no bug's file. Each counts until it is taken out of here.
 UNFILED = {
@@ -21,6 +22,9 @@ UNFILED = {
     "slow scrubbing on a busy host": [78],
     "missed time limits on a starved machine": [12, 28, 29, 67, 89],
     "a forged Raft message": [90],
+    "a seek that a Kafka consumer with `assign` undoes": [149],
+    "a wide file's cursor after a restore": [79],
+    "no leases while the witnesses are down": [12],
     "a server that loses 1% of its packets": [116],
     "a caller that misses the replacement of every coordinator": [12],
     "a server of 0.1.0 on another's address": [118],

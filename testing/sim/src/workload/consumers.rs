@@ -71,6 +71,12 @@ impl Cluster {
                 has_timed_out = true;
                 continue;
             };
+            assert!(
+                !(allows_gaps && matches!(batch, Err(Error::ConsumerMayRepeat { .. }))),
+                "consumer {} of file {} allows gaps, and was stopped at a resend",
+                key.1,
+                file.id
+            );
             let Some(batch) = batch? else { break };
             commit_once::on_batch(self, key, &batch, asked, allows_gaps);
             if is_careless {

@@ -54,6 +54,18 @@ fn a_retry_after_rotations_gets_its_old_offset() {
 }
 
 #[test]
+#[should_panic(expected = "the batch is stored again")] // Known bug W880
+fn a_retry_after_a_rotation_gets_its_old_offset_before_the_upgrade_is_finalized() {
+    crate::kafka_produce::tell_at(protocol::level::Level(1), async |_, client, [mut gateway, _]| {
+        gateway.produce_each("a").await;
+        rotate(&client, PATH, "/first").await;
+        let produced = deliver(&mut gateway, batch("a")).await;
+        assert_ne!(produced, at(STRIDE + 1), "the batch is stored again");
+        assert_eq!(produced, at(0));
+    });
+}
+
+#[test]
 fn a_retry_in_a_returned_file_is_found_in_the_one_that_had_the_name_meanwhile() {
     tell(async |_, client, [mut gateway, _]| {
         gateway.produce_each("a").await;

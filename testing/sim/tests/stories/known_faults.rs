@@ -393,6 +393,20 @@ fn refuse_to_give_up_a_frame(silence: fn(&Cluster, &Rc<Node>), revive: fn(&Clust
 }
 
 #[test]
+#[should_panic(expected = "readers wait for an operator")] // Known bug H970
+fn two_sound_disks_seal_a_lease_after_a_power_cut_with_no_operator() {
+    Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell(async |cluster, client| {
+        let (_, replicas) = append(cluster, &client, "ab").await;
+        replicas.iter().for_each(|server| server.stop(Stop::PowerCut));
+        replicas[1..].iter().for_each(|server| server.restart());
+        sleep(120 * SECOND).await;
+        let (letters, error) = crate::hidden_losses::story::read(&client).await;
+        assert_eq!(error, None, "readers wait for an operator");
+        assert_eq!(letters, "ab");
+    });
+}
+
+#[test]
 fn no_frame_is_given_up_just_after_one_of_two_silent_copies_is_forgotten() {
     Story::on(Settings::plain(SMALL_CHUNK_BYTES)).tell_each(0..3, async move |cluster, client| {
         let (give_up, others) =

@@ -47,16 +47,25 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
 
 #[test]
 fn a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder() {
-    lose_a_copys_reply_and_then_its_source(|_| ());
+    lose_a_copys_reply_and_then_its_source(|_| (), |_| ());
 }
 
 #[test]
 fn a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too() {
-    lose_a_copys_reply_and_then_its_source(|cluster| {
-        let leader = cluster.leader();
-        leader.stop(Stop::Crash);
-        leader.restart();
-    });
+    lose_a_copys_reply_and_then_its_source(|_| (), restart_the_leader);
+}
+
+/// The new leader grants a lease to the three dead servers.
+#[test]
+#[should_panic(expected = "ends in Unsealed")] // Known bug H861
+fn a_copy_whose_reply_was_lost_saves_its_chunk_if_the_leader_changes_before_the_wipes() {
+    lose_a_copys_reply_and_then_its_source(restart_the_leader, |_| ());
+}
+
+fn restart_the_leader(cluster: &Cluster) {
+    let leader = cluster.leader();
+    leader.stop(Stop::Crash);
+    leader.restart();
 }
 
 #[test]
@@ -75,7 +84,7 @@ fn a_lease_that_no_server_took_up_is_sealed_though_its_disks_are_destroyed() {
     });
 }
 
-fn lose_a_copys_reply_and_then_its_source(afterwards: fn(&Cluster)) {
+fn lose_a_copys_reply_and_then_its_source(meanwhile: fn(&Cluster), afterwards: fn(&Cluster)) {
     set_trap(async move |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
@@ -93,6 +102,7 @@ fn lose_a_copys_reply_and_then_its_source(afterwards: fn(&Cluster)) {
         let network = cluster.world.network();
         cluster.coordinators.iter().for_each(|member| network.cut(&target.machine, &member.machine));
         replicas[1].stop(Stop::PowerCut);
+        meanwhile(cluster);
         sleep(10 * SECOND).await;
         for replica in &replicas {
             replica.disks[0].1.wipe();
