@@ -114,6 +114,13 @@ impl Catalog {
             .collect()
     }
 
+    /// Whether a chunk's Kafka batches are known to have been produced under another name than the file's present one.
+    pub fn was_produced_elsewhere(&self, file: FileId, chunk: ChunkIndex) -> bool {
+        let name = self.kafka_offsets.tenure_of(file).map(|(name, ..)| name);
+        let mut others = self.kafka_departures.of(file).iter().filter(|it| Some(it.name) != name);
+        others.any(|departure| self.was_produced_before(departure, file, chunk))
+    }
+
     /// Whether the Kafka batches of a settled chunk are known to have been produced under the name that the file left.
     pub fn was_produced_before(&self, departure: &KafkaDeparture, file: FileId, chunk: ChunkIndex) -> bool {
         if let Some(row) = self.table.row(file, chunk) {

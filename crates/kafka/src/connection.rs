@@ -48,6 +48,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             connection: runtime::random(),
             version: 0,
             client_id: StrBytes::new(),
+            is_librdkafka: false,
             feeds: Arc::default(),
             has_failed_batch: Arc::default(),
             has_timed_out_in_lapse: Arc::default(),
@@ -116,7 +117,7 @@ impl Requests {
         }
         let call = Call::new(frame, memory, self.context.clone())?;
         match call.key {
-            ApiKey::ApiVersions => api::versions(call),
+            ApiKey::ApiVersions => api::versions(call, &mut self.context),
             ApiKey::SaslHandshake => self.login.handshake(call),
             ApiKey::SaslAuthenticate => self.login.authenticate(call, &mut self.context).await,
             _ => {

@@ -98,7 +98,12 @@ impl Leader {
             return Err(Refusal::Unavailable(reason.to_owned()));
         }
         let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
-        batches.retain(|batch| from < batch.next_sequence());
+        // A producer numbers its batches for each partition by itself, so those for another are no copies.
+        let is_elsewhere =
+            |batch: &StoredBatch| self.read(|it| it.was_produced_elsewhere(file, batch.place.chunk));
+        let is_of_other_name = batches.last().is_some_and(is_elsewhere).into();
+        batches.retain(|batch| from < batch.next_sequence() && !is_elsewhere(batch));
+        of_aliases.retain(|listed| !listed.last().is_some_and(is_elsewhere));
         of_aliases.iter_mut().for_each(|listed| listed.retain(|batch| from <= batch.next_sequence()));
         let number_all = |catalog: &Catalog| {
             let lists = of_aliases.iter().map(|listed| catalog.number_batches(file, listed));
@@ -109,6 +114,7 @@ impl Leader {
                 batches,
                 may_have_forgotten,
                 of_other_tokens: others.into(),
+                is_of_other_name,
             }))
         };
         self.await_numbers(file, number_all).await

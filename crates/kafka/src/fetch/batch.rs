@@ -58,7 +58,7 @@ impl Batch {
         out.put_i64(times.base_ms);
         out.put_i64(times.max_ms);
         out.put_bytes(0xff, 8 + 2 + 4); // The producer's id, epoch and sequence are each -1.
-        out.put_u32(deltas.len() as u32);
+        out.put_u32(if records.is_empty() { 0 } else { deltas.len() as u32 });
         let mut checksum = Digest::new(CrcAlgorithm::Crc32Iscsi);
         checksum.update(&header[CHECKSUM.end..]);
         checksum.update(&records);
@@ -99,6 +99,8 @@ pub struct Recipient {
     pub version: i16,
     /// Even a pack that is marked as Kafka's is checked, since any token that may append can give one that mark.
     pub distrusts_writers: bool,
+    /// As it closes, librdkafka commits past any marker that it has fetched, and drops the unread records before that.
+    pub needs_empty_markers: bool,
 }
 
 pub struct Undecodable {
@@ -113,6 +115,7 @@ impl Recipient {
             drops_earlier: true,
             version: context.version,
             distrusts_writers: context.session.token.is_some(),
+            needs_empty_markers: context.is_librdkafka,
         }
     }
 
@@ -120,16 +123,16 @@ impl Recipient {
         !VERSIONS_WITHOUT_MARKERS.contains(&self.version)
     }
 
-    /// Moves a consumer up to `end`, past offsets that name no record. It is a transaction's commit marker. An empty batch won't
-    /// do, since librdkafka never commits past one, and kafka-go goes back to offset 1.
+    /// Moves a consumer up to `end`, past offsets that name no record. It is a transaction's commit marker. An empty batch of
+    /// records won't do, since librdkafka takes one for a record that is too large, and kafka-go goes back to offset 1.
     pub fn marker_before(self, end: RecordNumber) -> Option<Batch> {
         let mut builder = PackBuilder::default();
         builder.push(&NewRecord { key: Some(&[0, 0, 0, 1]), ..NewRecord::of(&[0; 6]) });
         // Before record 0 there is only an offset, which is the one below the file's base.
         let outline = Outline::stamped(RecordNumber(end.0.wrapping_sub(1)), 0..1, NO_TIME);
-        self.hides_markers().then(|| {
-            Batch::new(Outline { attributes: TRANSACTIONAL_CONTROL, ..outline }, records_of(builder))
-        })
+        let records = if self.needs_empty_markers { Bytes::new() } else { records_of(builder) };
+        self.hides_markers()
+            .then(|| Batch::new(Outline { attributes: TRANSACTIONAL_CONTROL, ..outline }, records))
     }
 
     /// The most that converting a frame decompresses.

@@ -396,7 +396,7 @@ impl Producer {
             // The errors below have a client send everything again under a new epoch, which would repeat a batch that is in doubt.
             _ if may_be_filled => return self.defer_oldest(),
             ResponseError::UnknownProducerId => {
-                (error, "the epoch's sequence numbers are used up; begin a new epoch")
+                (error, "the epoch's sequence numbers are used up in this file; begin a new epoch")
             }
             _ => (
                 ResponseError::OutOfOrderSequenceNumber,

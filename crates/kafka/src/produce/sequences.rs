@@ -55,6 +55,8 @@ pub struct Sequences {
     /// The latest committed batches, in order.
     batches: VecDeque<NumberedBatch>,
     may_have_forgotten: bool,
+    /// The numbers below `sent` were used up for another partition, whose name the file had then.
+    is_of_other_name: bool,
     /// Another token has stored batches under this producer's id, so only a batch's own bytes show that it is stored.
     has_other_tokens: bool,
     /// Each such token's batches, in order. Nothing tells the producer's other token from a stranger who knows its id.
@@ -113,7 +115,8 @@ impl Sequences {
             Some(known) if (known.sequence, known.records) == (sequence, records) => {
                 return Verdict::Differs(*known);
             }
-            // This asks the client for a new epoch.
+            // These ask the client for a new epoch.
+            _ if self.is_of_other_name && sequence < self.sent => ResponseError::UnknownProducerId,
             _ if epoch_of(end) > epoch_of(sequence) => ResponseError::UnknownProducerId,
             _ if epoch_of(sequence) < epoch_of(self.sent) => ResponseError::InvalidProducerEpoch,
             _ if sequence == self.sent => return Verdict::Next,
@@ -149,6 +152,7 @@ impl Sequences {
     pub fn handle_sent(&mut self, sequence: Sequence, records: u32) {
         assert!(self.sent <= sequence, "K3: a batch is appended only if it repeats nothing");
         self.sent = sequence + records.into();
+        self.is_of_other_name = false;
         // The producer had yet to store this batch, so no later one is its own.
         self.of_other_tokens.iter_mut().for_each(|listed| listed.retain(|it| it.next_sequence() <= sequence));
     }
@@ -168,6 +172,7 @@ impl Sequences {
             self.batches = found.batches.into();
         }
         self.sent = self.committed;
+        self.is_of_other_name = *found.is_of_other_name;
         self.may_have_forgotten = found.may_have_forgotten;
         self.has_other_tokens |= !found.of_other_tokens.is_empty();
         self.of_other_tokens = std::mem::take(&mut found.of_other_tokens);

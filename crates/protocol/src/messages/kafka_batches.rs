@@ -50,6 +50,8 @@ pub struct FoundBatches {
     pub may_have_forgotten: bool,
     /// For each other token that has batches under the writer's id, those that were wanted or end at `from`, in order.
     pub of_other_tokens: Hint<2, Vec<Vec<NumberedBatch>>>,
+    /// The writer's last batch was produced to another partition, whose name the file had then. No batch is listed.
+    pub is_of_other_name: Hint<2, bool>,
 }
 
 /// A gateway asks the leader for a writer's latest batches in the files that had the name under which `file` is served.

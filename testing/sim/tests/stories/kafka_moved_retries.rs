@@ -6,11 +6,11 @@ use bytes::Bytes;
 use client::Client;
 use kafka_protocol::ResponseError::*;
 use runtime::sleep;
-use tallyfs_sim::{Produced, Stop};
+use tallyfs_sim::{KafkaClaim, Produced, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{STRIDE, topic, write_each};
-use crate::kafka_produce::{Gateway, at, batch, replicas, tell, with_later_time};
+use crate::kafka_produce::{Gateway, at, batch, letters, replicas, tell, with_later_time};
 
 /// Until then a gateway may answer from what it remembers of the old file.
 const CACHE_EXPIRY: Duration = Duration::from_secs(2);
@@ -94,6 +94,29 @@ fn the_same_batch_for_the_moved_files_new_name_is_not_taken_for_a_copy() {
         client.rename("/queues/old", "/older", false).await.unwrap();
         assert_eq!(deliver(&mut gateway, batch("a")).await, at(0));
         assert_eq!(deliver(&mut gateway, batch("b")).await, at(STRIDE + 1));
+    });
+}
+
+#[test]
+fn a_producer_that_filled_a_file_under_another_name_is_asked_for_a_new_epoch() {
+    tell(async |_, client, [mut one, mut other]| {
+        one.produce_each("ab").await;
+        rotate(&client, PATH, "/queues/live").await;
+        let to_live = async |gateway: &mut Gateway, epoch, text| {
+            let mut request =
+                gateway.0.produce_request(letters(KafkaClaim { id: 7, epoch, sequence: 0 }, text));
+            request.topic_data[0].name = topic("live");
+            let answer =
+                gateway.0.call(&request).await.unwrap().responses.remove(0).partition_responses.remove(0);
+            (answer.error_code, answer.base_offset)
+        };
+        for text in ["a", "X"] {
+            assert_eq!(to_live(&mut one, 0, text).await, (UnknownProducerId.code(), -1));
+        }
+        for gateway in [&mut one, &mut other] {
+            assert_eq!(to_live(gateway, 1, "a").await, (0, 2));
+        }
+        assert_eq!(deliver(&mut other, batch("b")).await, at(1));
     });
 }
 

@@ -1,0 +1,36 @@
+"""librdkafka at a gap in a topic's offsets."""
+
+import time
+
+import tallyfs
+from confluent_kafka import KafkaError
+from kafka_clients import consumer, places, take
+
+RECORDS = [b"%d" % it for it in range(20)]
+
+
+def fill_until_a_gap_is_last(cluster):
+    """Gives a topic whose last record was stored twice, which a failover nearly always does."""
+    fs = tallyfs.connect(cluster.addrs)
+    for topic in (f"t{it}" for it in range(20)):
+        with fs.appender(path := f"/queues/{topic}") as appender:
+            for record in RECORDS[:-1]:
+                appender.append(record).result()
+            with cluster.paused(cluster.replicas(path)[-1]):
+                appender.append(RECORDS[-1]).result()
+        if fs.numbers(path).stop > len(RECORDS):
+            return topic
+    raise AssertionError("no failover stored a record twice")
+
+
+def test_closing_commits_past_no_unread_record_and_the_end_is_still_reached(doomed):
+    topic = fill_until_a_gap_is_last(doomed)
+    settings = {"bootstrap.servers": doomed.kafka, "enable.partition.eof": True}
+    with consumer(settings, "g", topic) as member:
+        assert [it.value() for it in take(member, 3)] == RECORDS[:3]
+        # The client fetches the marker meanwhile. Nothing shows that without taking the records before it.
+        time.sleep(2)
+    assert [place for place, _ in places(doomed, "g")] == [3]
+    with consumer(settings, "g", topic) as member:
+        *rest, end = take(member, len(RECORDS) - 2)
+    assert ([it.value() for it in rest], end.error().code()) == (RECORDS[3:], KafkaError._PARTITION_EOF)
