@@ -227,6 +227,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H93](H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
 | [H94](H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |
 | [H98](H98-requests-larger-than-their-charge.md) | Fixed | A waiting request held up to 18 times the memory that it was charged for |
+| [H910](H910-a-freeze-put-off-the-drain.md) | Fixed | A freeze of the process put off the next drain of a segment |
 | [H950](H950-repair-waited-for-one-target.md) | Fixed | Repair waited for one target while another was idle |
 
 | Security | State | What happened |

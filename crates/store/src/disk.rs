@@ -322,6 +322,10 @@ impl Disk {
         outcome
     }
 
+    pub fn busy_time(&self) -> Duration {
+        self.state().watchdog.busy_time
+    }
+
     pub fn give_turns(self: &Arc<Self>) {
         loop {
             let mut state = self.state();

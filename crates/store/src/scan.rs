@@ -269,8 +269,8 @@ pub fn hidden_frames(disk: &Disk) -> StoreError {
 
 async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
     let mut backoff = disk.reread_backoff.lock().await;
-    let began = runtime::now();
-    if began < backoff.retry_at {
+    let busy_before = disk.busy_time();
+    if runtime::now() < backoff.retry_at {
         return Ok(());
     }
     let incomplete: Vec<_> = {
@@ -294,7 +294,7 @@ async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
             disk.change(|state| state.handle_reread(id.number, &recovered));
         }
     }
-    backoff.note_try(began, disk.config.check_interval, runtime::now());
+    backoff.note_try(disk.busy_time() - busy_before, disk.config.check_interval, runtime::now());
     Ok(())
 }
 

@@ -17,8 +17,9 @@ impl Backoff {
         Self { retry_at: now, rest: Duration::ZERO }
     }
 
-    pub fn note_try(&mut self, began: Instant, rest_min: Duration, now: Instant) {
-        self.rest = (self.rest * 2).min((now - began) * REST_FACTOR_MAX).max(rest_min);
+    /// `try_time` is how long the try kept the drive busy.
+    pub fn note_try(&mut self, try_time: Duration, rest_min: Duration, now: Instant) {
+        self.rest = (self.rest * 2).min(try_time * REST_FACTOR_MAX).max(rest_min);
         self.retry_at = now + self.rest;
     }
 }

@@ -75,6 +75,8 @@ pub struct Watchdog {
     /// The reads, the disk's writes, and a separate log's writes.
     calls: [Calls; 3],
     begun_count: u64,
+    /// For how long calls have been pending, in all. It is counted in ticks, which leaves out a freeze of the process.
+    pub busy_time: Duration,
     /// What one read may cover if it goes on past its first span. It is nothing until the drive has shown its speed.
     pub scattered_read_bytes_max: usize,
 }
@@ -88,7 +90,12 @@ impl Watchdog {
             detector: detector(),
             oldest: detector(),
         };
-        Self { calls: [calls(), calls(), calls()], begun_count: 0, scattered_read_bytes_max: 0 }
+        Self {
+            calls: [calls(), calls(), calls()],
+            begun_count: 0,
+            busy_time: Duration::ZERO,
+            scattered_read_bytes_max: 0,
+        }
     }
 
     #[cfg(test)]
@@ -135,6 +142,9 @@ impl Watchdog {
     }
 
     pub fn tick(&mut self, before: Liveness, config: &Config, now: Instant) -> Liveness {
+        if !self.is_idle() {
+            self.busy_time += TICK_INTERVAL;
+        }
         let [are_reads_overdue, are_writes_overdue, is_log_overdue] = self
             .calls
             .each_mut()

@@ -49,12 +49,14 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     let mode = if disk.has_separate_log() { Mode::Create } else { Mode::Update };
     let Ok(reserve) = disk::open(&reserve_path, mode).await else { return Ok(None) };
     let room_bytes = if disk.has_separate_log() { u64::MAX } else { reserve.length().await? };
-    let began = runtime::now();
-    let chosen = disk.state().log.next_to_compact(room_bytes, began).map(|it| (it.id, it.path.clone()));
+    let busy_before = disk.busy_time();
+    let chosen =
+        disk.state().log.next_to_compact(room_bytes, runtime::now()).map(|it| (it.id, it.path.clone()));
     let Some((old, old_path)) = chosen else { return Ok(None) };
     let Some(shares) = read_if_replaceable(disk, old).await? else {
+        let try_time = disk.busy_time() - busy_before;
         let rest = disk.config.check_interval * drain::RETRY_CHECKS;
-        disk.state().log.get_mut(old.number).backoff.note_try(began, rest, runtime::now());
+        disk.state().log.get_mut(old.number).backoff.note_try(try_time, rest, runtime::now());
         return Ok(Some(false));
     };
 

@@ -91,7 +91,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
         }
         Vec::from_iter(segments().map(|segment| segment.path.clone()))
     };
-    let began = runtime::now();
+    let busy_before = disk.busy_time();
     let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
     let reads = stream::iter(order.segments.clone()).map(|number| read_segment(disk, &order, number));
     let mut reads = reads.buffered(CONCURRENT_SEGMENTS);
@@ -110,6 +110,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
     while let Some(written) = writes.next().await {
         outcome = outcome.and(written);
     }
+    let try_time = disk.busy_time() - busy_before;
     disk.change(|state| {
         state.is_active = true;
         if outcome == Err(StoreError::Full) {
@@ -120,7 +121,7 @@ async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), Store
         for &number in &order.segments {
             if state.log.get(number).is_some() {
                 let rest = disk.config.check_interval * RETRY_CHECKS;
-                state.log.get_mut(number).backoff.note_try(began, rest, runtime::now());
+                state.log.get_mut(number).backoff.note_try(try_time, rest, runtime::now());
             }
         }
     });

@@ -220,11 +220,12 @@ async fn read_extents(disk: &Disk, id: SegmentId) -> io::Result<Vec<(Handle, Ext
     if let Some(extents) = disk.watch(Access::Read, recovery::read_index(&disk.log_home, id)).await {
         return Ok(extents);
     }
-    let began = runtime::now();
+    let (began, busy_before) = (runtime::now(), disk.busy_time());
     let recovered = disk.watch(Access::Read, recovery::read_segment(&disk.log_home, id)).await?;
     if recovered.is_incomplete() {
         let rest = disk.config.check_interval * super::drain::RETRY_CHECKS;
-        disk.state().log.shelf.note_unreadable(id, began).note_try(began, rest, runtime::now());
+        let try_time = disk.busy_time() - busy_before;
+        disk.state().log.shelf.note_unreadable(id, began).note_try(try_time, rest, runtime::now());
         return Err(io::Error::other(format!(
             "neither segment {id} of the log nor its index can be read whole"
         )));

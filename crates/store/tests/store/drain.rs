@@ -9,7 +9,7 @@ use sim_runtime::Volume;
 use tallyfs_store::{CHUNKS, Config, Store};
 
 use crate::log::all_is_there;
-use crate::sample::{LEASED, Sample, TestStore};
+use crate::sample::{LEASED, Sample, TestStore, until};
 use crate::simulated::*;
 
 /// Whether a power cut would leave all of the replica in its own file, under either name.
@@ -222,5 +222,34 @@ fn steady_appends_are_drained_once_they_are_old() {
             );
             runtime::sleep(Duration::from_secs(1)).await;
         }
+    });
+}
+
+#[test]
+fn a_freeze_during_a_drain_that_fails_does_not_put_off_the_next_try() {
+    with_a_machine(async |machine| {
+        let (disk, sample) = (machine.disk(), || Sample::new(0, [500_000]));
+        let _running = machine.spawn({
+            let disk = disk.clone();
+            async move {
+                let store = open_with(Config { cache_bytes: 0, run_bytes: 0, ..Config::default() }).await;
+                sample().write(&store, 1).await;
+                assert!(disk.make_bad_sector(only_segment(&disk), 490_000));
+                std::future::pending::<()>().await
+            }
+        });
+        for round in 0..20 {
+            let errors = disk.bad_sector_errors();
+            until(&format!("the drain tries again after {round} freezes"), || {
+                disk.bad_sector_errors() > errors
+            })
+            .await;
+            machine.pause();
+            runtime::sleep(Duration::from_secs(200)).await;
+            machine.resume();
+        }
+        disk.clear_bad_sectors();
+        let whole = whole_path(&sample(), LEASED);
+        until("the replica is drained", || disk.files().iter().any(|(path, _)| *path == whole)).await;
     });
 }
