@@ -229,6 +229,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H98](H98-requests-larger-than-their-charge.md) | Fixed | A waiting request held up to 18 times the memory that it was charged for |
 | [H910](H910-a-freeze-put-off-the-drain.md) | Fixed | A freeze of the process put off the next drain of a segment |
 | [H950](H950-repair-waited-for-one-target.md) | Fixed | Repair waited for one target while another was idle |
+| [H951](H951-both-copies-of-an-identity.md) | Fixed | The advice for a disk with no sound identity could destroy a last copy |
 
 | Security | State | What happened |
 |---|---|---|

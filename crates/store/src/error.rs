@@ -7,6 +7,10 @@ use protocol::frame::BadFrame;
 use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ClusterId, Handle, Refusal, Version};
 
+/// What to do with a disk that has no sound identity. An older file would have it deny what it has seen since (S19).
+pub(crate) const LOST_IDENTITY_ADVICE: &str = "don't put an older identity back; move the directory's contents elsewhere, \
+    start the server, and keep them until `tallyfs status` is healthy, since `tallyfs inspect FILE --frames` can print a last copy";
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("{0} is locked by another process; stop that one, or use another directory")]
@@ -16,7 +20,7 @@ pub enum OpenError {
     )]
     NotOurs { dir: PathBuf, found: String },
     #[error(
-        "{0} is damaged, or isn't a chunkserver's; restore it, or empty its directory to start as a new disk"
+        "{0} is damaged, or isn't a chunkserver's, so the disk's cluster is unknown; {LOST_IDENTITY_ADVICE}"
     )]
     DamagedIdentity(PathBuf),
     #[error(

@@ -16,6 +16,7 @@ use runtime::disk::{self, Entry, File, HeldDir, Mode};
 
 use super::Recovered;
 use crate::disk::{Claim, Disk, State, remove_leftover};
+use crate::error::LOST_IDENTITY_ADVICE;
 use crate::identity::Identity;
 use crate::layout::{
     CHUNKS, FREE, IDENTITY, INCOMING, LENGTHS, LIST, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE, ReplicaName,
@@ -419,7 +420,14 @@ async fn establish_identity(
     has_replicas: bool,
 ) -> Result<Identity, OpenError> {
     let new_disk = DiskId(runtime::random());
-    let found = Identity::load(dir).await?;
+    let found = Identity::load(dir).await.map_err(|error| match error {
+        OpenError::Io { dir, error } => {
+            let advice =
+                format!("can't read its identity: {error}; if it never reads, {LOST_IDENTITY_ADVICE}");
+            OpenError::Io { dir, error: io::Error::new(error.kind(), advice) }
+        }
+        other => other,
+    })?;
     check_owner(owner, dir, found.and_then(|(it, _)| it.cluster), false).await?;
     let identity = match found {
         // Without its replicas it is a new disk, or it would report that they were empty (S10).
