@@ -230,6 +230,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H910](H910-a-freeze-put-off-the-drain.md) | Fixed | A freeze of the process put off the next drain of a segment |
 | [H950](H950-repair-waited-for-one-target.md) | Fixed | Repair waited for one target while another was idle |
 | [H951](H951-both-copies-of-an-identity.md) | Fixed | The advice for a disk with no sound identity could destroy a last copy |
+| [H952](H952-one-job-in-each-interval.md) | Fixed | Repair's limit on jobs at once also limited its jobs in each interval |
+| [H953](H953-a-change-of-form-under-maintenance.md) | Fixed | Repair dropped the form of a chunk on which `server maintain` had relied |
+| [H954](H954-partial-replicas-beside-lost-pieces.md) | Fixed | Partial replicas kept a degraded cluster from rebuilding its pieces |
 
 | Security | State | What happened |
 |---|---|---|

@@ -22,7 +22,13 @@ pub async fn job_loop(leader: Arc<Leader>) {
             continue;
         }
         choose_jobs(&leader).into_iter().for_each(|job| leader.spawn(run(leader.clone(), job)));
-        runtime::sleep(leader.config.repair.tick_interval / CYCLES_PER_TICK).await;
+        let interval = leader.config.repair.tick_interval / CYCLES_PER_TICK;
+        if leader.repair.manager.lock().jobs_under_way() < leader.config.repair.concurrent_copies_max {
+            runtime::sleep(interval).await;
+        } else {
+            // Otherwise the limit on jobs at once would also be a limit on jobs in each interval.
+            let _ = runtime::timeout(interval, leader.repair.manager_changed.notified()).await;
+        }
     }
 }
 

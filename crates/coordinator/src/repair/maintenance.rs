@@ -15,6 +15,23 @@ use crate::catalog::{Catalog, DiskNumber, Mode, ServerNumber};
 /// Servers with their modes, which tell one maintenance of a server from its next.
 pub type Maintained = BTreeMap<ServerNumber, Mode>;
 
+pub const KEEPS_BOTH_FORMS: &str = "a chunk can't change its form, since it would then need servers that are under maintenance; it goes on once they are resumed";
+
+/// Whether `needed` of these disks are on servers that aren't under maintenance. A chunk gives up one form only if that is so
+/// of the other, since servers may have been called stoppable on the strength of either.
+pub fn are_enough_in_service(
+    catalog: &Catalog,
+    disks: impl IntoIterator<Item = DiskNumber>,
+    needed: usize,
+) -> bool {
+    let is_maintained = |disk: &DiskNumber| {
+        catalog
+            .server(catalog.disk(*disk).server)
+            .is_some_and(|it| matches!(it.mode, Mode::Maintenance { .. }))
+    };
+    disks.into_iter().filter(|disk| !is_maintained(disk)).count() >= needed
+}
+
 /// The servers under maintenance that have been heard from and have handed over their leases, so that the table has all their chunks.
 pub fn vacated_servers(catalog: &Catalog, status_table: &DiskStatusTable) -> Maintained {
     let maintained = catalog.servers().filter(|(_, server)| {

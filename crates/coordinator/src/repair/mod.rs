@@ -57,7 +57,7 @@ use protocol::inventory::Item;
 use protocol::messages::housekeeping::{Limits, RepairTotals, ReplicationStats};
 use rpc::{Identity, Pool};
 use runtime::Instant;
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, RwLock, Semaphore, oneshot, watch};
 
 use self::audit::Audits;
 use self::boot::Boot;
@@ -102,6 +102,8 @@ pub(crate) struct Repair {
     is_rebalance_paused: AtomicBool,
     /// The servers under maintenance that the latest scan found no chunk to need.
     stoppable: Mutex<maintenance::Maintained>,
+    /// An operator's change of a server's mode is never proposed while a chunk's change of form is, so one of them sees the other.
+    changing_mode: RwLock<()>,
     scan_requests: watch::Sender<u64>,
     /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
@@ -126,6 +128,7 @@ impl Repair {
             totals: Mutex::default(),
             is_rebalance_paused: AtomicBool::new(false),
             stoppable: Mutex::default(),
+            changing_mode: RwLock::default(),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }

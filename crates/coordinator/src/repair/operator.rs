@@ -167,6 +167,7 @@ pub async fn set_mode(
     request: Once<SetMode>,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
+    let _changing = leader.repair.changing_mode.write().await;
     leader.change_once(request, token, |change| check_mode(&leader, change)).await.map(drop)
 }
 

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use protocol::Refusal;
-use protocol::coding::{CodedChunk, PIECES, PieceNumber, piece_bytes};
+use protocol::coding::{CodedChunk, DATA_PIECES, PIECES, PieceNumber, piece_bytes};
 use protocol::level::Added;
 use protocol::messages::coding::{MakePiece, Purpose, VerifyPieces};
+use tokio::sync::RwLockReadGuard;
 
 use super::chunkserver_calls::{COMMIT_ATTEMPTS, CopyError, await_work, unless_target_stalls};
+use super::maintenance::{KEEPS_BOTH_FORMS, are_enough_in_service};
 use super::manager::{Failure, Job, PieceSources};
 use super::priority::Priority;
 use super::{gc, propose};
@@ -37,6 +39,9 @@ pub async fn code(
             {
                 return Err(Failure { target: None, reason: "a piece's disk is being drained".to_owned() });
             }
+            // A chunk whose pieces are being taken back has no replica to rely on.
+            let needed = if job.priority == Priority::LastCopy { 0 } else { DATA_PIECES };
+            let _modes = hold_modes(leader, *targets, needed).await?;
             match commit(leader, PieceChange::Code { chunk, receipts }).await {
                 Err(_) if attempts.next().is_some() => {
                     runtime::cover("a piece went stale before it was committed")
@@ -121,11 +126,25 @@ pub async fn put(
 
 /// Drops the pieces of a chunk that has three replicas again.
 pub async fn uncode(leader: &Arc<Leader>, job: &Job, pieces: Pieces) -> Result<(), Failure> {
+    let _modes = hold_modes(leader, job.row.holders.iter(), 1).await?;
     let change = PieceChange::Uncode { handle: job.handle, version: job.row.version };
     commit(leader, change).await.map_err(|refusal| Failure { target: None, reason: refusal.to_string() })?;
     runtime::cover("a chunk goes back to replicas");
     pieces.iter().for_each(|(number, disk)| gc::discard_soon(leader, disk, job.chunk().piece(number).item()));
     Ok(())
+}
+
+/// Keeps any maintenance from beginning, and fails if one has begun that the chunk's new form couldn't be read through.
+async fn hold_modes(
+    leader: &Leader,
+    disks: impl IntoIterator<Item = DiskNumber>,
+    needed: usize,
+) -> Result<RwLockReadGuard<'_, ()>, Failure> {
+    let guard = leader.repair.changing_mode.read().await;
+    match leader.read(|catalog| are_enough_in_service(catalog, disks, needed)) {
+        true => Ok(guard),
+        false => Err(Failure { target: None, reason: KEEPS_BOTH_FORMS.to_owned() }),
+    }
 }
 
 /// Lists those of these pieces that read back.

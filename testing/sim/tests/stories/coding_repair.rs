@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
+use protocol::Addr;
 use protocol::level::{Added, Level};
 use protocol::messages::coding::{CodingRule, SetCoding};
 use protocol::messages::housekeeping::{Forget, Limits, ListServers, Mode, RepairInfo, SetLimits, SetMode};
@@ -13,6 +14,7 @@ use tallyfs_sim::{Cluster, Node, Stop};
 use crate::rolled_back_coordinators::accept_loss;
 use crate::space::{
     PATH, SECOND, append, await_repair, expect_records, is_settled, remove_servers, settings, tell,
+    with_small_logs,
 };
 
 const CHUNKS: usize = 12;
@@ -362,4 +364,145 @@ fn the_replicas_of_a_moment_without_a_rule_are_freed_though_there_is_no_room_for
             disks().for_each(|disk| disk.set_capacity(None));
         });
     }
+}
+
+/// The first full chunk's holders: those of its replicas, and those of its pieces.
+fn first_chunks_holders(cluster: &Cluster) -> (Vec<Addr>, Vec<Addr>) {
+    let (catalog, file) = (cluster.leaders_catalog(), cluster.files()[0].id);
+    let (row, pieces) = catalog.table().rows_with_pieces(file).next().unwrap();
+    let addr = |disk| catalog.holder(disk).unwrap().addr;
+    (row.holders.iter().map(addr).collect(), pieces.unwrap_or_default().disks().map(addr).collect())
+}
+
+async fn limit_repair(client: &Client, cluster: Option<u64>) {
+    client.change(&SetLimits(Limits { cluster, ..Limits::default() })).await.unwrap();
+}
+
+async fn maintain(client: &Client, servers: &[Addr]) {
+    for addr in servers {
+        let mode = Mode::Maintenance { until: runtime::wall_time() + 3600 * SECOND };
+        client.change(&SetMode { addr: addr.clone(), mode }).await.unwrap();
+    }
+}
+
+async fn until(mut holds: impl FnMut() -> bool) {
+    let waiting = async {
+        while !holds() {
+            sleep(SECOND / 1000).await;
+        }
+    };
+    runtime::timeout(120 * SECOND, waiting).await.unwrap();
+}
+
+/// Lets repair do what it will, then reads the first chunk without these servers, and ends their maintenance.
+async fn read_without(cluster: &Cluster, client: &Client, servers: &[Addr]) {
+    limit_repair(client, None).await;
+    sleep(20 * SECOND).await;
+    let nodes = || cluster.servers.iter().filter(|it| servers.contains(&it.addr));
+    nodes().for_each(|node| node.stop(Stop::PowerCut));
+    let mut reader = client.reader(PATH, Default::default()).await.unwrap();
+    reader.next().await.expect("the chunk can be read without the servers under maintenance").unwrap();
+    nodes().for_each(|node| node.restart());
+    for addr in servers {
+        client.change(&SetMode { addr: addr.clone(), mode: Mode::InService }).await.unwrap();
+    }
+}
+
+#[test]
+fn a_replica_is_kept_while_four_of_its_chunks_pieces_are_under_maintenance() {
+    tell_coded(async |cluster, client| {
+        let four = &first_chunks_holders(cluster).1[..4];
+        maintain(client, four).await;
+        sleep(SECOND).await;
+        limit_repair(client, Some(20_000)).await;
+        set_rule(client, CodingRule::Off).await;
+        until(|| !first_chunks_holders(cluster).0.is_empty()).await;
+        set_rule(client, CodingRule::After(Duration::ZERO)).await;
+        read_without(cluster, client, four).await;
+        await_coded(cluster, client).await;
+    });
+}
+
+#[test]
+fn pieces_are_kept_while_all_of_their_chunks_replicas_are_under_maintenance() {
+    tell_coded(async |cluster, client| {
+        limit_repair(client, Some(20_000)).await;
+        set_rule(client, CodingRule::Off).await;
+        until(|| first_chunks_holders(cluster).0.len() == 3).await;
+        limit_repair(client, Some(0)).await;
+        let (three, pieces) = first_chunks_holders(cluster);
+        maintain(client, &three).await;
+        assert_eq!(first_chunks_holders(cluster).1, pieces, "the pieces went before the maintenance began");
+        assert_eq!(pieces.len(), 9);
+        read_without(cluster, client, &three).await;
+        uncode(cluster, client).await;
+    });
+}
+
+#[test]
+fn a_coding_that_is_under_way_keeps_its_replicas_if_four_of_its_targets_go_under_maintenance() {
+    tell(settings(12, 4096), async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        limit_repair(client, Some(1000)).await;
+        set_rule(client, CodingRule::After(Duration::ZERO)).await;
+        let has_piece = |server: &&Rc<Node>| !server.stored_pieces().is_empty();
+        until(|| cluster.servers.iter().filter(has_piece).count() == 9).await;
+        let four = Vec::from_iter(cluster.servers.iter().filter(has_piece).take(4).map(|it| it.addr.clone()));
+        maintain(client, &four).await;
+        let coded_count = || cluster.leaders_catalog().table().coded().chunks;
+        assert_eq!(coded_count(), 0, "the coding ended before the maintenance began");
+        sleep(20 * SECOND).await;
+        assert_eq!(coded_count(), 0, "a chunk has come to depend on servers under maintenance");
+    });
+}
+
+#[test]
+fn partial_replicas_are_freed_though_their_chunks_lack_pieces_and_there_is_no_room_for_copies() {
+    tell(with_small_logs(settings(12, 4096)), async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        code(cluster, client).await;
+        let (file, disks) = (cluster.files()[0].id, || cluster.servers.iter().map(|it| &it.disks[0].1));
+        let in_both_forms = || {
+            let catalog = cluster.leaders_catalog();
+            let rows = catalog.table().rows_with_pieces(file);
+            rows.filter(|(row, pieces)| pieces.is_some() && row.holders.count() > 0).count()
+        };
+        limit_repair(client, Some(20_000)).await;
+        set_rule(client, CodingRule::Off).await;
+        until(|| in_both_forms() >= CHUNKS / 2).await;
+        limit_repair(client, Some(0)).await;
+        set_rule(client, CodingRule::After(Duration::ZERO)).await;
+        for server in &cluster.servers {
+            let filler = server.disks[0].0.join("filler");
+            let filling = async move { runtime::disk::replace(&filler, vec![0; 8 << 20].into()).await };
+            server.machine.run(filling).await.unwrap();
+        }
+        // Just over a twentieth of each disk is free, which is enough for leases and too little for copies.
+        disks().for_each(|disk| disk.set_capacity(Some(disk.used_bytes() + disk.used_bytes() / 18)));
+        cluster.servers[0].stop(Stop::PowerCut);
+        sleep(20 * SECOND).await;
+        assert!(in_both_forms() > 0);
+        limit_repair(client, None).await;
+        await_repair(client, |_| in_both_forms() == 0).await;
+        assert!(client.locate(PATH).await.unwrap()[..CHUNKS].iter().all(|chunk| chunk.pieces.is_some()));
+        expect_records(client, RECORDS).await;
+    });
+}
+
+#[test]
+fn a_job_that_waits_for_another_starts_as_soon_as_that_has_ended() {
+    let mut settings = settings(12, 4096);
+    settings.coordinator.repair.concurrent_copies_max = 1;
+    // Repair then looks for work every quarter of a second.
+    settings.coordinator.repair.tick_interval = 3 * SECOND;
+    tell(settings, async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        code(cluster, client).await;
+        set_rule(client, CodingRule::Off).await;
+        until(|| stored_counts(cluster).0 > 0).await;
+        let began = runtime::now();
+        until(|| cluster.leaders_catalog().table().coded().chunks == 0).await;
+        let (job_count, time) = (4 * CHUNKS as u32, began.elapsed());
+        assert!(time < job_count * SECOND / 8, "{job_count} jobs took {time:?}");
+    });
 }

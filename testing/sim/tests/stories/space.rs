@@ -86,7 +86,7 @@ pub async fn part_counts(client: &Client) -> Vec<u64> {
         .collect()
 }
 
-fn with_small_logs(mut settings: Settings) -> Settings {
+pub fn with_small_logs(mut settings: Settings) -> Settings {
     settings.chunkserver.store.segment_bytes = LARGE_CHUNK_BYTES.into();
     settings.chunkserver.store.reserve_bytes = 64 << 10;
     settings

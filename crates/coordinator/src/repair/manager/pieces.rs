@@ -8,6 +8,7 @@ use super::replicas::check_target_is_settled;
 use super::{Context, PieceSources, RepairManager, Work};
 use crate::catalog::{DiskNumber, Form, Pieces, Row};
 use crate::repair::disk_status::Liveness;
+use crate::repair::maintenance::{KEEPS_BOTH_FORMS, are_enough_in_service};
 use crate::repair::piece_health::{PIECES_PER_RACK_MAX, PieceHealth};
 use crate::repair::plan::{self, NO_TARGET};
 use crate::repair::priority::{ChunkHealth, Priority};
@@ -40,7 +41,7 @@ impl RepairManager {
         } else if priority == Priority::Convert {
             // Going all the way back would take room, which these very replicas may have used up.
             if health.priority().is_none() && health.count(|it| it == Liveness::Up) == PIECES {
-                Ok(plan_dropping_replicas(row, health.pieces))
+                self.plan_dropping_replicas(context, health, row, avoided)
             } else if health.priority().is_some()
                 || row.holders.iter().any(|it| context.catalog.is_draining(it))
             {
@@ -57,6 +58,10 @@ impl RepairManager {
                     Err(Skip::Stuck(_)) => Ok(plan),
                     planned => planned,
                 },
+                // The room that its pieces lack may be what such replicas have taken.
+                Err(Skip::Stuck(_)) if has_replicas && priority < Priority::Drain => {
+                    self.plan_dropping_replicas(context, health, row, avoided).or_else(|_| replica())
+                }
                 Err(Skip::Stuck(_)) if priority == Priority::LastCopy || has_replicas => replica(),
                 // An operator can't turn this file's coding off to let the repair or the drain end.
                 Err(Skip::Stuck(_))
@@ -145,6 +150,9 @@ impl RepairManager {
         let Context { catalog, registry, status_table, .. } = *context;
         let health = ChunkHealth { status_table, handle: pieces.handle, holders: row.holders };
         if health.holder_liveness()[2].is_up() {
+            if !are_enough_in_service(catalog, row.holders.iter(), 1) {
+                return Err(Skip::Stuck(KEEPS_BOTH_FORMS.to_owned()));
+            }
             return Ok(Plan { row: *row, work: Work::Uncode(pieces.pieces), flows: Vec::new() });
         }
         let has_room = |disk| self.has_room(context, disk, priority);
@@ -169,6 +177,45 @@ impl RepairManager {
             }));
         }
         Ok(Plan { row: *row, work: Work::Replica { to, sources }, flows })
+    }
+
+    /// Codes a coded chunk again (S24). Its good pieces stay where they are and are only read back, and any others are rebuilt.
+    /// That frees more than it takes, so it may use the space that is kept for appends.
+    fn plan_dropping_replicas(
+        &self,
+        context: &Context,
+        health: &PieceHealth,
+        row: &Row,
+        avoided: Option<DiskNumber>,
+    ) -> Result<Plan, Skip> {
+        let Context { catalog, registry, status_table, .. } = *context;
+        let good = |number| health.pieces.get(number).filter(|_| health.liveness(number) == Liveness::Up);
+        let staying = Vec::from_iter(PieceNumber::all().filter_map(good));
+        let place = |avoided| {
+            let is_acceptable = |disk| {
+                status_table.status(disk).accepts_copies
+                    && Pieces::can_name(disk)
+                    && Some(disk) != avoided
+                    && health.pieces.disks().all(|other| other != disk)
+            };
+            registry.place_pieces(
+                catalog,
+                &staying,
+                PIECES - staying.len(),
+                PIECES_PER_RACK_MAX,
+                is_acceptable,
+            )
+        };
+        let mut new = place(avoided)
+            .or_else(|| avoided.and_then(|_| place(None)))
+            .ok_or_else(|| Skip::Stuck(NO_PIECE_TARGET.to_owned()))?;
+        let targets =
+            Vec::from_iter(PieceNumber::all().filter_map(|number| good(number).or_else(|| new.pop())));
+        if !are_enough_in_service(catalog, targets.iter().copied(), DATA_PIECES) {
+            return Err(Skip::Stuck(KEEPS_BOTH_FORMS.to_owned()));
+        }
+        let pieces = health.pieces.iter().filter(|(_, disk)| status_table.status(*disk).may_be_readable());
+        Ok(plan_code(row, targets, PieceSources { replicas: Vec::new(), pieces: pieces.collect() }))
     }
 
     /// Codes a chunk that has three healthy replicas.
@@ -258,15 +305,6 @@ fn crowds_a_rack(health: &PieceHealth, plan: &Plan) -> bool {
     health.status_table.racks > 1
         && !health.status_table.can_spread_pieces
         && health.others_in_rack(number, target) >= PIECES_PER_RACK_MAX
-}
-
-/// Codes a coded chunk again where its pieces are, which only reads them back and decodes them (S24).
-fn plan_dropping_replicas(row: &Row, pieces: Pieces) -> Plan {
-    plan_code(
-        row,
-        pieces.disks().collect(),
-        PieceSources { replicas: Vec::new(), pieces: pieces.iter().collect() },
-    )
 }
 
 /// A parity's target reads a whole replica, and a data piece's target a sixth of one. Then the first target reads all nine.
