@@ -77,6 +77,16 @@ pub enum Error {
          repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
     )]
     WindowTrimmed,
+    /// A read up to a cursor can't give a record that the cursor's reader had, and a read from the cursor leaves it out.
+    #[error(
+        "a second seal has cut the record at offset {offset}, which the reader of the cursor to stop at had been given; if \
+         it was resent, its copy may lie beyond that cursor, so read on past it, or to get the rest, read with repeats allowed \
+         (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+    )]
+    CutBeforeStop {
+        /// Where the record was.
+        offset: Offset,
+    },
     /// A numbered read has come to numbers that were given up, and records may have been lost there or numbered again (T5).
     /// See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(

@@ -64,6 +64,26 @@ impl SourceFile {
         cursor.position().is_valid().then_some(()).ok_or_else(not_a_cursor)
     }
 
+    /// A read from `stop` goes by what that cursor's reader was given. So a read up to it must lack none of those records,
+    /// and give none that a second seal could yet move beyond it (S13).
+    pub async fn check_range_to_cursor(&self, from: &Position, stop: &Cursor) -> Result<(), Error> {
+        let mut offsets = stop.position().passed().without(&from.passed());
+        for range in offsets.ranges() {
+            self.await_finalized(range.clone()).await?;
+        }
+        let mut deliveries = stop.provisional_deliveries.clone();
+        while let Some(offset) = deliveries.first_run_end_among(&offsets) {
+            let layout = self.locate(self.chunk_size.index_of(offset), 1).await?;
+            deliveries.handle_layout(offset, &layout, self.chunk_size);
+            // The read reports a trim for itself.
+            offsets.remove(Offset(0)..layout.start);
+            if deliveries.first_run_end_among(&offsets) == Some(offset) {
+                return Err(Error::CutBeforeStop { offset });
+            }
+        }
+        Ok(())
+    }
+
     pub async fn resolve_stop(&self, stop: &Stop, path: &str) -> Result<Position, Error> {
         match stop {
             Stop::Offset(offset) => {

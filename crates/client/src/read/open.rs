@@ -173,6 +173,9 @@ impl Client {
         };
         if !options.allow_repeats {
             source.check_no_loss_among(&undated).await?;
+            if let Some(stop) = &as_of {
+                Box::pin(source.check_range_to_cursor(&cursor.position(), stop)).await?;
+            }
         }
         Ok(Reader::new(source, cursor, Query { may_skip_below, last, ..Query::new(options, to, as_of) }))
     }

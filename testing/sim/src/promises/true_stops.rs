@@ -1,4 +1,4 @@
-//! Whether a reader's `MayRepeat`, `OutOfOrder` or `WindowTrimmed` has a cause, by what the wiretap has seen so far (S16, T10).
+//! Whether a reader's stop, such as `MayRepeat` or `OutOfOrder`, has a cause, by what the wiretap has seen so far (S16, T10).
 
 use std::collections::BTreeSet;
 use std::time::SystemTime;
@@ -105,6 +105,14 @@ fn cuts_in_catalogs(cluster: &Cluster, id: FileId) -> Vec<SealCut> {
     let catalogs = cluster.catalogs.all();
     let files = catalogs.iter().filter_map(|(_, catalog)| catalog.file(id));
     files.flat_map(|file| file.cuts.iter().cloned()).collect()
+}
+
+/// Only a chunk that was provisional is cut, and never where a record was acknowledged, unless an amendment says so.
+pub(crate) fn was_cut(cluster: &Cluster, id: FileId, offset: Offset) -> bool {
+    let state = cluster.wire_state.borrow();
+    let (file, index) = (&state.files[&id], state.chunk_size.index_of(offset));
+    file.provisional.keys().any(|&(first, end)| (first..end).contains(&index))
+        && !(file.acknowledged.contains_key(&offset) && file.amendments.is_empty())
 }
 
 /// A second seal can also cut a copy from before the start of a reader that had the next record.

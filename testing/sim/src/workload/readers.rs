@@ -179,6 +179,7 @@ impl<'a> FileReader<'a> {
             Error::Lost { from, .. } => {
                 self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.contains(from)
             }
+            Error::CutBeforeStop { offset } => true_stops::was_cut(self.cluster, self.file.id, *offset),
             Error::NumberTrimmed { .. } => released_below > Offset(0),
             Error::Leapt { cause, .. } => match cause {
                 LeapCause::GivenUp => {

@@ -11,6 +11,7 @@ mod coding_repair;
 mod consumer_edges;
 mod consumers;
 mod crowded_seals;
+mod cut_records;
 mod dead_disks;
 mod ended_tokens;
 mod exhausted_servers;

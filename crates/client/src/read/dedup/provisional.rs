@@ -13,6 +13,8 @@ use protocol::messages::layout::Layout;
 use protocol::{Chunk, ChunkSize, Offset, Sequence, WriterId, WriterRun};
 use serde::{Deserialize, Serialize};
 
+use crate::read::offset_set::OffsetSet;
+
 /// Above this many runs, those that were delivered longest ago are evicted. A cursor has to fit in a URL.
 const RUNS_MAX: usize = 1024;
 
@@ -41,6 +43,11 @@ impl ProvisionalDeliveries {
 
     pub fn last_offsets(&self) -> &BTreeSet<Offset> {
         &self.last_offsets
+    }
+
+    /// The last offset of the lowest run that ends among `offsets`.
+    pub fn first_run_end_among(&self, offsets: &OffsetSet) -> Option<Offset> {
+        self.runs.iter().map(|run| run.last_offset).filter(|offset| offsets.contains(*offset)).min()
     }
 
     /// The writer's last run that starts at or below `sequence`.
