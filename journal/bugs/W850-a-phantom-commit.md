@@ -17,3 +17,12 @@ Dropping the offset when the last member leaves would miss a program that is kil
 ## What is left
 
 While such a group runs on, each rebalance gives it the start again. So does a restart that can't be told from a change of gateway, and a restart after its topic has been replaced. The gateway sees the same requests from a group that commits, whose member failed before its first commit, and that one must miss nothing. `a_running_member_that_never_commits_is_reset_once_it_has_had_records` is the marked test.
+
+No safe fix exists. Take two groups on `latest` that began on an empty partition, and whose member has fetched some records and joins again. One never commits. The other commits after each flush, and has dropped what it hadn't flushed.
+No request says whether commits are turned on, so the gateway must give both the same answer. With no offset, the second skips records for good, which is [W307](W307-group-skips-when-its-gateway-changes.md). With the start, the first gets uncommitted records again, which promise 103 allows.
+
+- Dropping the start when a member joins again under its own id fails for librdkafka, which commits nothing in a partition that has given it no record. It would miss the first records if they came during the rebalance.
+- Dropping it some time after the first record fails for a program that commits less often than that, such as an hourly export.
+- Storing the fetched position fails for both of those, and a fetch names no group.
+
+Kafka and 0.2.0 give no offset, and so lose the second group's records.

@@ -12,6 +12,30 @@
 
 **Test.** The stories in `kafka_wide_trims.rs`.
 
+## A paused consumer wasn't told
+
+**Found by** the fix's author, as a new bug that it caused.
+
+**How it showed.** A consumer that a trim overtook while it wasn't fetching passed the trimmed records with no error. Before the fix it got `OFFSET_OUT_OF_RANGE`.
+
+**Cause.** Only an open read knew which trim its consumer had begun after. The gateway closes one that is unused for 30 s, and opens a new one when a client steps back, as librdkafka does after a pause.
+
+**Fix.** Each connection remembers which numbers of a file it has been led through, and after which trim. A fetch among those numbers is told once of a later trim. A step back to the log's start, or a search by time, begins afresh.
+A trim is now known by the file's start, since one may leave the highest trimmed number as it was.
+
+**Cost.** A read that starts among the gaps takes one more request, and a connection keeps about 50 bytes for each of up to 16,384 files. A consumer that seeks back among the gaps, to an offset that it had before the trim, gets the error, as it would on Kafka.
+
+**Test.** `a_paused_consumer_is_told_of_a_trim_once_and_then_gets_all_that_is_left`.
+
 ## What is left
 
-A consumer that a trim overtakes while it isn't fetching passes the trimmed records with no error, if its offset is the log's start, or is above that and isn't committed. Before this fix it got `OFFSET_OUT_OF_RANGE`. Its fetch has the same bytes as that of a consumer which began after the trim, and which the error would send past stored records. `a_consumer_with_no_group_that_the_trim_has_overtaken_is_told` is the marked test.
+A consumer that comes back on a new connection passes the trimmed records with no error, if its offset is the log's start, or is above that and isn't committed. `a_consumer_with_no_group_that_the_trim_has_overtaken_is_told` is the marked test.
+
+No answer to that fetch is right. Take a stored record *n* that a gap follows. One consumer had *n* before the trim, and another began after the trim and has just had *n*. Both reconnect, and send the same bytes: a fetch from *n* + 1.
+The first is owed the error. For the second it is false, and does more harm than the silence. On `latest`, the default, its client skips every stored record, and Spark either stops or skips the rest of its range.
+
+- Refusing only an offset whose predecessor is trimmed too would catch some of the first kind. But Spark cuts its ranges at any offset, and a user may seek to any.
+- Giving consumers new offsets after each such trim would tell the two apart, but a record would no longer be at its acknowledged offset.
+- Undoing the fix would hide stored records from every new consumer, with no error. That is worse than passing records which are gone anyway.
+
+Kafka never has the choice for retention, since it drops only a prefix. Where it does leave gaps, by compaction, a consumer that was overtaken passes them with no error, as here.

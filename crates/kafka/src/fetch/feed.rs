@@ -16,8 +16,9 @@ use rpc::{Account, MemoryBudget, Reservation};
 use runtime::{Instant, Task};
 use tokio::sync::Notify;
 
+use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
-use super::{READ_WAIT, gaps};
+use super::gaps::{Passage, begin_passage};
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -68,8 +69,8 @@ struct State {
     /// Every record below this is ready or taken.
     read_to: RecordNumber,
     start: Option<RecordNumber>,
-    /// The consumer passes trimmed numbers below this.
-    known_trim: Option<RecordNumber>,
+    /// As it was when the feed began.
+    passage: Option<Passage>,
     /// The file is known to reach this far.
     end: RecordNumber,
     /// `end` is past all that was acknowledged before the latest look-up of it, and no look-up is overdue.
@@ -128,6 +129,7 @@ impl Feed {
         evicted: Option<Self>,
     ) -> Self {
         let is_behind = evicted.is_some();
+        let earlier = context.feeds.passages.lock().get(partition.opened.file);
         let shared = Arc::new(Shared {
             client,
             session: context.session.clone(),
@@ -145,7 +147,7 @@ impl Feed {
                 position: from,
                 read_to: from,
                 start: None,
-                known_trim: evicted.as_ref().and_then(|it| it.shared.state.lock().known_trim),
+                passage: None,
                 end: from,
                 has_found_end: false,
                 stopped: None,
@@ -155,13 +157,18 @@ impl Feed {
             taken: Notify::new(),
             fell_behind: Notify::new(),
         });
-        Self { _task: Task::spawn(shared.clone().run(is_behind)), opened: runtime::now(), shared }
+        Self { _task: Task::spawn(shared.clone().run(is_behind, earlier)), opened: runtime::now(), shared }
     }
 
     /// The offset from which it can answer a fetch. `None` if it has been evicted.
     pub fn position(&self) -> Option<RecordNumber> {
         let state = self.shared.state.lock();
         (state.stopped != Some(Stopped::Evicted)).then_some(state.position)
+    }
+
+    pub fn passage(&self) -> Option<Passage> {
+        let state = self.shared.state.lock();
+        state.passage.map(|it| Passage { to: state.position, ..it })
     }
 
     pub fn status(&self) -> Status {
@@ -223,8 +230,9 @@ struct Turn {
 }
 
 impl Shared {
-    async fn run(self: Arc<Self>, is_behind: bool) {
-        let Err(mut stopped) = futures::future::try_join(self.follow(is_behind), self.track_end()).await;
+    async fn run(self: Arc<Self>, is_behind: bool, earlier: Option<Passage>) {
+        let Err(mut stopped) =
+            futures::future::try_join(self.follow(is_behind, earlier), self.track_end()).await;
         let topics = &self.session.topics;
         if let Stopped::Failed(error) = stopped
             && let Some((topic, index)) = topics.name_of(&self.partition.path)
@@ -278,18 +286,13 @@ impl Shared {
         looking.await
     }
 
-    async fn follow(&self, is_behind: bool) -> Result<Infallible, Stopped> {
+    async fn follow(&self, is_behind: bool, earlier: Option<Passage>) -> Result<Infallible, Stopped> {
         let numbers = self.client.catalog_numbers_of(self.partition.opened.clone()).await?;
-        let inherited = self.state.lock().known_trim.filter(|_| numbers.first <= self.recipient.from);
-        let known_trim = match inherited {
-            Some(below) => below,
-            None => {
-                Box::pin(gaps::known_trim(&self.client, &self.partition, numbers, self.recipient.from))
-                    .await?
-            }
-        };
+        let beginning = begin_passage(&self.client, &self.partition, numbers, self.recipient.from, earlier);
+        let passage = Box::pin(beginning).await?;
+        let known_trim = passage.known_trim.map_or(RecordNumber(0), |_| numbers.trimmed_below);
         self.update(|state| {
-            state.known_trim = Some(known_trim);
+            state.passage = Some(passage);
             state.start = Some(numbers.first);
             state.end = state.end.max(numbers.next);
         });

@@ -1,26 +1,80 @@
 //! Which consumers may pass the gaps that a trim has left among a wide file's numbers (T6).
 //!
 //! One that began after the trim must, as in a compacted topic. One that the trim has overtaken should be told instead. A fetch
-//! names no group, so only its offset can show which it is.
+//! names no group, so only its offset and its connection can show which it is.
+
+use std::collections::BTreeMap;
 
 use client::{Client, Error, FileNumbers};
-use protocol::RecordNumber;
+use protocol::{FileId, Offset, RecordNumber};
 
 use crate::topics::Partition;
 
-/// The number below which a new feed that starts at `from` passes trimmed numbers.
-pub async fn known_trim(
+/// A connection remembers this many of the files that it has read.
+const PASSAGES_MAX: usize = 16_384;
+
+/// The numbers that a connection has been led through in one file, with no seek beyond them.
+#[derive(Clone, Copy)]
+pub struct Passage {
+    pub from: RecordNumber,
+    pub to: RecordNumber,
+    /// Where the file started after the trim whose gaps it may pass, if there is one.
+    pub known_trim: Option<Offset>,
+}
+
+impl Passage {
+    /// Whether a fetch from this number goes on with it. librdkafka drops what it has fetched ahead when it is paused, so a step
+    /// back does, unless it is to the log's start.
+    fn is_resumed_at(self, number: RecordNumber, log_start: RecordNumber) -> bool {
+        number == self.to || (self.from..self.to).contains(&number) && log_start < number
+    }
+}
+
+/// They outlast the connection's feeds, which are closed while a consumer is paused or slow.
+#[derive(Default)]
+pub struct Passages(BTreeMap<FileId, Passage>);
+
+impl Passages {
+    pub fn get(&self, file: FileId) -> Option<Passage> {
+        self.0.get(&file).copied()
+    }
+
+    pub fn insert(&mut self, file: FileId, passage: Passage) {
+        if self.0.len() >= PASSAGES_MAX && !self.0.contains_key(&file) {
+            self.0.pop_first();
+        }
+        self.0.insert(file, passage);
+    }
+
+    pub fn remove(&mut self, file: FileId) {
+        self.0.remove(&file);
+    }
+}
+
+/// The passage of a new feed that starts at `from`.
+pub async fn begin_passage(
     client: &Client,
     Partition { path, opened, .. }: &Partition,
     FileNumbers { first, trimmed_below, .. }: FileNumbers,
     from: RecordNumber,
-) -> Result<RecordNumber, Error> {
-    let mut is_overtaken = from < first;
-    // A consumer that has been told is reset to the log's start, so nobody can be refused there.
-    if first < from && from < trimmed_below {
-        let mut here = client.list_consumers(path.as_str()).await?;
-        here.retain(|it| (it.file, it.place) == (opened.file, from));
-        is_overtaken = !here.is_empty() && here.iter().all(|it| it.is_overtaken);
+    earlier: Option<Passage>,
+) -> Result<Passage, Error> {
+    let resumed = earlier.filter(|it| it.is_resumed_at(from, first));
+    let passage = Passage { from: resumed.map_or(from, |it| it.from), to: from, known_trim: None };
+    if !(first..trimmed_below).contains(&from) {
+        return Ok(passage);
     }
-    Ok(if is_overtaken { RecordNumber(0) } else { trimmed_below })
+    let found = client.stat(path.as_str()).await?;
+    let file = found.file.filter(|it| it.id == opened.file).ok_or_else(|| Error::Replaced(path.clone()))?;
+    let is_overtaken = match resumed {
+        Some(resumed) => resumed.known_trim != Some(file.start),
+        // A consumer that has been told is reset to the log's start, so no new passage can be refused there.
+        None if from == first => false,
+        None => {
+            let mut here = client.list_consumers(path.as_str()).await?;
+            here.retain(|it| (it.file, it.place) == (opened.file, from));
+            !here.is_empty() && here.iter().all(|it| it.is_overtaken)
+        }
+    };
+    Ok(Passage { known_trim: (!is_overtaken).then_some(file.start), ..passage })
 }

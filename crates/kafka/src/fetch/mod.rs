@@ -43,6 +43,7 @@ pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
     trails: Mutex<trails::Trails>,
+    passages: Mutex<gaps::Passages>,
 }
 
 struct Kept {
@@ -183,7 +184,14 @@ impl Feeds {
     fn take(&self, wanted: &Wanted, room: usize, at_least_one: bool) -> Result<Taken, ResponseError> {
         let mut by_file = self.by_file.lock();
         let file = wanted.partition.opened.file;
-        let taken = by_file.get(&file).ok_or(ResponseError::PolicyViolation)?.feed.take(room, at_least_one);
+        let feed = &by_file.get(&file).ok_or(ResponseError::PolicyViolation)?.feed;
+        let taken = feed.take(room, at_least_one);
+        if matches!(taken, Err(ResponseError::OffsetOutOfRange)) {
+            // The consumer has been told, and begins afresh.
+            self.passages.lock().remove(file);
+        } else if let Some(passage) = feed.passage() {
+            self.passages.lock().insert(file, passage);
+        }
         taken.inspect_err(|_| drop(by_file.remove(&file)))?.ok_or(ResponseError::NotLeaderOrFollower)
     }
 }

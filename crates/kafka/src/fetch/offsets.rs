@@ -95,6 +95,8 @@ async fn find(
         EARLIEST => Ok(untimed(start_of(context, &partition).await?)),
         ..0 => return Err(ResponseError::UnsupportedVersion),
         _ => {
+            // A consumer that seeks the answer asks for nothing that has been trimmed by now.
+            context.feeds.passages.lock().remove(partition.opened.file);
             let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
             let _memory = context.broker.feed_memory.reserve(context.account(), read_ahead_bytes).await;
             let searching = Box::pin(search(&context.session, &partition, time_ms));

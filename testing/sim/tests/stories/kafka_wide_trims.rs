@@ -1,6 +1,8 @@
 //! Kafka's consumers of a wide file in whose numbers a trim has left gaps (T6).
 
 use client::{Client, ReadOptions, Start, Stop};
+use kafka_protocol::messages::FetchRequest;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use protocol::messages::admin::FailOver;
 use protocol::messages::width::WidthLimits;
 use protocol::{ChunkIndex, RecordNumber};
@@ -8,6 +10,7 @@ use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim};
 
 use crate::hidden_losses::story::{PATH, SECOND};
+use crate::kafka_calls::{topic, write_each};
 use crate::kafka_groups::{Member, group};
 use crate::kafka_produce::{Gateway, letters, tell};
 
@@ -80,6 +83,46 @@ fn a_group_that_the_trim_has_overtaken_is_told() {
         expect_out_of_range(&mut gateway, 5).await;
         assert_eq!(fetch(&mut gateway, left[0]).await.unwrap(), left);
     });
+}
+
+/// Fetches only another topic for so long that the gateway closes its read of this one.
+async fn pause(client: &Client, gateway: &mut Gateway) {
+    write_each(client, "/queues/other", "a").await;
+    sleep(40 * SECOND).await;
+    let other = FetchTopic::default().with_topic(topic("other"));
+    let topics = vec![other.with_partitions(vec![FetchPartition::default()])];
+    gateway.0.call(&FetchRequest::default().with_topics(topics)).await.unwrap();
+}
+
+#[test]
+fn a_paused_consumer_is_told_of_a_trim_once_and_then_gets_all_that_is_left() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        fill(cluster, &client, &mut gateway).await;
+        assert_eq!(fetch(&mut gateway, 0).await.unwrap(), Vec::from_iter(0..END));
+        pause(&client, &mut gateway).await;
+        let left = trim(cluster, &client).await;
+        // As librdkafka does, it has dropped what it fetched ahead.
+        expect_out_of_range(&mut gateway, 5).await;
+        assert_eq!(fetch(&mut gateway, left[0]).await.unwrap(), left);
+        pause(&client, &mut gateway).await;
+        assert_eq!(fetch(&mut gateway, left[1]).await.unwrap(), left[1..]);
+    });
+}
+
+#[test]
+fn a_consumer_that_goes_back_to_the_start_or_to_a_time_is_not_told_of_a_trim() {
+    for by_time in [false, true] {
+        tell(async move |cluster, client, [mut gateway, _]| {
+            fill(cluster, &client, &mut gateway).await;
+            fetch(&mut gateway, 0).await.unwrap();
+            let left = trim(cluster, &client).await;
+            if by_time {
+                gateway.0.list_offset(0).await.unwrap().unwrap();
+            }
+            let wanted = &left[usize::from(by_time)..];
+            assert_eq!(fetch(&mut gateway, wanted[0]).await.unwrap(), wanted);
+        });
+    }
 }
 
 #[test]
