@@ -3,10 +3,10 @@
 use protocol::level::Feature;
 use protocol::messages::consumers::{ConsumerHandle, FindConsumersHorizon, Superseded};
 use protocol::messages::layout::FindResendHorizon;
-use protocol::{COMMITTED_RUNS_MAX, ChunkIndex, CommittedRecords, Offset, Refusal};
+use protocol::{COMMITTED_RUNS_MAX, ChunkIndex, CommittedRecords, FileId, Offset, Refusal};
 
 use super::table::{Key, RUNS_PER_UNIT};
-use crate::{Catalog, Uptime};
+use crate::{Catalog, Row, Uptime};
 
 impl Catalog {
     /// `None` if some commit didn't say which records it had.
@@ -39,14 +39,25 @@ impl Catalog {
         })
     }
 
+    /// Whether a trim may take a first copy that a Kafka group has had. Its commits list nothing, and its fetches can't be
+    /// stopped at the second. Kafka's producers make no such copies, so only a failover counts in a file of theirs.
+    fn may_repeat_to_kafka(&self, file: FileId, last_dropped: &Row) -> bool {
+        let mut rows =
+            self.untrimmed_rows(file, ChunkIndex(0)).take_while(|it| it.lease <= last_dropped.lease);
+        self.kafka_offsets.tenure_of(file).is_some()
+            && (!self.has_kafka_writers(file) || rows.any(|it| it.version != it.lease))
+    }
+
     /// A trim that overtakes a consumer stops it anyway, so one that has been abandoned holds nothing back for long.
     pub fn consumers_horizon(&self, request: &FindConsumersHorizon, now: Uptime) -> Result<Offset, Refusal> {
         let &FindConsumersHorizon { file, offset, window, .. } = request;
         let cut = self.chunk_size().index_of(offset);
         let next = self.live_file(file)?.next;
         let Some(last_dropped) = self.last_row_below(file, cut, |_| true) else { return Ok(offset) };
+        let without_list = self.may_repeat_to_kafka(file, last_dropped).then_some(Offset(u64::MAX));
         let forgetful = self.consumers.of_file(file).filter_map(|(_, consumer)| {
-            let unlisted_below = Some(consumer.committed.as_ref()?.unlisted_below).filter(|it| it.0 > 0)?;
+            let listed_from = consumer.committed.as_ref().map(|it| it.unlisted_below);
+            let unlisted_below = listed_from.or(without_list).filter(|it| it.0 > 0)?;
             let unread = self.records_from(file, consumer.place.lowest_unfinished()).next();
             Some((unread.map_or(next, |it| it.chunk), unlisted_below)).filter(|it| last_dropped.index < it.0)
         });

@@ -88,8 +88,10 @@ async fn trim(
     if let Some(chunk) = lowest {
         let offset = opened.chunk_size.start_of(chunk);
         let mut trim = client.prepare_trim(path.as_str(), &Stop::Offset(offset)).await?;
-        if client.call(&GetLevel).await?.has(Feature::GuardedTrims) {
-            trim.keep = Keep::InOrderFrom(Added, offset);
+        if let Keep::From(kept_from) = trim.keep
+            && client.call(&GetLevel).await?.has(Feature::GuardedTrims)
+        {
+            trim.keep = Keep::InOrderFrom(Added, kept_from);
         }
         if trim.file != opened.file {
             return Err(Error::Replaced(path.clone()));

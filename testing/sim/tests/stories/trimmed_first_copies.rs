@@ -8,6 +8,7 @@ use tallyfs_sim::{Cluster, Settings, Story};
 
 use crate::hidden_losses::reopened_seals::drain;
 use crate::hidden_losses::story::*;
+use crate::kafka_groups::Member;
 use crate::kafka_produce::{self, Gateway};
 
 /// Stores "a" and "b" in a lease that fails, and then "b" again and "c". Gives the offset at which the next lease starts.
@@ -184,6 +185,46 @@ fn splits_from_a_number_and_a_resumed_follower_in_offset_order_stop_at_such_a_re
         let options = ReadOptions { from, follow: true, offset_order: true, ..Default::default() };
         let next = client.reader(PATH, options).await.unwrap().next().await;
         assert_eq!(next.err(), Some(Error::MayRepeat { offset }));
+    });
+}
+
+#[test]
+fn a_trim_keeps_a_failed_lease_until_a_kafka_group_is_beyond_its_resends() {
+    for by_kafka in [false, true] {
+        kafka_produce::tell(async move |cluster, client, _| {
+            let offset = store_b_twice(cluster, &client).await;
+            let mut member = Member::join(cluster).await;
+            assert_eq!(member.commit(2).await, None);
+            cluster.release(&cluster.files()[0], offset);
+            let delete = async || match by_kafka {
+                true => _ = Gateway::open(cluster, 0).await.delete_below(2).await.unwrap(),
+                false => _ = trim(cluster, &client, offset).await,
+            };
+            delete().await;
+            let mut gateway = Gateway::open(cluster, 1).await;
+            let records = gateway.0.fetch(RecordNumber(2), RecordNumber(4)).await.unwrap();
+            let letters = String::from_iter(records.iter().map(|(_, value)| char::from(value[0])));
+            assert_eq!(letters.trim_matches('\0'), "c");
+
+            sleep(200 * SECOND).await;
+            append(cluster, &client, "defghijklm").await;
+            sleep(5 * SECOND).await;
+            assert_eq!(member.commit(14).await, None);
+            delete().await;
+            assert_eq!(client.numbers(PATH).await.unwrap().start, RecordNumber(2));
+        });
+    }
+}
+
+#[test]
+fn a_group_holds_no_trim_back_where_kafkas_producers_have_had_no_failover() {
+    kafka_produce::tell(async |cluster, _, [mut gateway, _]| {
+        gateway.produce_each("ab").await;
+        sleep(100 * SECOND).await;
+        gateway.produce(kafka_produce::batch("c")).await.unwrap();
+        sleep(5 * SECOND).await;
+        assert_eq!(Member::join(cluster).await.commit(3).await, None);
+        assert_eq!(gateway.delete_below(2).await, Ok(2));
     });
 }
 
