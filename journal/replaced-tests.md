@@ -2669,3 +2669,8 @@ Allowing gaps had been exempted from all of promises 95 and 96, and two guides h
 |---|---|
 | `a_retry_waits_for_a_moved_file…` | The old one rested on where a lease was placed: its producer waited for the seal of a lease whose three servers were all down. The new one keeps every assertion |
 | H870's story | The old one supposed an order of numbers that T4 doesn't promise. The new one asserts that premise, and runs on more seeds |
+
+## A restarted group's start (W941)
+
+`a_restarted_group_keeps_the_starts_that_it_was_given_only_if_it_has_committed_in_the_topic` demanded that an offset which a member had been shown be gone after a restart, which is [W941](bugs/W941-a-shown-offset-vanished.md).
+`a_restarted_group_keeps_the_starts_that_it_was_shown` runs the same cases, and demands the offset in each. W850's demand is now a marked story. This has had no independent check.

@@ -29,7 +29,7 @@ A trim is now known by the file's start, since one may leave the highest trimmed
 
 ## What is left
 
-A consumer that comes back on a new connection passes the trimmed records with no error, if its offset is the log's start, or is above that and isn't committed. `a_consumer_with_no_group_that_the_trim_has_overtaken_is_told` is the marked test.
+A consumer that comes back on a new connection passes the trimmed records with no error, if its offset is the log's start, or is above that and isn't committed, or was committed after the trim in the ways that [W940](W940-an-overtaken-group-looped.md) gives. `a_consumer_with_no_group_that_the_trim_has_overtaken_is_told` is the marked test.
 
 No answer to that fetch is right. Take a stored record *n* that a gap follows. One consumer had *n* before the trim, and another began after the trim and has just had *n*. Both reconnect, and send the same bytes: a fetch from *n* + 1.
 The first is owed the error. For the second it is false, and does more harm than the silence. On `latest`, the default, its client skips every stored record, and Spark either stops or skips the rest of its range.

@@ -52,7 +52,6 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             feeds: Arc::default(),
             has_failed_batch: Arc::default(),
             has_timed_out_in_lapse: Arc::default(),
-            has_had_assignment: Arc::default(),
             has_excused_heartbeat: Arc::default(),
         },
     };

@@ -127,8 +127,6 @@ pub struct Context {
     has_failed_batch: Arc<AtomicBool>,
     /// A batch on its connection has timed out while the gateway was out of touch with the leader.
     has_timed_out_in_lapse: Arc<AtomicBool>,
-    /// A member has been given partitions on its connection, and hasn't left.
-    has_had_assignment: Arc<AtomicBool>,
     /// Its connection's last heartbeat during a lapse was accepted.
     has_excused_heartbeat: Arc<AtomicBool>,
 }

@@ -31,7 +31,6 @@ pub async fn join(context: Context, request: JoinGroupRequest) -> JoinGroupRespo
         bytes if bytes > PROFILE_BYTES_MAX => Answer::Refused(ResponseError::InvalidRequest),
         bytes => {
             let join = |group: &mut Group| {
-                group.run.may_go_on |= join.member.is_empty() && context.has_had_assignment.load(Relaxed);
                 join.new_id.extend(group.history_mark().map(|mark| format!("-{mark}")));
                 group.ask(|membership, ticket| membership.handle_join(runtime::now(), join, ticket))
             };
@@ -126,7 +125,6 @@ async fn ask(
         let answer = group.update(growth, request)?.await.or(Err(ResponseError::NotCoordinator))?;
         if matches!(answer, Answer::Assigned { .. }) {
             group.until_saved().await?;
-            context.has_had_assignment.store(true, Relaxed);
         }
         Ok(answer)
     };
@@ -158,12 +156,7 @@ pub async fn leave(context: Context, request: LeaveGroupRequest) -> LeaveGroupRe
     };
     let leave = |member: &str, instance: Option<&str>| {
         let leave = |group: &mut Membership| group.handle_leave(runtime::now(), member, instance);
-        context.has_had_assignment.store(false, Relaxed);
-        error_code(&group.update_existing(|group| {
-            group.change(leave)?;
-            group.run.may_go_on &= !group.membership.members().is_empty();
-            Ok(())
-        }))
+        error_code(&group.update_existing(|group| group.change(leave)))
     };
     if context.version < 3 {
         let response = response.with_error_code(leave(&request.member_id, None));

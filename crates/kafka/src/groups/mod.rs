@@ -7,7 +7,6 @@ mod known_offsets;
 mod membership;
 mod offset_requests;
 mod offsets;
-mod run;
 mod store;
 mod table;
 

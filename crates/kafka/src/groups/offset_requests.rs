@@ -21,7 +21,7 @@ use kafka_protocol::messages::{
 use protocol::messages::consumers::METADATA_BYTES_MAX;
 
 use super::membership::Identity;
-use super::offsets::{UNCOMMITTED, for_coordinator, list_offsets};
+use super::offsets::{for_coordinator, list_offsets};
 use super::{GroupRef, check_connection, error_code};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
@@ -187,18 +187,15 @@ async fn fetch(
     let fetch_in = async |found: Partition| {
         let file = found.opened.file;
         let state = match is_followed {
-            true => {
-                group.clear_earlier_run(topic).await?;
-                group.fetch_offset(topic, file).await?
-            }
+            true => group.fetch_offset(topic, file).await?,
             false => group.read(file).await?,
         };
-        if state.is_none() {
+        let Some(state) = state else {
             let start = group.begin(topic, found.opened, is_followed).await?;
             return Ok(start.map(|it| (found.offsets.offset_of(it), String::new())));
-        }
-        let shown = |metadata: String| if metadata == UNCOMMITTED { String::new() } else { metadata };
-        Ok(state.map(|it| (found.offsets.offset_of(it.place), shown(it.metadata))))
+        };
+        group.handle_resumed(found.opened, &state).await?;
+        Ok(Some((found.offsets.offset_of(state.place), state.metadata)))
     };
     let outcome = match group.context.session.topics.partition(topic, partition).await {
         Ok(found) => {

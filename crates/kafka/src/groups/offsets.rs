@@ -8,7 +8,7 @@
 use std::sync::{Arc, Weak};
 
 use client::{Client, Error, ErrorKind, Opened};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use protocol::level::{Added, Feature};
@@ -25,9 +25,6 @@ use super::{GroupRef, TIMER_INTERVAL};
 use crate::topics::LOOK_UPS_MAX;
 use crate::{Broker, Context, errors};
 
-/// The metadata of an offset that a gateway has stored for members. Any commit or seek replaces it, and clients never see it.
-pub const UNCOMMITTED: &str = "tallyfs:uncommitted";
-
 /// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
 pub type Slot = tokio::sync::Mutex<Option<OpenConsumer>>;
 
@@ -35,6 +32,9 @@ pub struct OpenConsumer {
     handle: ConsumerHandle,
     /// The highest place that has been sent under this epoch, whether or not it arrived. Going lower takes a new epoch.
     highest: RecordNumber,
+    /// A reader has been given this place after a trim overtook it, and its fetch will say so. The next commit elsewhere takes
+    /// a new epoch, which ends the group's claim to the trimmed records.
+    overtaken_at: Option<RecordNumber>,
 }
 
 /// An offset that some group has committed.
@@ -74,6 +74,19 @@ impl GroupRef<'_> {
         }
     }
 
+    /// Notes that a reader is about to be given this offset, in case a trim has overtaken it.
+    pub async fn handle_resumed(&self, opened: Opened, state: &ConsumerState) -> Result<(), ResponseError> {
+        let slot = self.update_existing(|group| Ok(group.slots.get(&opened.file).cloned())).ok().flatten();
+        let Some(slot) = slot.filter(|_| state.known_trim.start < state.file_start) else { return Ok(()) };
+        let numbers = self.context.session.client.catalog_numbers_of(opened).await;
+        if state.place < numbers.map_err(|it| for_group(&it))?.trimmed_below
+            && let Some(open) = slot.lock().await.as_mut().filter(|it| it.handle == state.handle)
+        {
+            open.overtaken_at = Some(state.place);
+        }
+        Ok(())
+    }
+
     /// Gives a partition's start as the offset of a group that has none there, where a reset to the end could skip records.
     /// That is if the partition is new to the group (K7), if the offset may have been lost, or if the partition is empty, so that
     /// every reset policy begins there. It is stored only for members, since anybody else may be a tool that shows lag.
@@ -88,8 +101,8 @@ impl GroupRef<'_> {
             self.update(0, |group| Ok((group.predates_loss, group.history_mark())))?;
         let was_seen =
             |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
-        let may_be_lost = (predates_loss && is_followed) || mark.is_some_and(was_seen);
-        let is_owed_all = may_be_lost || self.is_new(topic, file).await?;
+        let is_owed_all =
+            (predates_loss && is_followed) || mark.is_some_and(was_seen) || self.is_new(topic, file).await?;
         if !is_followed && !is_owed_all {
             return Ok(None);
         }
@@ -106,62 +119,18 @@ impl GroupRef<'_> {
         {
             return Ok(None);
         }
-        let is_uncommitted = !is_owed_all || (!may_be_lost && self.began_uncommitted(topic).await?);
         let slot = self.slot(file).await?;
         let mut open = slot.lock().await;
         let change = ConsumerChange::OpenForGroup { place: Some(start.min(numbers.next)), has_members: true };
         match self.change(file, None, change).await {
             Ok(made) => {
                 *open = made.as_ref().map(OpenConsumer::new);
-                if let Some(made) = made.filter(|_| is_uncommitted) {
-                    client
-                        .call(&commit_request(made.handle, made.place, UNCOMMITTED))
-                        .await
-                        .map_err(|it| for_group(&it))?;
-                }
                 Ok(Some(start))
             }
             // A token with no room for the consumer may still read, and learns of that when it commits.
             Err(Error::Invalid(_)) if !is_owed_all => Ok(None),
             Err(error) => Err(for_group(&error)),
         }
-    }
-
-    async fn began_uncommitted(&self, topic: &str) -> Result<bool, ResponseError> {
-        let first = self.context.session.topics.partition(topic, 0).await.map_err(for_coordinator)?;
-        Ok(self.read(first.opened.file).await?.is_some_and(|it| it.metadata == UNCOMMITTED))
-    }
-
-    /// Makes a group that has been started afresh new to a topic in which it has never committed.
-    pub async fn clear_earlier_run(&self, topic: &str) -> Result<(), ResponseError> {
-        let cleared = self.update(0, |group| Ok(group.run.handle_offset_fetch(&group.membership)))?;
-        let Some(cleared) = cleared else { return Ok(()) };
-        let mut cleared = cleared.lock().await;
-        if cleared.contains(topic) {
-            return Ok(());
-        }
-        let found = self.context.session.topics.uncached(topic).await.map_err(for_coordinator)?;
-        let files = Vec::from_iter((0..).map_while(|index| Some(found.partition(index)?.opened.file)));
-        let reads = stream::iter(files).map(|file| self.read(file)).buffered(LOOK_UPS_MAX);
-        let stored = Vec::from_iter(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
-        if stored.iter().all(|it| it.metadata == UNCOMMITTED) {
-            let removals = stream::iter(stored).map(|it| self.remove_uncommitted(it.handle.file));
-            removals.buffered(LOOK_UPS_MAX).try_collect::<()>().await?;
-        }
-        cleared.insert(topic.to_owned());
-        Ok(())
-    }
-
-    async fn remove_uncommitted(&self, file: FileId) -> Result<(), ResponseError> {
-        let slot = self.slot(file).await?;
-        let mut open = slot.lock().await;
-        let Some(stored) = self.read(file).await?.filter(|it| it.metadata == UNCOMMITTED) else {
-            return Ok(());
-        };
-        self.update_existing(|group| check_slot(group, file, &slot))
-            .or(Err(ResponseError::NotCoordinator))?;
-        *open = None;
-        self.remove(file, Some(stored), false).await.map_err(|it| for_group(&it))
     }
 
     async fn is_new(&self, topic: &str, partition: FileId) -> Result<bool, ResponseError> {
@@ -204,7 +173,7 @@ impl GroupRef<'_> {
             check_slot(group, file, &slot).map(|()| has_members(group))
         };
         self.update_existing(check)?;
-        if open.as_ref().is_none_or(|it| place < Some(it.highest)) {
+        if open.as_ref().is_none_or(|it| it.needs_epoch_for(place)) {
             // If this is cancelled or its outcome is unknown, so is the epoch.
             let ours = open.take().map(|it| it.handle);
             let stored = self.read(file).await?;
@@ -228,7 +197,15 @@ impl GroupRef<'_> {
         }
         let (open, place) = open.as_mut().zip(place).ok_or(ResponseError::UnknownServerError)?;
         open.highest = place;
-        let commit = commit_request(open.handle, place, metadata);
+        let metadata = metadata.to_owned();
+        let commit = CommitRange {
+            added: Added,
+            consumer: open.handle,
+            numbers: place..place,
+            claim: None,
+            metadata,
+            records: None.into(),
+        };
         self.context.session.client.call(&commit).await.map_err(failed)
     }
 
@@ -324,18 +301,11 @@ impl GroupRef<'_> {
 
 impl OpenConsumer {
     fn new(state: &ConsumerState) -> Self {
-        Self { handle: state.handle, highest: state.place }
+        Self { handle: state.handle, highest: state.place, overtaken_at: None }
     }
-}
 
-fn commit_request(consumer: ConsumerHandle, place: RecordNumber, metadata: &str) -> CommitRange {
-    CommitRange {
-        added: Added,
-        consumer,
-        numbers: place..place,
-        claim: None,
-        metadata: metadata.to_owned(),
-        records: None.into(),
+    fn needs_epoch_for(&self, place: Option<RecordNumber>) -> bool {
+        place < Some(self.highest) || self.overtaken_at.is_some_and(|it| place != Some(it))
     }
 }
 

@@ -15,7 +15,6 @@ use tokio::sync::oneshot;
 use super::known_offsets::KnownOffsets;
 use super::membership::{Answer, Identity, Membership, Ticket};
 use super::offsets::Slot;
-use super::run::Run;
 use super::store::Store;
 
 const BYTES_MAX: usize = 256 << 20;
@@ -57,7 +56,6 @@ pub struct Group {
     pub inherited_topics: BTreeSet<StrBytes>,
     /// It was running in a history that has been lost, so it may have had offsets that the catalog lacks.
     pub predates_loss: bool,
-    pub run: Run,
 }
 
 impl Table {
@@ -101,7 +99,6 @@ impl Table {
             predates_loss: group.predates_loss,
             ..Group::new(now, group.tenure)
         };
-        group.run.may_go_on = true;
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&GroupKey, &Membership)> {
@@ -155,15 +152,12 @@ impl Group {
             store: None,
             inherited_topics: BTreeSet::new(),
             predates_loss: false,
-            run: Run::default(),
         }
     }
 
     /// Takes what the catalog has of the group, unless another request got there first.
     pub fn handle_loaded(&mut self, store: Store, inherited: Option<Membership>) {
         if self.store.is_none() {
-            // Below level 2, nothing says whether the group had members at another gateway.
-            self.run.may_go_on = inherited.is_some() || store.history_mark.is_none();
             self.store = Some(store);
             self.membership = inherited.unwrap_or_default();
             self.inherited_topics = self.membership.topics();
@@ -177,7 +171,6 @@ impl Group {
 
     /// Notes the id that a client presents, whether or not it is a member.
     pub fn handle_presented(&mut self, member: &str) {
-        self.run.may_go_on |= !member.is_empty() && !self.membership.knows(member);
         let mark = member.rsplit_once('-').and_then(|(_, mark)| mark.parse().ok());
         self.predates_loss |= mark.is_some() && mark < self.history_mark();
     }

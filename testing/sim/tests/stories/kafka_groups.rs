@@ -117,6 +117,12 @@ impl<'a> Member<'a> {
         self.call(LeaveGroupRequest::default().with_group_id(group()).with_members(members)).await;
     }
 
+    /// Goes on as a consumer that uses `assign` does.
+    pub async fn leave_as_outsider(&mut self) {
+        self.leave().await;
+        (self.id, self.generation) = (StrBytes::default(), -1);
+    }
+
     pub async fn committed(&mut self) -> Result<i64, ResponseError> {
         self.committed_on("0", 0).await
     }

@@ -85,6 +85,28 @@ fn a_group_that_the_trim_has_overtaken_is_told() {
     });
 }
 
+#[test]
+fn a_group_that_has_been_told_goes_on_from_its_next_commit() {
+    for is_member in [true, false] {
+        tell(async move |cluster, client, [mut gateway, mut other]| {
+            fill(cluster, &client, &mut gateway).await;
+            let mut member = Member::join(cluster).await;
+            if !is_member {
+                member.leave_as_outsider().await;
+            }
+            assert_eq!(member.commit(5).await, None);
+            let left = trim(cluster, &client).await;
+            // A program may commit its position when it starts.
+            assert_eq!(member.committed().await, Ok(5));
+            assert_eq!(member.commit(5).await, None);
+            expect_out_of_range(&mut gateway, 5).await;
+            let next = left.iter().position(|it| *it > 5).unwrap() + 1;
+            assert_eq!(member.commit(left[next].cast_signed()).await, None);
+            assert_eq!(fetch(&mut other, left[next]).await.unwrap(), left[next..]);
+        });
+    }
+}
+
 /// Fetches only another topic for so long that the gateway closes its read of this one.
 async fn pause(client: &Client, gateway: &mut Gateway) {
     write_each(client, "/queues/other", "a").await;

@@ -171,10 +171,6 @@ impl Membership {
         self.answers.pop()
     }
 
-    pub fn knows(&self, id: &str) -> bool {
-        self.members.contains_key(id) || self.offered.contains_key(id)
-    }
-
     pub fn members(&self) -> &BTreeMap<MemberId, Member> {
         &self.members
     }
