@@ -2628,6 +2628,11 @@ On one commit, the old story passed on seeds 1, 3 and 5, and failed on 0, 2 and 
 
 The story now reads "abc" by number before it appends "z", which makes the premise true and asserts it. It keeps its last assertion, and runs on seeds 0 and 1. It passed on all six, and fails with `MayRepeat` without H870's fix. It is checked below.
 
+## The same batch under a moved file's new name (W971)
+
+`the_same_batch_for_the_moved_files_new_name_is_not_taken_for_a_copy` began in the new topic at the old one's next sequence number, and demanded that this be stored, which is [W971](bugs/W971-a-batch-overtook-refused-ones.md).
+It now sends both topics the first batch of a new epoch, and demands the same offsets. This has had no independent check.
+
 ## An independent review of the changes from f8779cfb to 4f0e3ecb
 
 Somebody who wrote none of them read every change to an existing test, checker or model, and made and ran the mends.

@@ -3,7 +3,7 @@
 - **Found by** an independent test of the clients and connectors.
 - **How it showed.** An idempotent producer filled `staged`, which was moved to `live`, and then produced to `live`. Records with the values of its first ones were acknowledged and not stored. Other records ended librdkafka's producer with a fatal error.
 - **Cause.** A producer numbers its batches from 0 for each partition, but the gateway judged them by all that the file had under the producer's id.
-- **Fix.** The departures that [W880](W880-a-kafka-retry-after-a-rotation.md) notes say under which name a batch was produced. The leader lists none of another name, and says if the producer's last one is such. A batch that needs numbers which that has used gets `UNKNOWN_PRODUCER_ID`, on which clients begin a new epoch.
+- **Fix.** The departures that [W880](W880-a-kafka-retry-after-a-rotation.md) notes say under which name a batch was produced. The leader lists none of another name, and says if the producer's last one is such. A batch of that epoch ([W971](W971-a-batch-overtook-refused-ones.md)) gets `UNKNOWN_PRODUCER_ID`, on which clients begin a new epoch.
 - **Test.** `a_producer_that_filled_a_file_under_another_name_is_asked_for_a_new_epoch`.
 - **Cost.** One more round trip for such a producer, and a new field in a reply of level 2.
 

@@ -55,7 +55,7 @@ pub struct Sequences {
     /// The latest committed batches, in order.
     batches: VecDeque<NumberedBatch>,
     may_have_forgotten: bool,
-    /// The numbers below `sent` were used up for another partition, whose name the file had then.
+    /// The epoch of `sent` was used for another partition, whose name the file had then.
     is_of_other_name: bool,
     /// Another token has stored batches under this producer's id, so only a batch's own bytes show that it is stored.
     has_other_tokens: bool,
@@ -115,8 +115,10 @@ impl Sequences {
             Some(known) if (known.sequence, known.records) == (sequence, records) => {
                 return Verdict::Differs(*known);
             }
-            // These ask the client for a new epoch.
-            _ if self.is_of_other_name && sequence < self.sent => ResponseError::UnknownProducerId,
+            // These ask the client for a new epoch. A batch that happens to follow the other name's would overtake its own.
+            _ if self.is_of_other_name && epoch_of(sequence) <= epoch_of(self.sent) => {
+                ResponseError::UnknownProducerId
+            }
             _ if epoch_of(end) > epoch_of(sequence) => ResponseError::UnknownProducerId,
             _ if epoch_of(sequence) < epoch_of(self.sent) => ResponseError::InvalidProducerEpoch,
             _ if sequence == self.sent => return Verdict::Next,

@@ -26,6 +26,12 @@ async fn deliver(gateway: &mut Gateway, batch: Bytes) -> Produced {
     gateway.produce(batch).await
 }
 
+async fn send_to(gateway: &mut Gateway, name: &'static str, batch: Bytes) {
+    let mut request = gateway.0.produce_request(batch);
+    request.topic_data[0].name = topic(name);
+    gateway.0.send(&request).await.unwrap();
+}
+
 async fn rotate(client: &Client, moved: &str, to: &str) {
     client.rename(moved, to, false).await.unwrap();
     write_each(client, PATH, "x").await;
@@ -85,15 +91,12 @@ fn the_same_batch_for_the_moved_files_new_name_is_not_taken_for_a_copy() {
     tell(async |_, client, [mut gateway, _]| {
         gateway.produce_each("a").await;
         rotate(&client, PATH, "/queues/old").await;
-        let mut request = gateway.0.produce_request(batch("b"));
-        request.topic_data[0].name = topic("old");
-        assert_eq!(
-            gateway.0.call(&request).await.unwrap().responses[0].partition_responses[0].base_offset,
-            1
-        );
+        let b = letters(KafkaClaim { id: 7, epoch: 1, sequence: 0 }, "b");
+        send_to(&mut gateway, "old", b.clone()).await;
+        assert_eq!(gateway.answer().await, at(1));
         client.rename("/queues/old", "/older", false).await.unwrap();
         assert_eq!(deliver(&mut gateway, batch("a")).await, at(0));
-        assert_eq!(deliver(&mut gateway, batch("b")).await, at(STRIDE + 1));
+        assert_eq!(deliver(&mut gateway, b).await, at(STRIDE + 1));
     });
 }
 
@@ -117,6 +120,21 @@ fn a_producer_that_filled_a_file_under_another_name_is_asked_for_a_new_epoch() {
             assert_eq!(to_live(gateway, 1, "a").await, (0, 2));
         }
         assert_eq!(deliver(&mut other, batch("b")).await, at(1));
+    });
+}
+
+/// The third batch happens to follow the two that the file got under its old name.
+#[test]
+fn no_batch_overtakes_those_that_were_refused_for_another_names_numbers() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("ab").await;
+        rotate(&client, PATH, "/queues/live").await;
+        for (epoch, answers) in [(0, [Err(UnknownProducerId); 3]), (1, [at(2), at(3), at(4)])] {
+            for (sequence, text) in (0..).zip(["X", "Y", "Z"]) {
+                send_to(&mut gateway, "live", letters(KafkaClaim { id: 7, epoch, sequence }, text)).await;
+            }
+            assert_eq!([gateway.answer().await, gateway.answer().await, gateway.answer().await], answers);
+        }
     });
 }
 

@@ -177,3 +177,16 @@ fn the_end_is_the_new_files_as_soon_as_a_move_has_returned() {
         assert_eq!(gateway.watermarks().await, [STRIDE, STRIDE + 3]);
     });
 }
+
+#[test]
+#[should_panic(expected = "unread records are passed in silence")] // Known bug W972
+fn a_consumer_is_given_or_told_of_what_it_had_yet_to_read_of_a_rotated_file() {
+    tell(async |_, client, [mut gateway, mut other]| {
+        gateway.produce_each("ab").await;
+        client.rename(PATH, "/rotated", false).await.unwrap();
+        write_each(&client, PATH, "x").await;
+        sleep(2 * SECOND).await;
+        let read = other.consume(1, STRIDE + 1).await;
+        assert_ne!(read.as_deref(), Ok("x"), "unread records are passed in silence");
+    });
+}
