@@ -2679,3 +2679,12 @@ Allowing gaps had been exempted from all of promises 95 and 96, and two guides h
 
 `a_restarted_group_keeps_the_starts_that_it_was_given_only_if_it_has_committed_in_the_topic` demanded that an offset which a member had been shown be gone after a restart, which is [W941](bugs/W941-a-shown-offset-vanished.md).
 `a_restarted_group_keeps_the_starts_that_it_was_shown` runs the same cases, and demands the offset in each. W850's demand is now a marked story. This has had no independent check.
+
+The story now reads "abc" by number before it appends "z", which makes the premise true and asserts it. It keeps its last assertion, and runs on seeds 0 and 1. It passed on all six, and fails with `MayRepeat` without H870's fix. This has had no independent check.
+
+## `test_retention_drops_no_more_than_it_said`, when a lease ends early
+
+It failed in 1 of about 320 tries on two overloaded cores. The command had said that 2,925 records would go now, and another 975 when the open leases ended. The leader then handed the lease over for a slow disk, and exactly 3,900 went. The test counted only the first figure.
+
+It now adds the second figure, but only if the file has left its first lease. Otherwise the limit is the old one. Two more false failures were found by reading and by pausing servers. It took "drops at least N … More may go" for a promise to drop nothing, and now repeats such a try with a new file, until three have given a bound.
+And it took a `cat` that a trim overtook for the file's contents, and now reads again. This has had no independent check.
