@@ -9,5 +9,6 @@
 
 ## What is left
 
-These were found by reading, and have no test. A trim can still move a time forward at level 1, or if the unstamped lease was sealed over a second after the finalizing, or if a wide file still has an earlier row.
+These were found by reading. A trim can still move a time forward at level 1, or if the unstamped lease was sealed over a second after the finalizing, or if a wide file still has an earlier row.
 So can the trim of a lease whose stamps were ahead of its successor's. An exact fix needs the catalog to keep the stamps of trimmed chunks.
+The marked story `a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_window_that_has_been_read` shows the late seal. The other cases have no test.

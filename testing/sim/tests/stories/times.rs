@@ -158,6 +158,42 @@ fn a_trim_of_records_from_before_the_upgrade_moves_no_record_into_a_window_that_
     });
 }
 
+/// Likewise, but the lease of "ab" is sealed late, since its servers are cut off from the coordinators during the finalizing.
+#[test]
+#[should_panic(expected = "stored records are in neither window")] // Known bug W920
+fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_window_that_has_been_read() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level::OLDEST.into();
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let began = wall_time();
+        sleep(10 * SECOND).await;
+        let (unstamped, replicas) = append(cluster, &client, "ab").await;
+        let cutting_off = async {
+            while cluster.leaders_catalog().level() == Level::OLDEST {
+                sleep(SECOND / 10_000).await;
+            }
+            replicas.iter().for_each(|replica| stop_reports(cluster, replica));
+            sleep(6 * SECOND).await;
+            heal_and_lose_heartbeats(cluster);
+        };
+        tokio::join!(cluster.finalize(), cutting_off).0.unwrap();
+        while cluster.leaders_catalog().lease(unstamped.id).is_some() {
+            sleep(SECOND / 20).await;
+        }
+        append(cluster, &client, "cd").await;
+        let middle = quiet_moment().await;
+        append(cluster, &client, "e").await;
+        sleep(8 * SECOND).await;
+        let end = quiet_moment().await;
+        let first = read_window(&client, began, middle).await;
+        trim_the_first_chunk(&client).await;
+        match read_every_way(&client, middle, end, false).await {
+            Ok(second) => assert!((first + &second).ends_with("cde"), "stored records are in neither window"),
+            Err(error) => assert_eq!(error, Error::WindowTrimmed),
+        }
+    });
+}
+
 type Sequences = BTreeMap<WriterId, Vec<Sequence>>;
 
 /// Adds all that a reader gives to `read`, and returns those records' times.
