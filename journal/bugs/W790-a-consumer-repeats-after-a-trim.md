@@ -39,5 +39,11 @@ A consumer can now stop where it went on. That takes a resend whose first copy i
 
 ## A needless stop
 
-An independent test of this fix found it, and it is open. `consumers_horizon` keeps only a lease that failed over, but one that is moved for a cut-off writer has resends too.
-A trim of such a lease stops a consumer whose list is incomplete: one with over 64 writers, or one whose list began in that lease. No fix has been tried.
+An independent test of this fix found it. `consumers_horizon` kept only a lease that failed over, but one that is moved for a cut-off writer has resends too.
+A trim of such a lease stopped a consumer whose list was incomplete: one with over 64 writers, or one whose list began in that lease.
+
+Any hand-over can have resends, if a writer loses its connection just then, and the catalog can't know of that. So the trim now keeps every lease that has ended, on the same conditions.
+A mark on moved leases would keep less, but needs a new format and misses the ordinary hand-overs. The story is `a_trim_keeps_a_lease_that_was_moved_for_a_writer_that_a_consumer_has_forgotten`.
+
+This costs space. Where a consumer has had over 64 writers in its last few minutes of records, `trim --before` keeps those minutes even without a fault, as a trim to a cursor does.
+It does so too for a few minutes after a consumer's list begins or is cut by a seek back. [W960](W960-a-consumer-stops-after-a-trim-of-an-open-lease.md) is what is left.

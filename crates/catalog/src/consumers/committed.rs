@@ -3,10 +3,10 @@
 use protocol::level::Feature;
 use protocol::messages::consumers::{ConsumerHandle, FindConsumersHorizon, Superseded};
 use protocol::messages::layout::FindResendHorizon;
-use protocol::{COMMITTED_RUNS_MAX, ChunkIndex, CommittedRecords, FileId, Offset, Refusal};
+use protocol::{COMMITTED_RUNS_MAX, ChunkIndex, CommittedRecords, FileId, LeaseId, Offset, Refusal};
 
 use super::table::{Key, RUNS_PER_UNIT};
-use crate::{Catalog, Row, Uptime};
+use crate::{Catalog, Row, Stage, Uptime};
 
 impl Catalog {
     /// `None` if some commit didn't say which records it had.
@@ -66,10 +66,11 @@ impl Catalog {
         };
         let request = FindResendHorizon { file, offset: self.chunk_size().start_of(unread), window };
         let horizon = self.resend_horizon(&request, now)?;
-        // Only a failover gives a chunk a version of its own. A first copy may be anywhere in that chunk's lease.
-        let rows = || self.untrimmed_rows(file, self.chunk_size().index_of(horizon));
-        let failed = rows().take_while(|it| it.lease <= last_dropped.lease).find(|it| it.version != it.lease);
-        let first_kept = failed.and_then(|failed| rows().find(|row| row.lease == failed.lease));
+        // A writer that loses its connection resends under the next lease, whether or not this one fails over.
+        let has_ended =
+            |version| self.lease(LeaseId { file, version }).is_none_or(|it| it.stage != Stage::Active);
+        let rows = self.untrimmed_rows(file, self.chunk_size().index_of(horizon));
+        let first_kept = rows.take_while(|it| it.lease <= last_dropped.lease).find(|it| has_ended(it.lease));
         let kept_from = first_kept.map(|row| self.chunk_size().start_of(row.index));
         Ok(kept_from.filter(|it| *it < unlisted_below).map_or(offset, |it| it.min(offset)))
     }

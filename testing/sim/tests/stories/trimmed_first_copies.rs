@@ -1,6 +1,8 @@
 //! Readers that go on from a number meet a resend, and its first copy has been trimmed (S16, T11, W8).
 
-use client::{Client, ConsumeOptions, Error, ReadOptions, Start, Stop};
+use std::slice::from_ref;
+
+use client::{Appender, Client, ConsumeOptions, Error, ReadOptions, Start, Stop};
 use protocol::level::Level;
 use protocol::{COMMITTED_RUNS_MAX, Offset, RecordNumber};
 use runtime::sleep;
@@ -148,6 +150,54 @@ fn a_trim_keeps_a_failed_lease_for_a_consumer_that_has_more_writers_than_it_can_
         sleep(5 * SECOND).await;
         client.seek_consumer("pool", PATH, Start::End, false).await.unwrap();
         assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
+    });
+}
+
+/// Appends "a", and then has the pool commit the records of so many writers that it forgets that one and the next.
+async fn commit_and_forget_a(cluster: &Cluster, client: &Client) -> Appender {
+    let appender = cluster.client().appender(PATH).await.unwrap();
+    cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+    let others = COMMITTED_RUNS_MAX + 1;
+    for _ in 0..others {
+        append(cluster, client, "-").await;
+    }
+    assert_eq!(consume(client, "pool", 1 + others, false).await.unwrap(), format!("a{}", "-".repeat(others)));
+    appender
+}
+
+/// Only the writer loses the primary, so the lease is handed over. "b" is stored once, but as a resend.
+async fn move_lease_for_b(cluster: &Cluster, appender: &Appender) -> Offset {
+    let [primary, ..] = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+    cluster.world.network().partition(from_ref(&primary.machine), from_ref(&cluster.operator));
+    let offset = cluster.append(appender, "b".into()).await.unwrap().await.unwrap();
+    cluster.world.network().reset_connections(&primary.machine, 1);
+    cluster.world.network().heal();
+    sleep(5 * SECOND).await;
+    offset
+}
+
+#[test]
+fn a_trim_keeps_a_lease_that_was_moved_for_a_writer_that_a_consumer_has_forgotten() {
+    usual().tell(async |cluster, client| {
+        let appender = commit_and_forget_a(cluster, &client).await;
+        let resend = move_lease_for_b(cluster, &appender).await;
+        trim(cluster, &client, resend).await;
+        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "b");
+
+        sleep(200 * SECOND).await;
+        assert_eq!(trim(cluster, &client, resend).await, resend);
+    });
+}
+
+#[test]
+#[should_panic(expected = "ConsumerMayRepeat")] // Known bug W960
+fn a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend() {
+    usual().tell(async |cluster, client| {
+        let appender = commit_and_forget_a(cluster, &client).await;
+        let second_chunk = Offset(CHUNK_BYTES.into());
+        assert_eq!(trim(cluster, &client, second_chunk).await, second_chunk);
+        move_lease_for_b(cluster, &appender).await;
+        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "b");
     });
 }
 
