@@ -6,8 +6,8 @@
 
 **Cause.** The client made the consumer at 0 and then moved it, and returned the move's error as if nothing had changed.
 
-**Fix.** The client checks the number first, by the catalog's own rule. At level 2 one change then makes the consumer at its place. At level 1 it still takes two, so a failure of the second is `Unknown`. So is a creation that gets no answer.
+**Fix.** The client checks the number first, by the catalog's own rule. It then makes the consumer and moves it, and a failure of the move is `Unknown`. Making it at its place in one change caused [W961](W961-a-consumer-made-by-a-seek-stopped.md). A creation that gets no answer is `Unknown` too.
 
-**Cost.** Two more queries for a seek that creates, and one log entry fewer at level 2.
+**Cost.** Two more queries for a seek that creates.
 
 **Test.** `a_refused_seek_makes_no_consumer`.

@@ -85,18 +85,19 @@ impl NamedConsumer {
     /// Makes the consumer at a number, or else at the file's beginning.
     async fn create_at(&self, number: Option<RecordNumber>) -> Result<RecordNumber, Error> {
         let numbers = self.client.followed_numbers(self.opened.clone()).await?;
-        let place = numbers.place_of_seek(number)?;
-        if self.client.shared.identity.level().has(Feature::KafkaRosters) {
-            // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
-            let creation = ConsumerChange::OpenForGroup { place: Some(place), has_members: false };
-            return self.place_after(creation).await;
+        numbers.place_of_seek(number)?;
+        // Only a consumer that is made this way is known to have committed nothing (T11).
+        let mut place = self.place_after(ConsumerChange::Open { is_shared: false }).await?;
+        // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
+        let has_rosters = self.client.shared.identity.level().has(Feature::KafkaRosters);
+        let for_group =
+            has_rosters.then_some(ConsumerChange::OpenForGroup { place: None, has_members: false });
+        for change in number.map(|it| ConsumerChange::Seek(Some(it))).into_iter().chain(for_group) {
+            let changed = self.place_after(change).await;
+            place =
+                changed.map_err(|error| error.after(&format!("the consumer was made at number {place}")))?;
         }
-        let beginning = self.place_after(ConsumerChange::Open { is_shared: false }).await?;
-        if number.is_none() {
-            return Ok(beginning);
-        }
-        let moved = self.place_after(ConsumerChange::Seek(number)).await;
-        moved.map_err(|error| error.after("the consumer was made at the file's beginning"))
+        Ok(place)
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader, Error> {

@@ -88,6 +88,8 @@ pub struct Consumer {
     last_records: CommittedRecords,
     /// The batches that a lone consumer has yet to go back for.
     released: Arc<Mutex<Vec<Released>>>,
+    /// Where a lone consumer was when it went back. Batches below this were given out, and may yet be committed.
+    rewound_from: RecordNumber,
     fence_checked: Instant,
     /// No more of a pool's batch than this is held in memory.
     held_bytes_max: usize,
@@ -119,6 +121,7 @@ impl Client {
             committed: Arc::new(state.place.0.into()),
             last_records: CommittedRecords::default(),
             released: Arc::default(),
+            rewound_from: RecordNumber(0),
             fence_checked: runtime::now(),
             held_bytes_max: usize::MAX,
             state,
@@ -218,20 +221,30 @@ impl Consumer {
     }
 
     /// Goes back to the first released batch that hasn't been committed, which another process may have done with its receipt.
+    /// Until it is where it was, it also passes whatever has since been committed.
     async fn rewind(&mut self) -> Result<(), Error> {
-        if self.released.lock().is_empty() {
+        if self.released.lock().is_empty() && self.rewound_from <= self.from {
             return Ok(());
         }
         let place = self.current_state().await?.place;
         let released = std::mem::take(&mut *self.released.lock());
         let owed = released.into_iter().filter(|it| place < it.numbers.end && it.numbers.start < self.from);
         if let Some(first) = owed.min_by_key(|it| it.numbers.start) {
-            self.from = first.numbers.start.max(place);
-            self.last_records = first.earlier_records;
-            self.reader = None;
-            self.filling = Filling::default();
+            self.rewound_from = self.rewound_from.max(self.from);
+            self.restart_at(first.numbers.start, first.earlier_records);
+        }
+        if self.from < place {
+            self.committed.fetch_max(place.0, Ordering::SeqCst);
+            self.restart_at(place, CommittedRecords::default());
         }
         Ok(())
+    }
+
+    fn restart_at(&mut self, from: RecordNumber, earlier_records: CommittedRecords) {
+        self.from = from;
+        self.last_records = earlier_records;
+        self.reader = None;
+        self.filling = Filling::default();
     }
 
     async fn current_state(&mut self) -> Result<ConsumerState, Error> {

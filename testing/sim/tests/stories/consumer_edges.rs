@@ -67,3 +67,24 @@ fn a_lone_consumers_released_batch_comes_again_unless_it_is_committed() {
         assert_eq!(count_to_the_end(consumer).await, Ok(4));
     });
 }
+
+#[test]
+fn a_batch_that_is_committed_after_a_release_does_not_come_again() {
+    for is_by_receipt in [false, true] {
+        Story::on(plain()).seed(1).after(3 * SECOND).run(async move |cluster| {
+            let client = cluster.operator_client();
+            append(&client, "/jobs", 16).await;
+            let mut consumer = open(&client, "/jobs", false).await;
+            let released = next(&mut consumer).await;
+            next(&mut consumer).await;
+            let third = next(&mut consumer).await;
+            released.release().await;
+            assert_eq!(next(&mut consumer).await.numbers(), released.numbers());
+            match is_by_receipt {
+                true => client.commit(third.receipt()).await.unwrap(),
+                false => third.commit().await.unwrap(),
+            }
+            assert_eq!(next(&mut consumer).await.numbers(), RecordNumber(12)..RecordNumber(16));
+        });
+    }
+}

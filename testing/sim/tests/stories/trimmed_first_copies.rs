@@ -79,6 +79,44 @@ fn a_consumer_gets_a_resend_only_if_it_has_not_committed_the_trimmed_copy() {
 }
 
 #[test]
+fn a_consumer_that_a_seek_has_made_has_committed_nothing() {
+    usual().tell(async |cluster, client| {
+        let second_copy = store_b_twice(cluster, &client).await;
+        assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
+        let first = client.numbers(PATH).await.unwrap().start;
+        for (name, start) in [("single", Start::Beginning), ("pool", Start::Number(first))] {
+            client.seek_consumer(name, PATH, start, true).await.unwrap();
+            assert_eq!(consume(&client, name, 9, false).await.unwrap(), "bc", "{name}");
+        }
+    });
+}
+
+/// "d" and "e" are in flight on the two sides of a chunk's end, and are stored twice. The trim takes the first "d".
+#[test]
+#[should_panic(expected = "a writer's records came out of order")] // Known bug W963
+fn a_lone_consumer_keeps_a_writers_order_though_a_trim_cuts_among_first_copies() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.chunkserver.replication.eager_bytes = 1;
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let (_, [_, secondary, _]) = append(cluster, &client, "abc").await;
+        let appender = client.appender(PATH).await.unwrap();
+        secondary.machine.pause();
+        let mut sent = Vec::new();
+        for letter in *b"de" {
+            let record = vec![letter; FRAME_BYTES - protocol::frame::HEADER_BYTES];
+            sent.push(cluster.append(&appender, record.into()).await.unwrap());
+            sleep(SECOND / 200).await;
+        }
+        futures::future::try_join_all(sent).await.unwrap();
+        secondary.machine.resume();
+        sleep(20 * SECOND).await;
+        trim(cluster, &client, Offset(CHUNK_BYTES.into())).await;
+        let letters = consume(&client, "single", 9, false).await;
+        assert_ne!(letters.as_deref(), Ok("ed"), "a writer's records came out of order");
+    });
+}
+
+#[test]
 fn a_commit_lists_the_earlier_batches_that_it_covers_and_a_pool_doubts_an_unfinished_one() {
     usual().tell(async |cluster, client| {
         let offset = store_b_twice(cluster, &client).await;
