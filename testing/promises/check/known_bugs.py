@@ -14,6 +14,7 @@ BREAKS = {
     "W830": [6, 102], "W840": [65], "W841": [27], "W842": [58], "W850": [103],
     "X10": [89], "X11": [89],
     "H970": [12, 186], "W880": [101], "W972": [103],
+    "W920": [135], "W960": [12], "W963": [19, 95],
 }
 # The known issues that have no bug's file. Each counts until it is taken out of here.
 UNFILED = {
