@@ -34,7 +34,7 @@ Each run adds about 20 bytes to a commit's log entry and 30 characters to a rece
 A consumer can now stop where it went on. That takes a resend whose first copy is gone, and one of these:
 
 - Its commits had no list: before finalizing, from a Kafka group, or of a batch that the gateway streamed.
-- It has forgotten records of the failed lease, and a retention rule, `trim --age`, `trim --size` or Kafka's `DeleteRecords` has cut just behind it.
+- It has forgotten records of the failed lease, and a retention rule, `trim --age` or `trim --size` has cut just behind it.
 - A trim has overtaken another worker's unfinished batch.
 
 ## A needless stop
