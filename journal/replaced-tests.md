@@ -2674,17 +2674,19 @@ Allowing gaps had been exempted from all of promises 95 and 96, and two guides h
 |---|---|
 | `a_retry_waits_for_a_moved_file…` | The old one rested on where a lease was placed: its producer waited for the seal of a lease whose three servers were all down. The new one keeps every assertion |
 | H870's story | The old one supposed an order of numbers that T4 doesn't promise. The new one asserts that premise, and runs on more seeds |
+| W941's story of a restarted group | The old one demanded W941. The new one has the same cases, and the old demand is kept in a story that is marked for W850 |
+| `test_retention_drops_no_more_than_it_said` | The old one ignored half of what the command had said. The second figure counts only once the lease has ended, and a command that never gives a bound still fails |
+| The simulator's `was_cut`, for W984's new error | **Looser than it need be,** and not mended. It excuses the error at any unacknowledged offset of a chunk that was ever provisional, and at an acknowledged one if the file has any amendment. It should demand that a cut or an amendment covers the offset |
+| Promise 103 in `docs/promises.md` | It had lost "even if its topic is replaced". That is restored, and the gap is [W972](bugs/W972-unread-records-of-a-rotated-topic.md) |
 
 ## A restarted group's start (W941)
 
 `a_restarted_group_keeps_the_starts_that_it_was_given_only_if_it_has_committed_in_the_topic` demanded that an offset which a member had been shown be gone after a restart, which is [W941](bugs/W941-a-shown-offset-vanished.md).
-`a_restarted_group_keeps_the_starts_that_it_was_shown` runs the same cases, and demands the offset in each. W850's demand is now a marked story. This has had no independent check.
-
-The story now reads "abc" by number before it appends "z", which makes the premise true and asserts it. It keeps its last assertion, and runs on seeds 0 and 1. It passed on all six, and fails with `MayRepeat` without H870's fix. This has had no independent check.
+`a_restarted_group_keeps_the_starts_that_it_was_shown` runs the same cases, and demands the offset in each. W850's demand is now a marked story. It is checked above.
 
 ## `test_retention_drops_no_more_than_it_said`, when a lease ends early
 
 It failed in 1 of about 320 tries on two overloaded cores. The command had said that 2,925 records would go now, and another 975 when the open leases ended. The leader then handed the lease over for a slow disk, and exactly 3,900 went. The test counted only the first figure.
 
 It now adds the second figure, but only if the file has left its first lease. Otherwise the limit is the old one. Two more false failures were found by reading and by pausing servers. It took "drops at least N … More may go" for a promise to drop nothing, and now repeats such a try with a new file, until three have given a bound.
-And it took a `cat` that a trim overtook for the file's contents, and now reads again. This has had no independent check.
+And it took a `cat` that a trim overtook for the file's contents, and now reads again. It is checked above.
