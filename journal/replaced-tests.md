@@ -2631,7 +2631,7 @@ The story now reads "abc" by number before it appends "z", which makes the premi
 ## The same batch under a moved file's new name (W971)
 
 `the_same_batch_for_the_moved_files_new_name_is_not_taken_for_a_copy` began in the new topic at the old one's next sequence number, and demanded that this be stored, which is [W971](bugs/W971-a-batch-overtook-refused-ones.md).
-It now sends both topics the first batch of a new epoch, and demands the same offsets. This has had no independent check.
+It now sends both topics the first batch of a new epoch, and demands the same offsets. An independent review found it as strict: a search of the whole moved file would still take the second batch for a copy.
 
 ## An independent review of the changes from f8779cfb to 4f0e3ecb
 

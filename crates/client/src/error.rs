@@ -214,6 +214,16 @@ pub enum Error {
         /// The consumer's name.
         name: String,
     },
+    /// [`OutOfOrder`](Self::OutOfOrder) for a consumer that isn't shared.
+    #[error(
+        "the record at offset {offset} is out of order: its first copy was trimmed or lost, and this resent copy comes after \
+         later records of its writer; to get it and go on, run the consumer once with gaps allowed (`--allow-gaps`, or \
+         `allow_gaps` over HTTP and in a library)"
+    )]
+    ConsumerOutOfOrder {
+        /// Where the resent record is.
+        offset: Offset,
+    },
     /// [`MayRepeat`](Self::MayRepeat) for a consumer, whose list of committed records doesn't settle it (T11).
     #[error(
         "can't tell whether the record at offset {offset} is a repeat: it was resent, and an earlier batch may have had its \

@@ -68,6 +68,7 @@ impl From<Error> for Failure {
             | Error::MayRepeat { .. }
             | Error::ConsumerMayRepeat { .. }
             | Error::OutOfOrder { .. }
+            | Error::ConsumerOutOfOrder { .. }
             | Error::Undecodable { .. }
             | Error::NumberTrimmed { .. }
             | Error::WindowTrimmed

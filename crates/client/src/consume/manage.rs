@@ -118,6 +118,7 @@ impl NamedConsumer {
             Error::NumberTrimmed { .. } | Error::Trimmed { .. } => self.overtaken(),
             Error::Leapt { from, cause, .. } => Error::ConsumerGap { at: from, cause },
             Error::MayRepeat { offset } => Error::ConsumerMayRepeat { offset },
+            Error::OutOfOrder { offset } => Error::ConsumerOutOfOrder { offset },
             other => other,
         }
     }

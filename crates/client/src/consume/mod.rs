@@ -279,6 +279,7 @@ impl Consumer {
             give_up_after: self.options.give_up_after,
             at_least_once: true,
             consumer: Some(self.named.name.clone()),
+            keeps_order: !self.options.shared && !self.options.allow_gaps,
             allow_repeats: self.options.allow_gaps,
             skip_trimmed_below: match self.options.allow_gaps {
                 true => RecordNumber(u64::MAX),

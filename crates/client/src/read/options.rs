@@ -110,6 +110,9 @@ pub struct ReadOptions {
     /// [`Error::MayRepeat`](crate::Error::MayRepeat) only if that can't tell.
     #[doc(hidden)]
     pub consumer: Option<ConsumerName>,
+    /// With `at_least_once`, [`Error::OutOfOrder`](crate::Error::OutOfOrder) is given all the same.
+    #[doc(hidden)]
+    pub keeps_order: bool,
     /// A numbered read passes trimmed numbers in silence, as long as none has been trimmed from this one on.
     #[doc(hidden)]
     pub skip_trimmed_below: RecordNumber,
@@ -133,6 +136,7 @@ impl Default for ReadOptions {
             number_order: false,
             at_least_once: false,
             consumer: None,
+            keeps_order: false,
             skip_trimmed_below: RecordNumber(0),
             delivered_from: Offset(0),
         }

@@ -77,6 +77,12 @@ impl Cluster {
                 key.1,
                 file.id
             );
+            assert!(
+                !((allows_gaps || is_shared) && matches!(batch, Err(Error::ConsumerOutOfOrder { .. }))),
+                "consumer {} of file {} keeps no order, and was stopped for one",
+                key.1,
+                file.id
+            );
             let Some(batch) = batch? else { break };
             commit_once::on_batch(self, key, &batch, asked, allows_gaps);
             if is_careless {
@@ -119,6 +125,9 @@ impl Cluster {
                 reader.resumed_at.set(offset);
                 reader.check_error(&Error::MayRepeat { offset });
             }
+            &Error::ConsumerOutOfOrder { offset } => {
+                FileReader::new(self, client, file.clone()).check_error(&Error::OutOfOrder { offset });
+            }
             Error::MayRepeat { .. } | Error::OutOfOrder { .. } | Error::Missed { .. } => {
                 panic!("a consumer of file {} was stopped for a repeat: {error}", file.id)
             }
@@ -143,7 +152,10 @@ impl Cluster {
                 assert!(
                     matches!(
                         error,
-                        Error::Overtaken { .. } | Error::ConsumerGap { .. } | Error::ConsumerMayRepeat { .. }
+                        Error::Overtaken { .. }
+                            | Error::ConsumerGap { .. }
+                            | Error::ConsumerMayRepeat { .. }
+                            | Error::ConsumerOutOfOrder { .. }
                     ),
                     "{key:?} can't finish: {error}"
                 );

@@ -93,7 +93,6 @@ fn a_consumer_that_a_seek_has_made_has_committed_nothing() {
 
 /// "d" and "e" are in flight on the two sides of a chunk's end, and are stored twice. The trim takes the first "d".
 #[test]
-#[should_panic(expected = "a writer's records came out of order")] // Known bug W963
 fn a_lone_consumer_keeps_a_writers_order_though_a_trim_cuts_among_first_copies() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.chunkserver.replication.eager_bytes = 1;
@@ -111,8 +110,13 @@ fn a_lone_consumer_keeps_a_writers_order_though_a_trim_cuts_among_first_copies()
         secondary.machine.resume();
         sleep(20 * SECOND).await;
         trim(cluster, &client, Offset(CHUNK_BYTES.into())).await;
-        let letters = consume(&client, "single", 9, false).await;
-        assert_ne!(letters.as_deref(), Ok("ed"), "a writer's records came out of order");
+        assert_eq!(consume(&client, "single", 1, false).await.unwrap(), "e");
+        for _ in 0..2 {
+            let stop = consume(&client, "single", 9, false).await;
+            assert!(matches!(stop, Err(Error::ConsumerOutOfOrder { .. })), "{stop:?}");
+        }
+        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "d");
+        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "ed");
     });
 }
 

@@ -80,6 +80,8 @@ pub struct DuplicateFilter {
     /// What the earlier readers delivered of some writers, which counts where a look-back finds a hole.
     recent_writers: RecentWriters,
     pub(super) is_for_consumer: bool,
+    /// It stops at a late record even though it allows repeats.
+    pub(super) keeps_order: bool,
     /// The same for a consumer's earlier batches. It is fetched when a hole matters, and again after each look-back.
     pub(super) commits: Option<Commits>,
     /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
@@ -243,6 +245,7 @@ impl DuplicateFilter {
             provisional_deliveries,
             recent_writers: RecentWriters::default(),
             is_for_consumer: false,
+            keeps_order: false,
             commits: None,
             uncovered: passed,
             writers_limit,
@@ -339,24 +342,22 @@ impl DuplicateFilter {
             {
                 return Classification::Unknown;
             }
-            Kind::Resent { look_back_to }
-                if self.is_for_consumer && self.holes.hide_delivery_in(look_back_to..offset) =>
-            {
-                let Some(commits) = &self.commits else { return Classification::FindCommits };
-                if commits.lists(header.writer, header.sequence) {
-                    Classification::Duplicate
-                } else if commits.may_hide_delivery_in(&self.holes, look_back_to..offset) {
-                    // Another worker's commit may have settled it by the next try.
-                    self.commits = None;
-                    return Classification::Unknown;
-                } else {
-                    Classification::First
+            Kind::Resent { look_back_to } => 'resent: {
+                if self.is_for_consumer && self.holes.hide_delivery_in(look_back_to..offset) {
+                    let Some(commits) = &self.commits else { return Classification::FindCommits };
+                    if commits.lists(header.writer, header.sequence) {
+                        break 'resent Classification::Duplicate;
+                    }
+                    if commits.may_hide_delivery_in(&self.holes, look_back_to..offset) {
+                        // Another worker's commit may have settled it by the next try.
+                        self.commits = None;
+                        return Classification::Unknown;
+                    }
                 }
-            }
-            Kind::Resent { look_back_to } => {
+                let repeats = if self.keeps_order { Repeats::Forbidden } else { self.repeats };
                 let provisional = self.provisional_deliveries.newest(header.writer);
                 let later = LaterRecords::new(header.sequence, history.newest_delivered, provisional);
-                match later.judge(look_back_to, self.start, &self.holes, self.repeats) {
+                match later.judge(look_back_to, self.start, &self.holes, repeats) {
                     Lateness::InOrder => Classification::First,
                     Lateness::NotOwed => Classification::Duplicate,
                     Lateness::Late => return Classification::Late,

@@ -174,6 +174,7 @@ impl<S: FrameSource> DedupReader<S> {
         }
         self.consumer = options.consumer.clone().zip(self.scan.next_number());
         self.filter.is_for_consumer = self.consumer.is_some();
+        self.filter.keeps_order = options.keeps_order;
     }
 
     pub fn follows(&self) -> bool {
