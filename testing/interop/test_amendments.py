@@ -102,6 +102,26 @@ def test_followers_say_that_they_are_waiting_for_a_seal_to_find_their_start(capl
             assert tail.stdout.readline() == b"a\n"
 
 
+def test_tail_of_a_wide_file_whose_last_records_are_unknown_has_what_came_while_it_waited_for_a_seal():
+    with ThreadPoolExecutor() as pool, Operator.of_new_cluster(servers=6) as operator:
+        fs = tallyfs.connect(operator.cluster.addrs, timeout=TIMEOUT)
+        operator.run("append", PATH, input=b"")
+        fs.set_width_limits(PATH, min=2, max=2)
+        for number in range(16):
+            with fs.appender(PATH, producer=f"p{number}") as out:
+                out.append(b"old")
+        stopped = operator.cluster.replicas(PATH)
+        operator.stop(*stopped)
+        argv = [BINARY, "--cluster", operator.cluster.addrs, "tail", "-f", PATH]
+        with running(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as tail:
+            try:
+                assert pool.submit(tail.stderr.readline).result(TIMEOUT), "a warning shows that it has started"
+                operator.run("append", PATH, input=b"meanwhile\n")
+            finally:
+                operator.start(*stopped)
+            assert pool.submit(next, (line for line in tail.stdout if line != b"old\n")).result(TIMEOUT) == b"meanwhile\n"
+
+
 def test_followers_say_that_they_are_waiting_for_a_seal_and_then_go_on(caplog):
     with ThreadPoolExecutor() as pool, Operator.of_new_cluster(servers=3) as operator:
         operator.run("append", PATH, input=b"a\n")

@@ -224,6 +224,37 @@ def test_a_new_stream_since_a_time_has_what_a_trim_has_left_of_a_wide_file_and_a
         batch(older, start, plan(older, start))
 
 
+@pytest.mark.parametrize("options", [{}, {"since": "1h"}])
+def test_a_replayed_batch_fails_after_a_second_trim_that_takes_only_numbers_below_those_of_the_first(cluster, fs, path, options):
+    fill(fs, path, [])
+    fs.set_width_limits(path, min=2, max=2)
+    writers = [fs.appender(path, producer=f"p{number}") for number in range(32)]
+    offsets = [writer.append("x", key="0").result() for writer in writers]
+    quiet, busy = (writers[offsets.index(edge(offsets))] for edge in (min, max))
+    large = [busy.append(os.urandom(200_000), key=str(number)).result() for number in range(1, 20)]
+    fs.numbers(path)
+    quiet.append("x", key="20").result()
+    fs.numbers(path)
+    for writer in writers:
+        writer.close()
+    fs.set_width_limits(path, min=1, max=1)
+
+    def trim(offset):
+        cluster.run("trim", path, "--seek", "--before", str(offset >> 20 << 20), "--yes")
+        return sorted(int(it.key) for it in fs.read(path))
+
+    left = trim(large[0])
+    reader = stream(cluster, path, **options)
+    start = reader.initialOffset()
+    end = plan(reader, start)
+    assert batch(stream(cluster, path, **options), start, end) == left
+    fewer = trim(large[12])
+    assert 0 < len(fewer) < len(left)
+    with pytest.raises(tallyfs.Trimmed, match="allow_gaps"):
+        batch(stream(cluster, path, **options), start, end)
+    assert batch(stream(cluster, path, allow_gaps="true", **options), start, end) == fewer
+
+
 @pytest.mark.parametrize("moved", ["/in/logs/day/app", "/in/logs/day", "/in/logs", "/in"])
 def test_a_stream_has_files_that_came_and_went_between_two_triggers(cluster, fs, path, moved):
     loaded = f"{path}/in/logs"

@@ -10,7 +10,7 @@ use runtime::Instant;
 use crate::Error;
 
 /// Every hand-over and failover has followers wait for a moment, which isn't worth a word.
-const QUIET_TIME: Duration = Duration::from_secs(5);
+pub const QUIET_TIME: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One scan's wait, which ends when it is dropped.

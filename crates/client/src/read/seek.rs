@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use protocol::frame::{HEADER_BYTES, Header, Kind};
 use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
 use protocol::{ChunkIndex, Offset, Version};
@@ -37,6 +37,9 @@ impl SourceFile {
 
     /// The leases that were open at one moment, and the commit mark that each has reached since (W5).
     pub async fn find_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
+        if self.awaits_seals {
+            return self.find_first_marks().await;
+        }
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
             let list = self.call(&ListLeases { file: self.file }).await?;
@@ -46,6 +49,41 @@ impl SourceFile {
                 Err(error) => retries.handle_failure(error).await?,
             }
         }
+    }
+
+    /// The same for a follower, which keeps to its first list. Beginning again after a wait for one lease would skip all that
+    /// the others had acknowledged meanwhile.
+    async fn find_first_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
+        let list = self.call(&ListLeases { file: self.file }).await?;
+        let asking = list.leases.iter().map(|listed| self.mark_unless_ended(listed.clone(), list.version));
+        let found = try_join_all(asking).await?;
+        let (leases, marks) =
+            list.leases.into_iter().zip(found).filter_map(|(it, mark)| Some((it, mark?))).unzip();
+        Ok((LeaseList { leases, ..list }, marks))
+    }
+
+    /// The lease's commit mark, or `None` once it has been sealed or skipped, so that all of it lies before the end.
+    async fn mark_unless_ended(
+        &self,
+        mut listed: UnsealedLease,
+        mut version: Version,
+    ) -> Result<Option<Offset>, Error> {
+        let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
+        while !listed.is_skipped {
+            locator.handle_version(version);
+            let mark = match listed.is_open {
+                true => locator.commit_mark(&listed).await,
+                false => Err(Error::Unsealed { offset: self.chunk_size.start_of(listed.lease.unrecorded) }),
+            };
+            match mark {
+                Ok(mark) => return Ok(Some(mark)),
+                Err(error) => locator.handle_failure(error).await?,
+            }
+            let list = self.call(&ListLeases { file: self.file }).await?;
+            let Some(same) = list.leases.into_iter().find(|it| it.lease.id == listed.lease.id) else { break };
+            (listed, version) = (same, list.version);
+        }
+        Ok(None)
     }
 
     /// Asks every lease of one list for its commit mark (W5). A skipped lease acknowledges no more, and is passed.
@@ -64,7 +102,7 @@ impl SourceFile {
         Ok((list, marks))
     }
 
-    fn end_of(&self, list: LeaseList, marks: Vec<Offset>) -> (Position, Vec<Range<Offset>>) {
+    pub fn end_of(&self, list: LeaseList, marks: Vec<Offset>) -> (Position, Vec<Range<Offset>>) {
         let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
         let mut committed = Vec::new();
         for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {

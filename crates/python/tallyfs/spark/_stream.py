@@ -235,16 +235,19 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
 
     def _splits(self, file: _File, batch: Offset, target_bytes: int) -> list[Split]:
         bounds = {"to_number": batch.places[file.id]}
-        if (start := batch.starts.get(file.id)) is not None:
-            trimmed_below = file.numbers().trimmed_below
-            if max(start, batch.known_trims.get(file.id, 0)) < trimmed_below and not self.options.allow_gaps:
+        if (start := batch.starts.get(file.id)) is None:
+            return file.splits(bounds, target_bytes)
+        trimmed_below, origin = file.numbers().trimmed_below, batch.origins.get(file.id, 0)
+        bounds |= {"from_number": start, "skip_trimmed_below": trimmed_below, "delivered_from": origin}
+        splits = file.splits(bounds, target_bytes)
+        # The splits pass every trim until now. A trim of a wide file may move only its start.
+        if start < trimmed_below and not self.options.allow_gaps:
+            if batch.known_trims.get(file.id, 0) < trimmed_below or origin < file.start_offset():
                 raise Trimmed(
                     f"{file.path} was trimmed up to number {trimmed_below}, and this stream had only reached {start}; "
                     "set the option allow_gaps to go on without those records"
                 )
-            bounds |= {"from_number": start, "skip_trimmed_below": trimmed_below}
-            bounds["delivered_from"] = batch.origins.get(file.id, 0)
-        return file.splits(bounds, target_bytes)
+        return splits
 
 
 def _ahead_of(places: Places, trims: Places) -> Places:

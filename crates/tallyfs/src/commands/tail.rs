@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use client::{Error, ReadOptions, Start, Stop};
+use client::{Error, ReadOptions, Reader, Start, Stop};
 use protocol::{FilePath, Offset, RecordNumber};
 
 use crate::bounds::{Seek, Window, advise, check_numbers, warn_of_order};
@@ -76,22 +76,21 @@ enum Order {
 
 impl Tail {
     pub async fn run(self, global: &Global) -> Result<()> {
-        match self.print(global, None).await {
+        let mut at_end = None;
+        match self.print(global, &mut at_end).await {
             // That refusal comes on opening the reader, or in place of its first record.
-            Err(error)
-                if self.follow
-                    && self.records.is_none()
-                    && error.downcast_ref() == Some(&Error::AmbiguousLast) =>
-            {
+            Err(error) if at_end.is_some() && error.downcast_ref() == Some(&Error::AmbiguousLast) => {
                 say!("starting at the end, since the file was wide, and its newest records aren't known");
-                self.print(global, Some(Start::End)).await
+                self.print(global, &mut at_end).await
             }
             printed => printed,
         }
     }
 
-    /// Prints from `start`, or else from where the arguments say.
-    async fn print(&self, global: &Global, start: Option<Start>) -> Result<()> {
+    /// Prints from the reader `at_end`, or else from where the arguments say. In that case a plain `tail -f` leaves such a reader
+    /// there, since the file's end may have moved far by the time that its last records turn out to be unknown.
+    async fn print(&self, global: &Global, at_end: &mut Option<Result<Reader, Error>>) -> Result<()> {
+        let start = at_end.as_ref().map(|_| Start::End);
         check_numbers(self.from_number, self.to_number)?;
         let has_start = self.window.start().is_some() || self.from.is_some() || self.from_number.is_some();
         anyhow::ensure!(
@@ -115,7 +114,18 @@ impl Tail {
         };
         let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());
         let warn = |wait| say!("waiting for a seal, since {wait}");
-        let reader = client.reader_with_warnings(self.path.as_str(), options.clone(), warn).await;
+        let opening = client.reader_with_warnings(self.path.as_str(), options.clone(), warn);
+        let is_plain = self.follow && self.records.is_none() && !options.is_numbered();
+        let reader = match at_end.take() {
+            Some(reader) => reader,
+            None if is_plain && matches!(options.from, Start::Last(_)) => {
+                let from_end = ReadOptions { from: Start::End, ..options.clone() };
+                let (reader, spare) = tokio::join!(opening, client.reader(self.path.as_str(), from_end));
+                *at_end = Some(spare);
+                reader
+            }
+            None => opening.await,
+        };
         let instead =
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;

@@ -39,6 +39,7 @@ mod kafka_uncommitted;
 mod kafka_wide_trims;
 mod known_faults;
 mod late_changes;
+mod late_starts;
 mod leaps;
 mod limits;
 mod network_faults;

@@ -5,6 +5,7 @@
 //! that a reopened seal concerns.
 
 mod counted_stream;
+mod end_start;
 mod queries;
 mod restored;
 mod run_scan;
@@ -58,6 +59,10 @@ impl Client {
     #[doc(hidden)]
     pub async fn start_offset_of(&self, opened: Opened) -> Result<Offset, Error> {
         Ok(self.source(opened, self.config().timeout).locate(Default::default(), 1).await?.start)
+    }
+
+    pub(crate) async fn start_at_end_of(&self, opened: Opened) -> Result<RecordNumber, Error> {
+        self.source(opened, self.config().timeout).start_at_end().await
     }
 
     #[doc(hidden)]
@@ -152,8 +157,11 @@ impl SourceFile {
                 self.cursor_at_number(numbers.first)
             }
             Start::End | Start::Last(_) => {
-                let (count, end) =
-                    (if let Start::Last(count) = options.from { count } else { 0 }, self.end_number().await?);
+                let count = if let Start::Last(count) = options.from { count } else { 0 };
+                let end = match options.follow {
+                    true => Box::pin(self.start_at_end()).await?,
+                    false => self.end_number().await?,
+                };
                 let numbers = self.file_numbers().await?;
                 options.skip_trimmed_below = numbers.trimmed_below;
                 options.to = Some(Stop::Number(if options.follow { to } else { to.min(end) }));

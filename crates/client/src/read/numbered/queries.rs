@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use protocol::level::Added;
 use protocol::messages::data::CommitMark;
-use protocol::messages::layout::{LayoutTail, ListLeases, UnsealedLease};
+use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
 use protocol::messages::numbers::{
     AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, Leap, ListRuns, RUNS_PER_PAGE_MAX, RunPage,
 };
@@ -57,7 +57,8 @@ impl SourceFile {
         self.call(&FindNumber { added: Added, file: self.file, among: vec![among] }).await
     }
 
-    /// A number above those of all the records that have been acknowledged, and not above that of any that is appended later.
+    /// A number above those of all the records that have been acknowledged, and not above that of any that is appended once it
+    /// has returned. A start needs [`Self::start_at_end`], since this may wait.
     pub async fn end_number(&self) -> Result<RecordNumber, Error> {
         let began = runtime::now();
         match self.end_of_live_lease().await {
@@ -70,6 +71,15 @@ impl SourceFile {
     /// Waits until the catalog itself has numbered all the records that have been acknowledged, and gives its next number.
     pub async fn await_numbered(&self, began: runtime::Instant) -> Result<RecordNumber, Error> {
         let (list, marks) = self.find_marks().await?;
+        self.await_numbered_to(&list, marks, began).await
+    }
+
+    pub(super) async fn await_numbered_to(
+        &self,
+        list: &LeaseList,
+        marks: Vec<Offset>,
+        began: runtime::Instant,
+    ) -> Result<RecordNumber, Error> {
         let marks = list.leases.iter().map(|listed| listed.lease.id.version).zip(marks).collect();
         let request = AwaitNumbered { added: Added, file: self.file, version: list.version, marks };
         let mut seal_wait = None;
@@ -90,7 +100,7 @@ impl SourceFile {
     }
 
     /// The end without waiting for a heartbeat, if the file's last records have their numbers from a base (T4).
-    async fn end_of_live_lease(&self) -> Result<Option<RecordNumber>, Error> {
+    pub(super) async fn end_of_live_lease(&self) -> Result<Option<RecordNumber>, Error> {
         let Some(live) = self.list_runs(Range::default()).await?.live else { return Ok(None) };
         let layout = self.locate(live.next.chunk, u32::MAX).await?;
         let LayoutTail::Open(lease) = layout.tail else { return Ok(None) };

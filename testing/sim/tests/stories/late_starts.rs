@@ -1,0 +1,91 @@
+//! Starts at a file's end that a seal holds up, while other leases go on acknowledging records.
+
+use client::{AppendOptions, Appender, Client, ReadOptions, Start};
+use futures::future::join_all;
+use protocol::RecordNumber;
+use protocol::messages::layout::ListLeases;
+use protocol::messages::width::{Bucket, WidthLimits};
+use runtime::sleep;
+use tallyfs_sim::{Settings, Stop, Story};
+
+use crate::hidden_losses::reopened_seals::{drain, following};
+use crate::hidden_losses::story::*;
+
+async fn open_followers(client: &Client, starts: &[(Start, bool)]) -> Vec<client::Reader> {
+    let open = async |(from, number_order)| {
+        client.reader(PATH, ReadOptions { from, number_order, ..following() }).await.unwrap()
+    };
+    join_all(starts.iter().cloned().map(open)).await
+}
+
+#[test]
+fn followers_and_a_seek_start_where_the_file_ended_when_they_began_to_wait_for_a_seal() {
+    Story::on(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
+        let (_, replicas) = append(cluster, &client, "ab").await;
+        replicas.iter().for_each(|server| server.stop(Stop::PowerCut));
+        sleep(30 * SECOND).await;
+        append(cluster, &client, "cdefg").await;
+        let starts =
+            [(Start::End, false), (Start::Last(2), false), (Start::End, true), (Start::Last(2), true)];
+        let appending = async {
+            sleep(SECOND).await;
+            append(cluster, &client, "hijkl").await;
+            replicas.iter().for_each(|server| server.restart());
+        };
+        let seeking = client.seek_consumer("late", PATH, Start::End, true);
+        let (followers, place, ()) = tokio::join!(open_followers(&client, &starts), seeking, appending);
+        append(cluster, &client, "m").await;
+        for (mut follower, expected) in followers.into_iter().zip(["hijklm", "fghijklm"].repeat(2)) {
+            assert_eq!(drain(&mut follower).await, (expected.to_owned(), None));
+        }
+        assert_eq!(place, Ok(RecordNumber(7)));
+    });
+}
+
+/// The followers start before anybody has noticed the fault, while the lease is ending, and once it has been skipped.
+#[test]
+fn followers_of_a_wide_file_get_what_one_lease_takes_while_they_wait_for_the_seal_of_another() {
+    for delay in [SECOND / 100, 7 * SECOND, 30 * SECOND] {
+        let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(CHUNK_BYTES) };
+        Story::on(settings).tell(async move |cluster, client| {
+            client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+            let mut appenders = std::collections::BTreeMap::new();
+            for bucket in Bucket::all() {
+                let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
+                let appender = client.appender_with(PATH, options).await.unwrap();
+                appenders.insert(appender.append("-").await.unwrap().await.unwrap(), appender);
+            }
+            let send = async |appender: &Appender, letters: &str| {
+                for letter in letters.bytes() {
+                    appender.append(vec![letter]).await.unwrap().await.unwrap();
+                }
+            };
+            let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
+            let stopped = cluster.replicas(&leases[0].lease);
+            let appender = appenders.values().next_back().unwrap();
+            stopped.iter().for_each(|server| server.stop(Stop::PowerCut));
+            sleep(delay).await;
+            send(appender, "-").await;
+            let appending = async {
+                sleep(SECOND / 2).await;
+                send(appender, "abc").await;
+                sleep(20 * SECOND).await;
+                send(appender, "def").await;
+                stopped.iter().for_each(|server| server.restart());
+            };
+            let starts = [(Start::End, false), (Start::End, true), (Start::Last(1), true)];
+            let (followers, ()) = tokio::join!(open_followers(&client, &starts), appending);
+            send(appender, "g").await;
+            for (mut follower, (from, by_number)) in followers.into_iter().zip(starts) {
+                let mut read = String::new();
+                while !read.ends_with('g') {
+                    let record = runtime::timeout(60 * SECOND, follower.next()).await.unwrap();
+                    read.push(record.unwrap().unwrap().data[0].into());
+                }
+                // Older records of a wide file may be numbered after newer ones.
+                let new = if by_number { read.replace('-', "") } else { read };
+                assert_eq!(new, "abcdefg", "{delay:?}, {from:?}, {by_number}");
+            }
+        });
+    }
+}
