@@ -2,6 +2,7 @@ use std::cmp::Reverse;
 
 use anyhow::{Context, Result};
 use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FilePath;
 use protocol::level::{Added, Feature};
 use protocol::messages::housekeeping::MeasureTrashFromAbove;
@@ -11,6 +12,9 @@ use protocol::messages::upgrade::GetLevel;
 
 use crate::units::{show_bytes, show_count};
 use crate::{Global, output};
+
+/// How many entries' shares of the trash are asked for at once.
+const MEASURES_IN_FLIGHT_MAX: usize = 16;
 
 /// Show the space that a directory and each of its entries take, largest first
 ///
@@ -38,11 +42,16 @@ impl Du {
         let from_above = if is_measured { removed_from_above(client, &self.path).await? } else { 0 };
         let mut usages = vec![(self.path.clone(), usage, usage.trash_bytes + from_above)];
         if top.file.is_none() && !self.summarize {
-            for entry in client.list(self.path.as_str()).await? {
+            // The directory's own figure has whatever left an entry when the directory itself was removed.
+            let may_have_shares = is_measured && usage.trash_bytes + from_above > 0;
+            let measure = async |entry: Entry| {
                 let (path, usage) = (self.path.join(&entry.name)?, usage_of(&entry)?);
-                let share = if from_above > 0 { removed_from_above(client, &path).await? } else { 0 };
-                usages.push((path, usage, usage.trash_bytes + share));
-            }
+                let share = if may_have_shares { removed_from_above(client, &path).await? } else { 0 };
+                anyhow::Ok((path, usage, usage.trash_bytes + share))
+            };
+            let entries = stream::iter(client.list(self.path.as_str()).await?);
+            usages
+                .extend(entries.map(measure).buffered(MEASURES_IN_FLIGHT_MAX).try_collect::<Vec<_>>().await?);
             usages[1..].sort_by_key(|(_, usage, _)| Reverse(usage.charged_bytes()));
         }
         if global.json {

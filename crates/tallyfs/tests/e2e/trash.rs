@@ -30,6 +30,7 @@ fn du_counts_what_was_removed_with_a_directory_above() {
     };
     eventually("the record is counted", || has_trash("/d")[0].then_some(()));
     assert_eq!(has_trash("/d/sub"), [true, true, false]);
+    assert_eq!(has_trash("/d"), [true, true]);
 }
 
 #[test]
