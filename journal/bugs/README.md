@@ -130,6 +130,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W74](W74-member-list-without-a-leader.md) | Fixed | A coordinator that found no leader listed the members for a revoked token |
 | [W78](W78-a-young-answer-was-evicted.md) | Fixed | A resent change was reported as refused, since its answer had been evicted at once |
 | [W92](W92-the-whole-file-lacked-its-first-record.md) | Fixed | A read of more records than the file had could leave out its first |
+| [W1002](W1002-du-listed-no-trash-for-an-entry.md) | Fixed | `du DIR` showed no trash for an entry, although `du DIR/ENTRY` did |
 | [W96](W96-a-trim-hid-a-lost-batch.md) | Fixed | A batch that a seal had lost was taken for a repeat once a trim had passed it |
 | [W98](W98-a-stopped-tail-and-a-pause.md) | Fixed | A stopped `tail --cursor` repeats records to a consumer that pauses for 2 s |
 
@@ -233,6 +234,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H952](H952-one-job-in-each-interval.md) | Fixed | Repair's limit on jobs at once also limited its jobs in each interval |
 | [H953](H953-a-change-of-form-under-maintenance.md) | Fixed | Repair dropped the form of a chunk on which `server maintain` had relied |
 | [H954](H954-partial-replicas-beside-lost-pieces.md) | Fixed | Partial replicas kept a degraded cluster from rebuilding its pieces |
+| [H1000](H1000-a-snapshot-kept-a-lost-lease.md) | Fixed | A lost lease's alarm didn't name the snapshot that defeated its remedies |
+| [H1001](H1001-the-advised-read-past-a-lost-lease.md) | Fixed | The read that a lost lease's alarm advised stopped at a resent record |
+| [H1003](H1003-the-advice-for-an-absent-disk.md) | Fixed | The advice for an absent disk called off its server's other drains |
 
 | Security | State | What happened |
 |---|---|---|

@@ -2,6 +2,7 @@
 
 import base64
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -45,6 +46,41 @@ def test_status_names_a_disk_that_its_server_started_without():
         del operator.node(addr)["argv"][-2:]
         operator.start(addr)
         eventually("it is named", lambda: f"{addr} runs without its disk {second}" in operator.attempt("status").stdout.decode())
+
+
+@pytest.mark.parametrize("has_stand_in", [False, True])
+def test_the_advice_for_an_absent_disk_calls_off_no_other_drain(has_stand_in):
+    require_root()
+    with Operator.of_new_cluster(servers=3) as operator:
+        node, bay = operator.node(operator.servers[0]), operator.dir / "bay"
+        addr = node["addr"]
+
+        def drained():
+            return {disk["id"] for server in operator.json("server", "list") for disk in server["disks"] if disk["drain"]}
+
+        add_disk(operator, addr, operator.dir / "second")
+        plain, without_bay = disks_of(operator, addr), node["argv"]
+        with_bay = [*without_bay, "--dir", bay / "data"]
+        bay.mkdir()
+        operator.stop(addr, by=signal.SIGTERM)
+        node["argv"] = ["unshare", "--mount", "sh", "-c", f'mount -t tmpfs device {bay} && exec "$0" "$@"', *with_bay]
+        operator.start(addr)
+        eventually("it has its disk", lambda: len(disks_of(operator, addr)) == 3)
+        operator.run("server", "drain", addr, "--disk", plain[0], "--no-wait")
+        operator.stop(addr, by=signal.SIGTERM)
+        node["argv"] = with_bay if has_stand_in else without_bay
+        operator.start(addr)
+
+        def alarms():
+            return [line for line in operator.attempt("status").stdout.decode().splitlines() if "runs without its disk" in line]
+
+        (alarm,) = eventually("it is named", alarms)
+        assert len(drained()) == 1 + has_stand_in
+        forget, *others = [command.split() for command in re.findall("`tallyfs ([^`]*)`", alarm)]
+        eventually("it is forgotten", lambda: operator.attempt(*forget, "--yes").returncode == 0)
+        for command in others:
+            operator.run(*command)
+        assert drained() == {plain[0]}
 
 
 def test_fsck_reports_two_replicas_on_one_server():

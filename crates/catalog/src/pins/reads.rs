@@ -9,7 +9,7 @@ use protocol::{ChunkIndex, FileId, FilePath, LeaseId, Refusal};
 
 use super::pin::{Cut, Pin};
 use super::table::Snapshot;
-use crate::{Catalog, File, Row};
+use crate::{Catalog, File, Row, Stage};
 
 impl Catalog {
     /// A file that clients may read: one that is in the namespace, or in a snapshot.
@@ -29,6 +29,18 @@ impl Catalog {
             .then(|| self.file(file))
             .flatten()
             .map_or(ChunkIndex(0), |file| self.chunk_size().index_of(file.start))
+    }
+
+    /// The path and name of each snapshot that keeps a trim or a purge from dropping an unsealed lease, since it has a part of
+    /// the open chunk of that lease, or of a stuck one before it (T13).
+    pub fn snapshots_keeping(&self, lease: LeaseId) -> impl Iterator<Item = (&FilePath, &str)> {
+        let up_to_this = self.leases_of(lease.file).take_while(|it| it.lease.id <= lease);
+        let stuck = up_to_this.filter(|it| it.lease.id == lease || it.stage == Stage::Skipped);
+        let open_chunks = Vec::from_iter(stuck.map(|it| it.lease.unrecorded));
+        let pins = self.pins.of_source(lease.file).map(|(_, pin)| pin);
+        pins.filter(move |pin| open_chunks.iter().any(|index| pin.extent.covers(*index, 0)))
+            .filter_map(|pin| self.pins.snapshot(pin.snapshot))
+            .map(|snapshot| (&snapshot.path, snapshot.name.as_str()))
     }
 
     /// A file's own rows from an index on, which leaves out those that are only held for snapshots. This takes no pin's id.

@@ -501,6 +501,40 @@ fn chunks_that_were_trimmed_from_the_middle_of_a_lease_are_not_called_corrupt() 
 }
 
 #[test]
+fn the_alarms_for_a_purged_files_missing_chunks_name_the_snapshot_that_keeps_them() {
+    Story::on(Settings::plain(4096)).as_operator().judging_losses().tell(async move |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        let append = async |letters: &str| {
+            for letter in letters.bytes() {
+                appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
+            }
+        };
+        append(&LETTERS[..2]).await;
+        client.create_snapshot(PATH, "nightly").await.unwrap();
+        let backup = back_up(&client).await;
+        client.remove_snapshot(PATH, "nightly").await.unwrap();
+        append(&LETTERS[2..]).await;
+        sleep(5 * SECOND).await;
+        client.trim(PATH, &client::Stop::Offset(protocol::Offset(3 * 4096))).await.unwrap();
+        sleep(60 * SECOND).await;
+        restore_and_accept_loss(cluster, &client, backup).await;
+        sleep(60 * SECOND).await;
+
+        client.remove(PATH, false).await.unwrap();
+        client.empty_trash("/", &client.list_trash("/").await.unwrap()).await.unwrap();
+        sleep(60 * SECOND).await;
+        let mut said = alarms(&client).await;
+        said.retain(|alarm| alarm.contains("the removed file"));
+        let is_named = |alarm: &String| alarm.contains("`tallyfs snapshot rm /queues/0 nightly`");
+        assert!(said.len() == 2 && said.iter().all(is_named), "{said:?}");
+
+        client.remove_snapshot(PATH, "nightly").await.unwrap();
+        sleep(60 * SECOND).await;
+        assert_eq!(alarms(&client).await, Vec::<String>::new());
+    });
+}
+
+#[test]
 fn no_trim_is_advised_for_the_missing_chunks_of_a_file_that_was_replaced() {
     Story::on(Settings::plain(4096)).as_operator().judging_losses().tell(async move |cluster, client| {
         crate::space::append(cluster, &client, PATH, 2).await;

@@ -101,6 +101,75 @@ fn the_alarm_of_a_removed_files_lost_lease_names_no_command_for_its_former_path(
 }
 
 #[test]
+fn the_alarm_of_a_lost_lease_names_the_snapshots_that_keep_it() {
+    scripted(6, |cluster| async move {
+        let snapshot = |name| {
+            cluster
+                .with_client(move |client| async move { client.create_snapshot(FILE, name).await.unwrap() })
+        };
+        let remove_snapshot = |name| {
+            cluster
+                .with_client(move |client| async move { client.remove_snapshot(FILE, name).await.unwrap() })
+        };
+        let command = |name| format!("`tallyfs snapshot rm {FILE} {name}`");
+        // This one ends in a chunk that the lease goes on to finish, so it doesn't need the lease.
+        snapshot("early").await;
+        cluster.append(9).await;
+        runtime::sleep(5 * SECOND).await;
+        snapshot("hourly").await;
+        snapshot("last night").await;
+        let (_, replicas) = cluster.lease().await;
+        replicas.iter().for_each(|replica| replica.crash());
+        replicas.iter().for_each(|replica| replica.disk().wipe());
+        replicas.iter().for_each(|replica| cluster.restart(replica));
+        runtime::sleep(SECOND).await;
+        assert!(cluster.has_alarm(&command("hourly")).await, "{:?}", cluster.status().await.alarms);
+        assert!(cluster.has_alarm(&command("'last night'")).await && !cluster.has_alarm("early").await);
+
+        remove_snapshot("last night").await;
+        let purging = cluster.with_client(|client| async move {
+            client.remove(FILE, false).await.unwrap();
+            client.empty_trash(FILE, &client.list_trash(FILE).await.unwrap()).await.unwrap();
+        });
+        purging.await;
+        runtime::sleep(5 * SECOND).await;
+        assert!(cluster.has_alarm(&command("hourly")).await && !cluster.has_alarm("last night").await);
+        remove_snapshot("hourly").await;
+        runtime::sleep(5 * SECOND).await;
+        assert!(!cluster.has_alarm("is lost").await);
+    });
+}
+
+#[test]
+fn the_read_that_a_lost_leases_alarm_advises_gives_a_record_that_was_in_flight() {
+    scripted(6, |cluster| async move {
+        let (_, replicas) = cluster.lease().await;
+        let slow = DiskLatency { sync: SECOND..=SECOND, ..DiskLatency::default() };
+        replicas.iter().for_each(|replica| replica.disk().set_latency(slow.clone()));
+        futures::join!(cluster.append(1), async {
+            runtime::sleep(SECOND / 20).await;
+            replicas.iter().for_each(|replica| replica.crash());
+            replicas.iter().for_each(|replica| replica.disk().wipe());
+            replicas.iter().for_each(|replica| replica.disk().set_latency(DiskLatency::default()));
+            replicas.iter().for_each(|replica| cluster.restart(replica));
+        });
+        runtime::sleep(SECOND).await;
+
+        let alarms = cluster.status().await.alarms;
+        let alarm = alarms.iter().find(|alarm| alarm.contains("is lost")).unwrap();
+        let flags = Vec::from_iter(alarm.split('`').nth(1).unwrap().split(' '));
+        let options = ReadOptions {
+            from: client::Start::Offset(protocol::Offset(flags[1].parse().unwrap())),
+            allow_repeats: flags.contains(&"--allow-repeats"),
+            ..ReadOptions::default()
+        };
+        let reading = cluster
+            .with_client(|client| async move { client.reader(FILE, options).await.unwrap().next().await });
+        assert!(reading.await.unwrap().unwrap().data.ends_with(b"020"));
+    });
+}
+
+#[test]
 fn a_replica_that_came_back_on_an_old_image_is_asked_again_when_it_has_its_data() {
     scripted(6, |cluster| async move {
         let (lease, replicas) = cluster.lease().await;
