@@ -207,6 +207,7 @@ impl SourceFile {
             version: Version(0),
             provisional: None,
             is_amended: false,
+            given_up: Vec::new(),
             passed_ends: OffsetSet::default(),
             unstamped: Vec::new(),
             gaps: Vec::new(),
@@ -269,6 +270,11 @@ impl SourceFile {
         }
     }
 
+    async fn stamp_at(&self, extent: &Extent, position: u32) -> Result<Option<TimeOfDay>, Error> {
+        let (frame, _) = self.client.fetch_frame(&extent.replicas, position).await?;
+        Ok(TimeOfDay::of(&Header::decode(&frame).expect("the frame has been verified")))
+    }
+
     async fn search(&self, extent: &Extent, time: TimeOfDay) -> Result<FoundFrame, Error> {
         self.client.find_frame(&extent.replicas, extent.to, Target::Time(time)).await
     }
@@ -296,6 +302,8 @@ struct Walk<'a> {
     /// A provisional chunk that has made its lease count as going on past the time.
     provisional: Option<Offset>,
     is_amended: bool,
+    /// The frames that have been given up on, as of the first layout that showed an amendment.
+    given_up: Vec<Range<Offset>>,
     /// The ends of the leases that have only earlier frames, but weren't sealed before the time.
     passed_ends: OffsetSet,
     /// The starts of the chunks that count as later only because their pads have no stamp.
@@ -309,7 +317,10 @@ impl Walk<'_> {
     async fn arrive(&mut self, at: &mut ChunkIndex) -> Result<Layout, Error> {
         let layout = self.source.locate(*at, CHUNKS_PER_LAYOUT).await?;
         self.version = self.version.max(layout.version);
-        self.is_amended |= *layout.amended > Version(0);
+        if !self.is_amended && *layout.amended > Version(0) {
+            self.given_up = self.source.losses_after(Version(0), AmendmentKind::GivenUp).await?;
+            self.is_amended = true;
+        }
         *at = (*at).max(self.source.chunk_size.index_of(layout.start));
         if first_lease(&layout).is_none_or(|(_, first)| *at < first) {
             self.gaps.push(self.source.chunk_size.start_of(*at));
@@ -410,6 +421,16 @@ impl Walk<'_> {
     async fn bisect(&mut self, candidates: &[Candidate]) -> Result<Option<Finding>, Error> {
         let (mut low, mut high) = (0, candidates.len());
         let (mut earlier, mut later) = (None, None);
+        // A chunk that has lost its end counts as later wherever it is, and a bisection might not come to it.
+        for (nth, candidate) in candidates.iter().enumerate() {
+            if candidate.is_padded
+                && self.has_loss_in(&candidate.extent).await?
+                && let finding @ Finding::Later(_) = self.probe(candidate).await?
+            {
+                (high, later) = (nth, Some(finding));
+                break;
+            }
+        }
         while low < high {
             // Chunks with no stamps count as later, and come before those with, so the first is looked at first.
             let middle = if low == 0 { 0 } else { low.midpoint(high) };
@@ -429,6 +450,13 @@ impl Walk<'_> {
         Ok(later.or(earlier))
     }
 
+    /// A give-up that took only a pad has left no void.
+    async fn has_loss_in(&self, extent: &Extent) -> Result<bool, Error> {
+        let chunk = extent.replicas.start..self.source.chunk_end(extent.replicas.start);
+        Ok(self.given_up.iter().any(|it| chunk.contains(&it.start))
+            && self.source.loss_among(&chunk.into()).await?.is_some())
+    }
+
     /// Frames that no stamp follows in their chunk have the time of its row, and no candidate's row is from before the time.
     async fn probe(&mut self, Candidate { extent, is_padded }: &Candidate) -> Result<Finding, Error> {
         let (source, index) = (self.source, extent.replicas.handle.index);
@@ -442,9 +470,15 @@ impl Walk<'_> {
                 Finding::Later(Later::At(boundary))
             });
         }
-        let position = extent.to.saturating_sub(HEADER_BYTES as u32);
-        let (pad, _) = source.client.fetch_frame(&extent.replicas, position).await?;
-        Ok(match TimeOfDay::of(&Header::decode(&pad).expect("the frame has been verified")) {
+        Ok(match source.stamp_at(extent, extent.to.saturating_sub(HEADER_BYTES as u32)).await? {
+            // A seal has made the pad afresh, and no record was lost, so the chunk's other stamps say as much.
+            None if !self.has_loss_in(extent).await? && source.stamp_at(extent, 0).await?.is_some() => {
+                let found = source.search(extent, self.time).await?;
+                match found.stamp {
+                    Some(_) => Finding::Later(Later::At(boundary_in(extent, found))),
+                    None => Finding::Earlier(source.chunk_boundary(index + 1)),
+                }
+            }
             None => {
                 self.unstamped.push(source.chunk_size.start_of(index));
                 Finding::Later(Later::At(source.chunk_boundary(index)))
