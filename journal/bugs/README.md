@@ -5,6 +5,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 [wrong answers](../admitted-wrong-answers.md), [the gateway's faults](../admitted-gateway-faults.md), [hangs](../admitted-hangs.md) and [attacks](../admitted-attacks.md).
 So are [the wrong answers that were still admitted in 0.2.0](../wrong-answers-admitted-in-0.2.0.md), and [its hangs and attacks](../hangs-and-attacks-admitted-in-0.2.0.md).
 
+A bug is *partly open* if its fix leaves a case that the known issues list. Some fixes take effect only once the upgrade is finalized, and their files say so.
+
 W901 to W909 were first called W1 to W9, and older commits call them so. Those names now mean only the protocol's rules for wide files.
 
 | Lost data | State | What happened |
@@ -19,14 +21,6 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L8](L08-disk-mounted-late.md) | Fixed | A disk that was mounted beneath a running server had its identity overwritten |
 | [L9](L09-init-through-one-address.md) | Fixed | `init` through one address started a second cluster, or a cluster of one |
 | [L10](L10-restore-over-running-coordinators.md) | Fixed | `restore` overwrote coordinators that had their data |
-| [L100](L100-giving-up-after-one-copy-is-forgotten.md) | Fixed | A frame could be given up just after one of two silent copies was forgotten |
-| [L104](L104-servers-newer-than-a-backup.md) | Fixed | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
-| [L108](L108-a-copy-that-was-not-mended.md) | Fixed | A lease's copy missed frames that a returning disk had after a bad one |
-| [L109](L109-a-log-freed-with-no-inode-for-a-length.md) | Fixed | A disk with no room for a record freed the log that showed a replica's length |
-| [L190](L190-a-workers-thread-outlived-the-flush.md) | Fixed | A Python worker exited 0 without the records that one of its threads had queued |
-| [L191](L191-a-profiler-withdrew-a-record.md) | Fixed | Under a profiler, an exception withdrew a record whose `append` had returned |
-| [L120](L120-retention-passed-a-waiting-seal.md) | Fixed | Retention deleted records that a waiting seal kept readers from |
-| [L180](L180-an-offset-in-a-seals-gap.md) | Fixed | A read from an offset in the gap after a reopened seal dropped a resent record |
 | [L11](L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
 | [L12](L12-restore-drops-earlier-records.md) | Fixed | A restore silently dropped records from before the backup |
 | [L13](L13-mv-into-a-missing-directory.md) | Fixed | `mv FILE /missing/` made a file |
@@ -34,7 +28,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L15](L15-demotion-shrinks-the-quorum.md) | Fixed | Demotion shrank five voters to two |
 | [L16](L16-newer-directories-put-back.md) | Fixed | Putting newer coordinator directories back destroyed them |
 | [L17](L17-short-replicas-as-sources.md) | Fixed | A chunk became unreadable although every frame was on some disk |
-| [L18](L18-known-damage-forgotten.md) | Fixed | Known damage was forgotten at a restart or a seal |
+| [L18](L18-known-damage-forgotten.md) | **Partly open** | Known damage was forgotten at a restart or a seal |
 | [L19](L19-last-replica-of-an-unsealed-lease.md) | Fixed | The only surviving replica of an unsealed lease was never copied |
 | [L20](L20-a-pause-gave-a-disk-to-its-clone.md) | Fixed | A short pause gave a server's disk to its stale clone |
 | [L21](L21-last-copy-waits-for-the-scrubber.md) | Fixed | Under a repair limit, a last copy waited minutes for the scrubber |
@@ -45,7 +39,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L26](L26-zeros-in-the-last-group.md) | Fixed | A sector of the log's last group that turns to zeros lost that group in silence |
 | [L27](L27-last-second-of-a-newer-directory.md) | Fixed | A stale history replaced a change that was committed as the power failed |
 | [L28](L28-restore-and-moved-replicas.md) | Fixed | A restore didn't find an open lease's replicas once they had all moved |
-| [L29](L29-a-seal-from-one-old-image.md) | Fixed | Two empty disks and one old image are sealed short |
+| [L29](L29-a-seal-from-one-old-image.md) | **Partly open** | Two empty disks and one old image are sealed short |
 | [L30](L30-giving-up-beside-an-old-image.md) | Fixed | Giving up on a frame beside an old image dropped the records after it |
 | [L31](L31-giving-up-on-a-hidden-end.md) | Fixed | Giving up on a chunk's hidden end dropped the lease's later chunks |
 | [L32](L32-a-replica-cut-between-frames.md) | Fixed | A last replica that was cut between two frames took the lease's later chunks with it |
@@ -67,27 +61,61 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L75](L75-no-leap-beside-a-running-member.md) | Fixed | Two histories got one term if a member that was cut off kept running |
 | [L77](L77-a-segment-freed-before-its-lengths.md) | Fixed | A segment was freed though its replicas' lengths had failed to be recorded |
 | [L87](L87-giving-up-beside-a-copy-that-failed-to-answer.md) | Fixed | A frame could be given up while a copy that had it was up, but failed to answer |
+| [L100](L100-giving-up-after-one-copy-is-forgotten.md) | Fixed | A frame could be given up just after one of two silent copies was forgotten |
+| [L104](L104-servers-newer-than-a-backup.md) | Fixed | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
+| [L108](L108-a-copy-that-was-not-mended.md) | Fixed | A lease's copy missed frames that a returning disk had after a bad one |
+| [L109](L109-a-log-freed-with-no-inode-for-a-length.md) | Fixed | A disk with no room for a record freed the log that showed a replica's length |
+| [L120](L120-retention-passed-a-waiting-seal.md) | Fixed | Retention deleted records that a waiting seal kept readers from |
+| [L180](L180-an-offset-in-a-seals-gap.md) | Fixed | A read from an offset in the gap after a reopened seal dropped a resent record |
+| [L190](L190-a-workers-thread-outlived-the-flush.md) | Fixed | A Python worker exited 0 without the records that one of its threads had queued |
+| [L191](L191-a-profiler-withdrew-a-record.md) | Fixed | Under a profiler, an exception withdrew a record whose `append` had returned |
+| [L200](L200-copied-retention.md) | Fixed | A topic kept a copy of its directory's retention |
+| [L201](L201-undelete-shed-rules.md) | Fixed | `undelete` made directories without their rules |
+| [L202](L202-replaced-disks-after-restore.md) | Fixed | Replaced disks counted as holders after a restore |
+| [L203](L203-drained-too-soon.md) | Fixed | Drained servers went on to take pieces |
+| [L204](L204-retention-passed-provisional-seals.md) | Fixed | Retention passed a provisional seal |
+| [L205](L205-snapshot-rm-did-not-ask.md) | Fixed | `snapshot rm` destroyed the last copy without asking |
+| [L206](L206-a-log-device-that-was-away.md) | Fixed | A log whose device was away was taken for lost |
+| [L207](L207-four-pieces-in-one-rack.md) | Fixed | Repair left four pieces in one rack |
+| [L208](L208-two-disks-seal-without-the-third.md) | Fixed | Two disks sealed a lease without the third, and hid acknowledged records |
+| [L209](L209-a-witness-whose-disk-opens-late.md) | Fixed | A witness whose disk opens late hid lost history |
+| [L210](L210-too-few-witnesses.md) | **Partly open** | Too few witnesses, and an alarm that lapsed |
+| [L211](L211-a-stream-skipped-a-rotated-file.md) | Fixed | A Spark stream skipped records of a rotated file |
+| [L212](L212-a-first-batch-was-replayed-otherwise.md) | Fixed | A Spark stream's first batch wasn't replayed as it was |
+| [L213](L213-a-checkpoint-from-another-cluster.md) | Fixed | A Spark checkpoint from another cluster skipped records |
+| [L214](L214-final-error-for-a-batch-in-doubt.md) | Fixed | A Kafka record was acknowledged and never stored |
+| [L215](L215-stale-commit-after-a-cut.md) | Fixed | A gateway that was cut off undid answered commits |
+| [L216](L216-a-source-that-raised-withdrew-a-record.md) | Fixed | Python took back an appended record when its source raised |
+| [L217](L217-otlp-lost-whole-batches.md) | Fixed | One odd log record lost its OTLP batch, and some logs were dropped with a success |
+| [L218](L218-numbered-batches-lost-large-records.md) | Fixed | Under `--compression none`, numbered batches left out records of over 256 KiB |
+| [L219](L219-a-cursor-passed-an-unread-socket.md) | Fixed | A cursor passed unread output if stdout was a socket |
+| [L221](L221-each-trim-had-its-own-guards.md) | Fixed | Each kind of trim had guards of its own |
+| [L240](L240-a-stream-never-saw-a-passing-file.md) | Fixed | A Spark stream missed a file that came and went between two triggers |
+| [L250](L250-a-retry-was-known-by-its-number-alone.md) | Fixed | Other records under a stored batch's sequence number were acknowledged |
+| [L270](L270-pieces-that-a-restore-did-not-count.md) | Fixed | After a restore, a drain gave up pieces that the catalog didn't list |
+| [L271](L271-undelete-under-other-rules.md) | Fixed | `undelete` brought a file back under other rules than it had |
+| [L272](L272-drained-after-a-restore.md) | Fixed | After a restore, a server with the only copies was called drained |
+| [L273](L273-pieces-on-drained-racks.md) | Fixed | Pieces still landed on drained racks if the chunk lacked one replica |
+| [L400](L400-a-restore-stayed-at-the-old-level.md) | Fixed | A restore stayed at the backup's level |
+| [L401](L401-level-0-suspends-nothing.md) | Fixed | A loss that was accepted at level 0 suspended nothing |
+| [L402](L402-a-move-ended-a-suspension.md) | Fixed | `mv` ended a suspension without asking |
+| [L403](L403-advice-to-trim-sound-chunks.md) | Fixed | `status` advised a trim of sound chunks |
+| [L407](L407-a-log-device-away-before-finalizing.md) | Fixed | Before finalizing, a log whose device was away was taken for lost |
+| [L460](L460-retention-passed-a-chunk-out-of-reach.md) | Fixed | Retention took a chunk whose servers were all down |
+| [L630](L630-a-foreign-disk-lost-its-log.md) | Fixed | A disk of another cluster lost its log |
+| [L770](L770-a-worker-forked-during-ctrl-c.md) | Fixed | A Python worker that was forked while Ctrl-C was handled lost its records |
+| [L771](L771-moves-numbered-again-after-a-restore.md) | Fixed | After a restore, a Spark stream skipped a file that was written and archived later |
+| [L780](L780-a-kafka-config-ended-a-suspension.md) | Fixed | A change to one of a topic's limits put the other, suspended one in force |
+| [L782](L782-an-unmounted-disk-was-not-named.md) | Fixed | A disk that didn't mount wasn't named, and its mount then hid last copies |
+| [L800](L800-a-topic-copied-its-directorys-suspended-limit.md) | Fixed | A topic's configs put its directory's suspended limit in force |
+| [L803](L803-a-bare-mount-point-at-a-new-address.md) | **Partly open** | A disk on a bare mount point was used if its server had a new address |
+| [L902](L902-an-election-ended-the-time-to-catch-up.md) | Fixed | An election ended readers' time to catch up |
+| [L903](L903-an-alarm-advised-trimming-another-file.md) | Fixed | An alarm advised trimming another file |
+| [L983](L983-a-producer-met-its-batches-under-another-name.md) | **Partly open** | A Kafka producer's batch was taken for one that it had sent to another topic |
 
 | Wrong answers | State | What happened |
 |---|---|---|
-| [W901](W901-trimming-to-a-cursor.md) | Fixed | A consumer that trimmed to its own cursor got records twice |
-| [W902](W902-flush-succeeds-for-refused-records.md) | Fixed | `flush` and `close` succeeded for records that were refused |
-| [W903](W903-fsck-called-unread-files-clean.md) | Fixed | `fsck` called files clean that it had found damaged, or couldn't read |
-| [W904](W904-the-only-copy.md) | Fixed | A reader that started in mid-file dropped a record's only remaining copy |
-| [W905](W905-gateway-false-statuses.md) | Fixed | The gateway said 200 for what it didn't store, and 401 for what it did |
-| [W906](W906-a-change-was-reported-as-failed.md) | Fixed | A change that was made was reported as failed |
-| [W907](W907-the-last-records.md) | Fixed | `tail -n` and `last=` gave old records once a file was wide |
-| [W908](W908-gateway-restart-reorders.md) | Fixed | A gateway's restart reordered one shipper's batches on a wide file |
-| [W909](W909-look-back-budgets.md) | Fixed | The limits on look-backs let repeats through |
 | [W10](W10-cursors-after-a-second-seal.md) | Fixed | A cursor repeated records after a second seal or damage |
-| [W100](W100-a-copy-hid-its-damage.md) | Fixed | A copy that still had a rotten frame took its replica off the list of damage |
-| [W200](W200-a-batch-that-is-put-back.md) | Fixed | A numbered batch that is cut off, retried and put back is stored twice |
-| [W230](W230-offsets-of-batches-that-share-a-pack.md) | Fixed | The gateway gave concurrent batches each other's offsets |
-| [W240](W240-a-replaced-topic-and-a-new-connection.md) | Fixed | A Kafka consumer that reconnects as its topic is replaced skips records |
-| [W260](W260-copies-of-two-running-replicas.md) | Fixed | Copies of two running replicas let a lease be skipped before it had run out |
-| [W270](W270-a-file-that-joins-a-waiting-snapshot.md) | Fixed | A file that was moved in or undeleted while a snapshot waited lacked acknowledged records |
-| [W271](W271-a-forgotten-producers-retry.md) | Open | A resumed reader repeated a Kafka batch that its cursor listed as delivered |
-| [W272](W272-a-cut-kafka-batch-out-of-order.md) | Open | A Kafka batch that a second seal had cut came after a later one |
 | [W11](W11-zeros-for-hidden-frames.md) | Fixed | A bad sector gave zeros and not an error |
 | [W12](W12-a-frame-in-a-payload.md) | Fixed | `cat --at` gave a record that nobody appended |
 | [W13](W13-planted-frames.md) | Fixed | A torn write could give a replica a frame that a client planted |
@@ -130,9 +158,146 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W74](W74-member-list-without-a-leader.md) | Fixed | A coordinator that found no leader listed the members for a revoked token |
 | [W78](W78-a-young-answer-was-evicted.md) | Fixed | A resent change was reported as refused, since its answer had been evicted at once |
 | [W92](W92-the-whole-file-lacked-its-first-record.md) | Fixed | A read of more records than the file had could leave out its first |
-| [W1002](W1002-du-listed-no-trash-for-an-entry.md) | Fixed | `du DIR` showed no trash for an entry, although `du DIR/ENTRY` did |
 | [W96](W96-a-trim-hid-a-lost-batch.md) | Fixed | A batch that a seal had lost was taken for a repeat once a trim had passed it |
 | [W98](W98-a-stopped-tail-and-a-pause.md) | Fixed | A stopped `tail --cursor` repeats records to a consumer that pauses for 2 s |
+| [W100](W100-a-copy-hid-its-damage.md) | Fixed | A copy that still had a rotten frame took its replica off the list of damage |
+| [W200](W200-a-batch-that-is-put-back.md) | Fixed | A numbered batch that is cut off, retried and put back is stored twice |
+| [W230](W230-offsets-of-batches-that-share-a-pack.md) | Fixed | The gateway gave concurrent batches each other's offsets |
+| [W240](W240-a-replaced-topic-and-a-new-connection.md) | Fixed | A Kafka consumer that reconnects as its topic is replaced skips records |
+| [W260](W260-copies-of-two-running-replicas.md) | Fixed, but for three clones | Copies of two running replicas let a lease be skipped before it had run out |
+| [W270](W270-a-file-that-joins-a-waiting-snapshot.md) | Fixed | A file that was moved in or undeleted while a snapshot waited lacked acknowledged records |
+| [W271](W271-a-forgotten-producers-retry.md) | Fixed, up to a stated limit | A resumed reader repeated a Kafka batch that its cursor listed as delivered |
+| [W272](W272-a-cut-kafka-batch-out-of-order.md) | **Partly open** | A Kafka batch that a second seal had cut came after a later one |
+| [W300](W300-a-seal-that-grows-after-kills.md) | Fixed | After kills alone, a seal was reopened behind its readers |
+| [W301](W301-a-clone-beside-blank-machines.md) | **Partly open** | One clone and two blank machines sealed a lease that was still acknowledging |
+| [W302](W302-evidence-against-a-seal.md) | Fixed | Evidence that a seal was short was dropped |
+| [W303](W303-a-job-missed-a-renamed-file.md) | Fixed | A directory's job missed a file that was renamed within it |
+| [W304](W304-a-job-mixed-two-snapshots.md) | Fixed | A job over a directory's snapshot took a file from another snapshot |
+| [W305](W305-a-retry-after-a-rotation.md) | Fixed | A numbered batch's retry was stored again after a rotation |
+| [W306](W306-new-epoch-after-an-outage.md) | Fixed | An idempotent producer's records were stored twice after an outage |
+| [W307](W307-group-skips-when-its-gateway-changes.md) | Fixed | A group skips records when its gateway changes |
+| [W308](W308-slow-search-by-time.md) | Fixed | A slow search by time answered with the first record |
+| [W309](W309-false-high-watermark.md) | Fixed | A fetch gave a false end |
+| [W310](W310-seek-of-a-kafka-group.md) | Fixed | `consumer seek` sent a Kafka group to the end, or was undone |
+| [W311](W311-deleting-a-running-groups-offsets.md) | Fixed | A running group's offsets could be deleted |
+| [W312](W312-a-returned-file-or-a-restore.md) | **Partly open** | A group skipped records when its file returned to its name, or after a restore |
+| [W313](W313-a-marker-read-as-a-record.md) | Fixed | kafka-go was given a record that nobody wrote |
+| [W314](W314-old-path-after-growth.md) | Fixed | Searches and DeleteRecords used a grown topic's old path |
+| [W315](W315-a-window-by-number-ends-early.md) | Fixed | A window of time that was read by number ended early |
+| [W316](W316-a-resent-commit-is-refused.md) | Fixed | A resent commit was told that its batch had gone to another worker |
+| [W317](W317-a-pool-seemed-to-miss-a-record.md) | Fixed in the checker | The simulator reported that a pool had missed a record |
+| [W318](W318-consume-guessed-what-was-read.md) | Fixed | `consume` committed batches that its command never read, and failed `tac` |
+| [W319](W319-a-first-scan-had-no-cursor.md) | Fixed | A first scan's cursor was None, so each run repeated everything |
+| [W320](W320-a-column-changed-a-window.md) | Fixed | Choosing the column `number` changed a window's records |
+| [W321](W321-a-repeat-after-a-second-seal.md) | Fixed | After one lost disk, a reader that resumed by offset repeated a record |
+| [W322](W322-success-without-an-undecodable-pack.md) | Fixed | Scans, Spark and `cat` succeeded without a pack that couldn't be decoded |
+| [W323](W323-silent-windows.md) | Fixed | Windows of time repeated a resend, and left out trimmed records, in silence |
+| [W324](W324-a-late-part-of-a-failed-batch.md) | Fixed | Part of a batch that got 503 could land after its shipper's later batches |
+| [W325](W325-a-late-request-for-an-epoch.md) | Fixed | A late request for an epoch fenced the only running shipper |
+| [W326](W326-otlp-changed-doubles.md) | Fixed | OTLP's JSON changed one double in nine |
+| [W327](W327-tombstones-and-timestamps-in-a-copy.md) | Fixed | A tombstone read as an empty value, and a copy in JSON lost timestamps |
+| [W328](W328-false-damage-after-a-pad.md) | Fixed | A read by number reported damage on sound disks |
+| [W329](W329-three-wrong-figures.md) | Fixed | A lag of 0 with records waiting, an empty directory in Python, and a quota that spared an open file |
+| [W330](W330-a-give-up-that-failed.md) | Fixed | A `repair give-up` that failed renumbered records |
+| [W331](W331-a-purge-inside-a-removed-directory.md) | Fixed | A purge missed a file that was removed with its directory |
+| [W332](W332-checks-that-passed-over-losses.md) | Fixed | `fsck` and `inspect` passed over losses |
+| [W333](W333-a-running-cluster-called-unreachable.md) | Fixed | A secured cluster was called unreachable after a restart |
+| [W334](W334-a-voter-too-soon.md) | Fixed | A coordinator was shown as a voter before it counted |
+| [W335](W335-a-disk-that-opened-late.md) | Fixed | A disk that opened late counted as lost while `/health` said ok |
+| [W336](W336-mislabelled-bytes-and-disks.md) | Fixed | `du` called a snapshot's bytes trash, and a replaced disk changed its label |
+| [W380](W380-every-clock-set-back.md) | **Partly open** | Windows changed when most machines' clocks were set back together |
+| [W390](W390-a-slow-clock-empties-windows.md) | Fixed | A leader with a slow clock emptied earlier windows of time |
+| [W391](W391-a-step-forward-sticks.md) | Fixed | A step forward stuck in a lease's stamps after the clock was put right |
+| [W392](W392-a-removed-members-list.md) | Fixed | `member remove` believed a removed member's list |
+| [W393](W393-a-clock-step-ended-maintenance.md) | Fixed | A clock's step ended a server's maintenance |
+| [W394](W394-fsck-beside-moving-chunks.md) | Fixed | `fsck` reported missing replicas of chunks that were being moved |
+| [W400](W400-a-drain-undone.md) | Fixed | Maintenance or a new address undid a drain |
+| [W405](W405-giving-up-on-a-full-disk.md) | Fixed | `repair give-up` on a full disk renumbered records |
+| [W408](W408-fsck-and-the-trash-before-finalizing.md) | Fixed | Before finalizing, `fsck` passed over the trash |
+| [W420](W420-a-consumer-read-a-moved-file.md) | Fixed | A Kafka consumer got records that were appended to its file after a move |
+| [W422](W422-a-group-skipped-a-new-partitions-start.md) | Fixed | A group skipped the first records of an added, empty or replaced partition |
+| [W423](W423-a-quiet-member-that-joins-again.md) | **Partly open** | A member that has committed nothing skips records when it joins again |
+| [W440](W440-readers-by-number-passed-a-loss.md) | **Partly open** | Readers by number, and new consumers, passed a loss in silence |
+| [W442](W442-numbers-from-zero-on-old-images.md) | Fixed | Coordinators on images from before an upgrade numbered old records from 0 again |
+| [W443](W443-a-wide-file-is-numbered-again.md) | Fixed | A wide file's last records were numbered again in another order |
+| [W500](W500-deleting-records-while-a-topic-grows.md) | Fixed | DeleteRecords called a growing topic invalid |
+| [W540](W540-one-vote-set-the-time-back.md) | Fixed | One slow machine set the cluster's time back |
+| [W541](W541-the-time-went-back-too-far.md) | Fixed | The time went back to a leader's clock that every server contradicted |
+| [W542](W542-a-slow-leader-after-an-outage.md) | Fixed | After an outage, a slow leader stamped new records as old |
+| [W543](W543-a-long-step-forward.md) | Fixed | A step forward that lasted longer than its size wasn't treated as undone |
+| [W545](W545-a-repeat-past-the-cut.md) | Fixed | A reader that resumed by offset beyond a cut repeated a record |
+| [W545b](W545b-stops-long-after-a-cut.md) | **Partly open** | Reads from an offset stop long after a cut |
+| [W580](W580-a-give-up-that-leaves-no-void.md) | Fixed | Readers passed a given-up last frame in silence if it left no void |
+| [W600](W600-a-window-passed-a-given-up-record.md) | Fixed | A window of time left out a given-up record with no error |
+| [W612](W612-fsck-just-after-rm.md) | Fixed | `fsck` reported damage just after `rm` |
+| [W620](W620-a-new-leader-believed-its-fast-clock.md) | **Partly open** | A new leader believed its own fast clock |
+| [W640](W640-a-false-end-after-out-of-range.md) | Fixed | ListOffsets gave a replaced topic's start as its end |
+| [W641](W641-a-topic-made-again-with-more-partitions.md) | Fixed | A group skipped the extra partitions of a topic that was made again |
+| [W642](W642-a-deleted-groups-name.md) | Fixed | A group with a deleted one's name got a backlog |
+| [W710](W710-false-offsets-after-a-trim.md) | Fixed | librdkafka counted false offsets from a base of -1 |
+| [W720](W720-a-bare-offset-after-a-trim.md) | **Partly open** | A read that resumed from a bare offset or number repeated a resend |
+| [W721](W721-a-number-from-a-provisional-chunk.md) | Fixed | A read by number from a time skipped records after a second seal |
+| [W722](W722-a-reader-within-a-lost-end.md) | **Partly open** | A reader that started just beyond a given-up offset passed the loss |
+| [W734](W734-a-loss-of-a-frame-that-reads.md) | Fixed | A give-up recorded a loss though the frame read again |
+| [W760](W760-a-new-token-repeats-a-batch.md) | **Partly open** | A Kafka producer's batch was stored twice when its token was replaced |
+| [W763](W763-a-moved-files-end.md) | Fixed | ListOffsets gave a moved file's end |
+| [W764](W764-an-archived-topic-is-unauthorized.md) | Fixed | Archiving a topic gave a false error about authorization |
+| [W772](W772-a-refusal-called-unhealthy.md) | Fixed | A refused read of a snapshot blamed the cluster |
+| [W773](W773-an-overtaken-consumer-had-no-lag.md) | Fixed | A consumer that a trim had overtaken showed a lag of 0 |
+| [W781](W781-maintenance-cleared-every-holder.md) | Fixed | `server maintain` said of all three of a chunk's holders that they could be stopped |
+| [W783](W783-fsck-passed-two-replicas-on-one-server.md) | Fixed | `fsck` passed two replicas on one server |
+| [W789](W789-du-missed-what-was-removed-from-above.md) | Fixed | `du /d/sub` left out what was removed along with `/d` |
+| [W790](W790-a-consumer-repeats-after-a-trim.md) | Fixed | A consumer got a committed record again after a trim |
+| [W801](W801-a-held-back-server-could-be-forgotten.md) | Fixed | A running server could be forgotten while its registration was held back |
+| [W802](W802-upgraded-servers-counted-as-old.md) | Fixed | Servers that were upgraded after a restore still counted as old |
+| [W810](W810-a-prepared-group-skipped.md) | **Partly open** | A group that a seek had prepared skipped an added partition's records |
+| [W812](W812-a-deleted-offset-stayed.md) | Fixed | OffsetDelete succeeded, and the offset stayed |
+| [W814](W814-a-consumer-at-zero-skipped.md) | Fixed | A consumer at offset 0 skipped a trimmed file that replaced its topic |
+| [W815](W815-a-returned-file-is-replayed.md) | **Partly open** | A returned file is replayed if another topic had its name meanwhile |
+| [W830](W830-a-kafka-consumer-repeats-after-a-trim.md) | **Partly open** | A Kafka consumer gets a resent record twice after a trim |
+| [W840](W840-a-slow-signal-handler.md) | **Partly open** | A Python `append` raised though its record had been sent, if a signal's handler was slow |
+| [W841](W841-a-damaged-copy-counts-as-gone.md) | **Open** | A look-back takes a frame that is damaged on three holders for gone |
+| [W842](W842-a-retry-across-a-give-up.md) | **Partly open** | A numbered batch was stored twice if its retry spanned a give-up of another frame |
+| [W850](W850-a-phantom-commit.md) | **Open** | A group that never commits gets the whole history at every restart |
+| [W880](W880-a-kafka-retry-after-a-rotation.md) | **Partly open** | An idempotent Kafka producer's retry was stored again after a rotation |
+| [W881](W881-kafka-missed-what-a-trim-left.md) | **Partly open** | Kafka's consumers missed stored records of a trimmed wide file |
+| [W883](W883-a-numbered-retry-across-an-upgrade.md) | Fixed | A numbered batch with an oversized line was stored again after its gateway's upgrade |
+| [W890](W890-a-refused-seek-left-a-consumer.md) | Fixed | A refused seek left a consumer, which reported a false loss |
+| [W892](W892-a-copy-changed-unusual-timestamps.md) | Fixed | A copy in JSON changed unusual Kafka timestamps |
+| [W893](W893-append-claimed-a-users-field.md) | Fixed | `append` claimed a user's own `timestamp_ms` |
+| [W894](W894-a-lone-consumers-release-did-nothing.md) | Fixed | Releasing a lone consumer's batch did nothing |
+| [W900](W900-a-racks-drain-was-said-to-be-called-off.md) | Fixed | A rack's drain was said to be called off |
+| [W901](W901-trimming-to-a-cursor.md) | Fixed | A consumer that trimmed to its own cursor got records twice |
+| [W902](W902-flush-succeeds-for-refused-records.md) | Fixed | `flush` and `close` succeeded for records that were refused |
+| [W903](W903-fsck-called-unread-files-clean.md) | Fixed | `fsck` called files clean that it had found damaged, or couldn't read |
+| [W904](W904-the-only-copy.md) | Fixed | A reader that started in mid-file dropped a record's only remaining copy |
+| [W905](W905-gateway-false-statuses.md) | Fixed | The gateway said 200 for what it didn't store, and 401 for what it did |
+| [W906](W906-a-change-was-reported-as-failed.md) | Fixed | A change that was made was reported as failed |
+| [W907](W907-the-last-records.md) | Fixed | `tail -n` and `last=` gave old records once a file was wide |
+| [W908](W908-gateway-restart-reorders.md) | Fixed | A gateway's restart reordered one shipper's batches on a wide file |
+| [W909](W909-look-back-budgets.md) | Fixed | The limits on look-backs let repeats through |
+| [W920](W920-a-trim-moved-a-time.md) | **Partly open** | A trim of 0.1.0's records moved a time past stored records |
+| [W930](W930-a-seek-forgot-commits.md) | Fixed | A seek made a pool forget what it had committed |
+| [W940](W940-an-overtaken-group-looped.md) | Fixed | A Kafka group that a trim had overtaken was reset at every start |
+| [W941](W941-a-shown-offset-vanished.md) | Fixed | An offset that a Kafka group had been shown vanished at its restart |
+| [W960](W960-a-consumer-stops-after-a-trim-of-an-open-lease.md) | **Open** | A consumer stops needlessly after a trim of an open lease |
+| [W961](W961-a-consumer-made-by-a-seek-stopped.md) | Fixed | A consumer that a seek had made stopped needlessly |
+| [W962](W962-committed-batches-came-again-after-a-release.md) | Fixed | Committed batches came again after a release |
+| [W963](W963-a-consumer-out-of-order-after-a-trim.md) | **Partly open** | A consumer gave a writer's records out of order after a trim |
+| [W971](W971-a-batch-overtook-refused-ones.md) | Fixed | A Kafka batch overtook those that were refused for another name's numbers |
+| [W972](W972-unread-records-of-a-rotated-topic.md) | **Open** | A Kafka consumer isn't told of what it had yet to read of a rotated topic |
+| [W980](W980-a-correction-was-logged-late.md) | Fixed | A correction of the clocks was logged up to 30 s late |
+| [W981](W981-a-rounded-stamp-hid-a-trim.md) | **Partly open** | A resend's rounded stamp hid a trim from a window |
+| [W982](W982-librdkafka-committed-past-a-marker.md) | **Partly open** | librdkafka committed past unread records as it closed |
+| [W984](W984-reads-that-met-at-a-cursor.md) | Fixed | Two reads that met at a cursor missed or repeated a record that was cut |
+| [W985](W985-a-pad-with-no-stamp-moved-a-time.md) | Fixed | A pad with no stamp moved a time, for some searches only |
+| [W990](W990-a-follower-skipped-what-came-while-it-waited.md) | **Partly open** | A follower skipped what was appended while it waited for a seal at its start |
+| [W991](W991-a-stream-passed-a-second-trim.md) | Fixed | A Spark stream passed a second trim of a wide file in silence |
+| [W1002](W1002-du-listed-no-trash-for-an-entry.md) | Fixed | `du DIR` showed no trash for an entry, although `du DIR/ENTRY` did |
+| [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |
+| [BW4](BW4-two-gateways-took-a-groups-commits.md) | Fixed | A group's old gateway could undo a commit that its new one had answered |
+| [BW11](BW11-offsets-reused-after-a-restore.md) | **Partly open** | A topic that was made again after a restore reused the lost one's offsets |
+| [BW12](BW12-an-unreachable-server-counted-as-up.md) | Fixed | In a large cluster, an unreachable idle server counted as up for minutes |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -146,20 +311,10 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H8](H08-bad-sector-with-no-data.md) | Fixed | One bad sector that held no data blocked a file |
 | [H9](H09-one-call-that-never-returns.md) | Fixed | A disk stayed healthy though one of its calls never returned |
 | [H10](H10-full-disk-stays-full.md) | Fixed | A full disk stayed full after its data was purged |
-| [H106](H106-a-needless-stop-after-a-second-seal.md) | Fixed | A reader that had forgotten writers stopped for no reason after a second seal |
-| [H107](H107-lost-frames-were-named-one-at-a-time.md) | Fixed | A seal named its lease's lost frames one at a time |
 | [H11](H11-a-dead-name-server-stopped-elections.md) | Fixed | One dead name server stopped elections |
-| [H119](H119-a-listing-looked-at-every-disk.md) | Fixed | Each `ListFiles` looked at every disk of the cluster, while heartbeats waited |
 | [H12](H12-callers-that-hung-up-kept-their-places.md) | Fixed | Callers that had hung up kept their places, and locked live ones out |
-| [H124](H124-a-disk-that-cannot-record-lengths.md) | Fixed | A disk that could never record a length seemed healthy, and never freed its log |
-| [H125](H125-a-copy-undid-a-give-up.md) | Fixed | A copy that was under way could undo an operator's giving up on a frame |
-| [H126](H126-p99-of-a-skewed-load.md) | **Open** | The scenario `wide/reshuffle` misses its p99, even before its reshuffle |
 | [H13](H13-a-dropped-connection-hung-a-writer.md) | Fixed | A writer hung when its lease moved to the connection for floods |
-| [H134](H134-a-needless-copy-at-a-leader-that-was-cut-off.md) | Fixed | A leader that was cut off or down while two others restarted keeps a needless copy |
-| [H139](H139-a-new-file-hid-an-overdue-sync.md) | Fixed | Creating a replica's file hid a disk's overdue sync, and appends waited for 15 s |
 | [H14](H14-a-primarys-memory-grew-with-its-leases.md) | Fixed | A primary's memory grew with its leases, past its limit |
-| [H140](H140-a-lease-on-a-stalled-disk.md) | Fixed | A new lease went to a stalled disk if that was the last of its rack |
-| [H141](H141-late-repair-after-an-election.md) | Fixed | After an election, repair outwaited a short grace period, and asked a dead holder first |
 | [H15](H15-wiped-coordinator-never-catches-up.md) | Fixed | A wiped coordinator never caught up under load |
 | [H16](H16-unelectable-member-blocks-elections.md) | Fixed | A member that could not be elected blocked every election |
 | [H17](H17-flood-fills-followers-logs.md) | Fixed | One client's flood held up seals when followers' logs filled |
@@ -213,30 +368,116 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H73](H73-a-cut-in-a-handshake.md) | Fixed | A cut in the middle of a handshake stalled a writer for 5.8 s |
 | [H76](H76-zeros-at-the-end-of-one-log.md) | Fixed | Zeros at the end of one disk's log held up a seal, though the other two were sound |
 | [H82](H82-a-starved-server-that-keeps-going-missing.md) | Fixed | A starved server that kept missing heartbeats kept its excess replicas |
-| [H170](H170-failovers-starve-raft.md) | Fixed | A leader that was behind with failovers blamed sound servers, and lost its quorum |
-| [H86](H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
+| [H86](H86-a-slow-disk-lengthened-maintenance.md) | **Partly open** | A slow disk lengthened other servers' maintenance windows |
 | [H90](H90-a-signal-on-another-thread.md) | Fixed | Opening a scan can cost an asyncio program a signal that another thread takes |
-| [H150](H150-two-servers-with-one-address.md) | Fixed | Two servers with one address kept replacing each other |
-| [H190](H190-erasing-panicked-a-full-disk.md) | Fixed | Erasing a segment could panic the server of a full disk |
-| [H191](H191-a-moved-volume-taken-for-a-copy.md) | Fixed | A volume that moved with its address was taken for a copy |
-| [H230](H230-a-refused-record-leaves-its-file.md) | Fixed | With small chunks, a first record that is too large leaves an empty file |
-| [H270](H270-a-reader-inside-a-void.md) | Fixed | A reader that had stopped between two frames could never go on once one void replaced both |
-| [H231](H231-a-spinning-disk-taken-for-flash.md) | Fixed | A spinning disk can be taken for flash |
-| [H210](H210-a-copy-whose-reply-was-lost.md) | Fixed | A seal waited for a frame that an unlisted copy had |
-| [H180](H180-a-server-that-boots-and-dies.md) | **Partly open** | A server that booted after a power cut and died again left its files waiting for an operator |
 | [H91](H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
 | [H93](H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
 | [H94](H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |
-| [H98](H98-requests-larger-than-their-charge.md) | Fixed | A waiting request held up to 18 times the memory that it was charged for |
+| [H98](H98-requests-larger-than-their-charge.md) | **Partly open** | A waiting request held up to 18 times the memory that it was charged for |
+| [H106](H106-a-needless-stop-after-a-second-seal.md) | Fixed | A reader that had forgotten writers stopped for no reason after a second seal |
+| [H107](H107-lost-frames-were-named-one-at-a-time.md) | **Partly open** | A seal named its lease's lost frames one at a time |
+| [H119](H119-a-listing-looked-at-every-disk.md) | Fixed | Each `ListFiles` looked at every disk of the cluster, while heartbeats waited |
+| [H124](H124-a-disk-that-cannot-record-lengths.md) | Fixed | A disk that could never record a length seemed healthy, and never freed its log |
+| [H125](H125-a-copy-undid-a-give-up.md) | Fixed | A copy that was under way could undo an operator's giving up on a frame |
+| [H126](H126-p99-of-a-skewed-load.md) | **Open** | The scenario `wide/reshuffle` misses its p99, even before its reshuffle |
+| [H134](H134-a-needless-copy-at-a-leader-that-was-cut-off.md) | Fixed | A leader that was cut off or down while two others restarted keeps a needless copy |
+| [H139](H139-a-new-file-hid-an-overdue-sync.md) | Fixed | Creating a replica's file hid a disk's overdue sync, and appends waited for 15 s |
+| [H140](H140-a-lease-on-a-stalled-disk.md) | Fixed | A new lease went to a stalled disk if that was the last of its rack |
+| [H141](H141-late-repair-after-an-election.md) | Fixed | After an election, repair outwaited a short grace period, and asked a dead holder first |
+| [H150](H150-two-servers-with-one-address.md) | Fixed | Two servers with one address kept replacing each other |
+| [H170](H170-failovers-starve-raft.md) | Fixed | A leader that was behind with failovers blamed sound servers, and lost its quorum |
+| [H180](H180-a-server-that-boots-and-dies.md) | **Partly open** | A server that booted after a power cut and died again left its files waiting for an operator |
+| [H190](H190-erasing-panicked-a-full-disk.md) | **Partly open** | Erasing a segment could panic the server of a full disk |
+| [H191](H191-a-moved-volume-taken-for-a-copy.md) | **Partly open** | A volume that moved with its address was taken for a copy |
+| [H210](H210-a-copy-whose-reply-was-lost.md) | Fixed | A seal waited for a frame that an unlisted copy had |
+| [H230](H230-a-refused-record-leaves-its-file.md) | Fixed | With small chunks, a first record that is too large leaves an empty file |
+| [H231](H231-a-spinning-disk-taken-for-flash.md) | Fixed | A spinning disk can be taken for flash |
+| [H270](H270-a-reader-inside-a-void.md) | Fixed | A reader that had stopped between two frames could never go on once one void replaced both |
+| [H300](H300-a-forked-appender-lost-its-file.md) | Fixed | A forked appender and a scan from a cursor didn't follow a rename |
+| [H301](H301-a-batch-that-is-too-large-uncompressed.md) | Fixed | Java's producer dropped batches of over 16 MiB uncompressed |
+| [H302](H302-a-producer-that-is-no-longer-known.md) | Fixed | An idempotent producer stopped for good once it was no longer known |
+| [H303](H303-negative-commits.md) | Fixed | KafkaJS couldn't recover from a trim |
+| [H304](H304-zstd-that-nobody-chose.md) | Fixed | Consumers crashed on zstd that none of them chose |
+| [H305](H305-five-mismatches-with-kafka.md) | Fixed | Five small mismatches with Kafka |
+| [H306](H306-a-claim-by-a-request-that-has-ended.md) | Fixed | A dead worker's batch never reached an HTTP worker that used `wait` |
+| [H307](H307-answers-that-never-change.md) | Fixed | A pool's large batch got 429 for ever, and a removed file's commit 503 |
+| [H308](H308-a-fork-during-a-look-up.md) | Fixed | A forked child could hang for good if the cluster had host names |
+| [H309](H309-a-stream-of-a-wide-file-stalled.md) | Fixed | A Spark stream of a wide file got nothing for a minute |
+| [H310](H310-a-follower-outlived-its-pipe.md) | Fixed | `tail -f` outlived its pipe |
+| [H311](H311-a-full-disk-gave-its-reserve-away.md) | Fixed | A full disk gave its reserve away |
+| [H312](H312-one-disk-stopped-its-server.md) | Fixed | One disk's trouble kept its server from starting |
+| [H313](H313-a-restore-after-a-trim.md) | Fixed | A file that was trimmed since its backup couldn't be read |
+| [H314](H314-stuck-repairs-stopped-scrubbing.md) | Fixed | Stuck repairs stopped all scrubbing |
+| [H315](H315-a-drain-waited-for-a-purged-file.md) | Fixed | A drain never ended over a purged file's pieces |
+| [H316](H316-an-overloaded-leader-makes-more-work.md) | **Partly open** | An overloaded leader made more work for itself |
+| [H317](H317-long-waits-on-slow-disks.md) | **Partly open** | Slow disks kept some appends waiting for 10 s or more |
+| [H318](H318-uncounted-memory.md) | Fixed | A chunkserver held memory that its bound didn't count |
+| [H319](H319-three-changes-with-no-upgrade-step.md) | Fixed in the changelog | Three changes from 0.1.0 had no upgrade step |
+| [H330](H330-a-follower-that-waits-for-an-append.md) | Fixed | A follower by number got restored records only with the next append |
+| [H340](H340-headers-swallowed-ctrl-c.md) | Fixed | Python's `append` with headers swallowed Ctrl-C |
+| [H350](H350-a-gateway-without-chunkservers.md) | Fixed | A gateway that reached no chunkserver kept its clients |
+| [H370](H370-an-interrupted-next-keeps-its-claim.md) | Fixed | An interrupted call of a pool's `next` kept its claim |
+| [H371](H371-a-client-outlives-its-runtime.md) | Fixed | A client hung once the first runtime that used it had ended |
+| [H372](H372-a-new-server-was-never-filled.md) | Fixed | A new server was never filled |
+| [H373](H373-a-demoted-member-cannot-make-a-majority.md) | Fixed | Three of five coordinators elect nobody, if one of them was demoted |
+| [H380](H380-an-empty-lease-called-lost.md) | Fixed | A restored lease that took no record was called lost for good |
+| [H390](H390-drained-servers-stay-witnesses.md) | Fixed | Drained servers stayed on the panel of witnesses |
+| [H404](H404-moved-servers-stayed-unknown.md) | Fixed | Servers that had changed address counted as unknown |
+| [H406](H406-a-removed-files-lost-piece.md) | Fixed | A removed file's coded chunks stayed degraded |
+| [H409](H409-a-foreign-disk-stopped-its-server.md) | Fixed | A disk of another cluster stopped its server |
+| [H421](H421-librdkafka-and-short-topic-names.md) | Fixed | librdkafka couldn't parse the metadata of topics with short names |
+| [H424](H424-two-producers-never-recovered.md) | Fixed | KafkaJS's and aiokafka's idempotent producers never recovered from an outage |
+| [H441](H441-a-consumer-stopped-by-a-harmless-trim.md) | Fixed | A consumer stopped at a trim that took only records which it had committed |
+| [H461](H461-a-lone-holder-loses-an-unacknowledged-frame.md) | Fixed | A seal's only holder lost a frame that was never acknowledged |
+| [H480](H480-a-copy-waited-for-missing-pieces.md) | Fixed | A copy waited two minutes for pieces that were known to be missing |
+| [H501](H501-an-alarm-named-a-trim-that-did-nothing.md) | Fixed | After a restore, an alarm named a trim that did nothing |
+| [H610](H610-drained-disks-stay-witnesses.md) | **Partly open** | Drained disks stayed witnesses |
+| [H611](H611-one-failure-during-a-drain.md) | Fixed | Before finalizing, one failure during a drain blocked changes |
+| [H631](H631-a-foreign-disk-opened-first.md) | Fixed | A foreign disk that opened first stopped its server |
+| [H632](H632-a-blank-disk-spoiled-a-new-ssd.md) | Fixed | A blank disk made a new SSD look like a wrong one |
+| [H731](H731-a-hung-disk-beside-its-log.md) | Fixed | A separate log hid a hung disk |
+| [H732](H732-a-trimmed-middle-called-corrupt.md) | Fixed | After a restore, trimmed chunks were called corrupt |
+| [H733](H733-stuck-after-a-give-up.md) | Fixed | A seal stayed stuck after every give-up |
+| [H740](H740-a-pause-shortened-a-timeout.md) | Fixed | A server with a slow disk fenced its leases after a long pause |
+| [H761](H761-two-tokens-stop-a-producer.md) | **Partly open** | A producer that used two tokens by turns had a fatal error |
+| [H762](H762-a-cut-off-gateway-keeps-producers.md) | Fixed | A gateway that was cut off kept librdkafka's producers |
+| [H766](H766-a-revocation-fails-records.md) | Fixed | A revocation failed the records of a producer that had its new token |
+| [H784](H784-a-disk-drain-stopped-appends.md) | Fixed | The drain of a server's last working disk stopped appends |
+| [H785](H785-maintenance-stopped-appends.md) | Fixed | After `server maintain`, one failure stopped appends though three servers were up |
+| [H786](H786-a-full-log-device-was-not-named.md) | Fixed | A full `--log-dir` stopped appends, and nothing pointed to it |
+| [H787](H787-reinstalled-and-swapped-servers-stayed-unknown.md) | **Partly open** | Servers that had swapped addresses, or been reinstalled, counted as unknown after a restore |
+| [H788](H788-leases-granted-during-a-backup.md) | Fixed | A lease that was granted while `backup` waited could be called lost |
+| [H791](H791-a-consumer-failed-with-its-primary.md) | Fixed | A consumer failed as soon as its file's primary died |
+| [H811](H811-give-took-another-teams-group.md) | Fixed | `consumer give` took another token's group of the same name |
+| [H813](H813-a-small-gateway-refused-a-pack.md) | Fixed | A small gateway never served a pack that it had room for |
+| [H820](H820-a-server-asked-one-coordinator-in-a-hurry.md) | **Partly open** | A server with a dead or new disk didn't start, or joined the wrong cluster |
+| [H821](H821-status-panicked-as-a-server-joined.md) | Fixed | A coordinator panicked while its cluster was starting |
+| [H831](H831-needless-stops-of-windows-around-the-finalizing.md) | Fixed | Whole windows failed after `trim --age`, around the finalizing |
+| [H860](H860-a-hung-log-was-blamed-on-its-disk.md) | Fixed | The alarm for a hung log device named only the data disk |
+| [H861](H861-a-lease-that-nobody-took-up-is-called-lost.md) | **Open** | A lease that no server took up is called lost |
+| [H870](H870-a-put-back-record-taken-for-a-cut.md) | Fixed | A reader by number took a record that was put back for a cut one |
+| [H882](H882-a-new-stream-reported-an-old-trim.md) | Fixed | A new Spark stream with `since` reported a trim that came before it |
+| [H891](H891-followers-gave-up-at-their-start.md) | Fixed | A follower that started while a seal waited gave up |
+| [H895](H895-a-reader-outlives-its-runtime.md) | Fixed | A reader panicked once its first tokio runtime had ended |
+| [H896](H896-an-archived-file-stops-a-stream.md) | **Open** | Archiving a file beyond its token's path stops a Spark stream |
+| [H901](H901-a-moment-without-a-coding-rule.md) | **Partly open** | A moment without a coding rule filled the disks for good |
 | [H910](H910-a-freeze-put-off-the-drain.md) | Fixed | A freeze of the process put off the next drain of a segment |
+| [H931](H931-a-receipt-at-an-old-gateway.md) | Fixed | A gateway of 0.2.0 refused an upgraded gateway's receipts |
+| [H932](H932-fsck-under-a-leader-of-0.1.0.md) | Fixed | `fsck` failed while the leader ran 0.1.0 |
 | [H950](H950-repair-waited-for-one-target.md) | Fixed | Repair waited for one target while another was idle |
-| [H951](H951-both-copies-of-an-identity.md) | Fixed | The advice for a disk with no sound identity could destroy a last copy |
+| [H951](H951-both-copies-of-an-identity.md) | **Partly open** | The advice for a disk with no sound identity could destroy a last copy |
 | [H952](H952-one-job-in-each-interval.md) | Fixed | Repair's limit on jobs at once also limited its jobs in each interval |
 | [H953](H953-a-change-of-form-under-maintenance.md) | Fixed | Repair dropped the form of a chunk on which `server maintain` had relied |
 | [H954](H954-partial-replicas-beside-lost-pieces.md) | Fixed | Partial replicas kept a degraded cluster from rebuilding its pieces |
+| [H970](H970-readers-wait-for-a-dead-third-disk.md) | **Open** | After a power cut that kills a server, readers wait for an operator |
 | [H1000](H1000-a-snapshot-kept-a-lost-lease.md) | Fixed | A lost lease's alarm didn't name the snapshot that defeated its remedies |
 | [H1001](H1001-the-advised-read-past-a-lost-lease.md) | Fixed | The read that a lost lease's alarm advised stopped at a resent record |
 | [H1003](H1003-the-advice-for-an-absent-disk.md) | Fixed | The advice for an absent disk called off its server's other drains |
+| [BH3](BH3-each-election-restarted-a-leases-wait.md) | Fixed | Each election restarted the wait for a lease to run out |
+| [BH10](BH10-idle-partitions-held-up-commits.md) | Fixed | Idle partitions held up their token's commits and look-ups |
+| [BH17](BH17-repair-paid-an-old-debt.md) | Fixed | Repair stood still after its limit had been lowered and raised |
+| [S2848](S2848-registrations-in-step-with-searches.md) | Fixed | Registrations never reached two of three live coordinators |
+| [S7200246](S7200246-a-bad-sector-beneath-an-extent.md) | Fixed in the checker | A bad sector that no read reaches |
 
 | Security | State | What happened |
 |---|---|---|
@@ -253,3 +494,15 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [X11](X11-backward-numbers.md) | **Partly open** | A writer that numbers its records backwards can stop readers |
 | [X14](X14-member-list-for-a-revoked-token.md) | Fixed | A removed coordinator listed the members for a revoked token |
 | [X26](X26-a-token-uses-up-a-files-indices.md) | Fixed | One token can use up the chunk indices of a file that it shares |
+| [X30](X30-any-reader-could-take-a-consumer.md) | Fixed | Any read token could take over another's consumer |
+| [X31](X31-unpaid-work-in-kafkas-port.md) | Fixed | One token could stall a gateway, or fill its memory, through Kafka's port |
+| [X32](X32-a-faulty-pack-stops-consumers.md) | Fixed | One faulty pack stops a partition's Kafka consumers |
+| [X33](X33-purged-records-on-an-idle-disk.md) | Fixed | Purged records stayed on an idle disk |
+| [X34](X34-a-variable-beat-a-flag.md) | Fixed | `TALLYFS_TOKEN` beat an explicit `--token-file` |
+| [X40](X40-an-ownerless-consumer.md) | Fixed | Any reader can be the first to take a consumer that has no owner |
+| [X41](X41-a-commit-beyond-the-end.md) | Fixed | A consumer's owner could commit records that had yet to be appended |
+| [X50](X50-a-revocation-under-a-slow-clock.md) | Fixed | A token that was revoked while the leader's clock was slow kept appending |
+| [X544](X544-slow-clocks-revived-a-token.md) | Fixed | Slow clocks revived an expired token |
+| [X730](X730-a-dead-disks-log.md) | Fixed | A dead disk's separate log kept its records |
+| [X765](X765-a-crowd-blocks-other-tokens.md) | Fixed | One token's crowd of producers blocked other tokens' |
+| [BX7](BX7-several-tokens-filled-a-relay.md) | Fixed | Several tokens together held up all calls that a follower relayed |
