@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use client::{Client, Error, ReadOptions, Reader, Split, Start, Stop};
 use kafka_protocol::ResponseError;
+use protocol::Lease;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::numbers::LeapCause;
 use runtime::sleep;
@@ -393,39 +394,33 @@ fn a_reader_that_resumes_just_after_a_void_that_ends_its_lease_is_told_of_it() {
     });
 }
 
-/// Has one chunk of the alphabet lose these frames on all its disks, before the seal. This gives a time before each letter.
-async fn lose_in_one_chunk(
-    cluster: &Cluster,
-    client: &Client,
-    chunk: u32,
-    frames: &[usize],
-) -> Vec<SystemTime> {
-    let mut times = vec![quiet_time().await];
-    let (lease, replicas) = append(cluster, client, "a").await;
-    sleep(2 * SECOND).await;
-    stop_reports(cluster, &replicas[0]);
-    for letter in ALPHABET[1..].split_inclusive(|_| true) {
-        sleep(SECOND / 100).await;
-        times.push(runtime::wall_time());
-        sleep(SECOND / 100).await;
-        append(cluster, client, letter).await;
-    }
-    let handle = lease.id.handle(lease.first + chunk);
+/// The chunk with this number loses these frames on all its disks, and an operator lets the seal go past them.
+async fn lose_frames(cluster: &Cluster, client: &Client, lease: &Lease, chunk: u32, frames: &[usize]) {
+    let (replicas, handle) = (cluster.replicas(lease), lease.id.handle(lease.first + chunk));
     while_down(&replicas, || {
-        replicas.iter().for_each(|node| {
-            frames.iter().for_each(|it| node.stored_replica(handle).unwrap().rot(it * FRAME_BYTES + 1))
-        })
+        for node in &replicas {
+            frames.iter().for_each(|it| node.stored_replica(handle).unwrap().rot(it * FRAME_BYTES + 1));
+        }
     });
     heal_and_give_up(cluster, client).await;
     sleep(60 * SECOND).await;
-    times
 }
 
 #[test]
 fn a_pad_that_a_seal_has_made_afresh_moves_no_time() {
     for chunk in [0, 4] {
         usual().tell(async move |cluster, client| {
-            let times = lose_in_one_chunk(cluster, &client, chunk, &[4]).await;
+            let mut times = vec![quiet_time().await];
+            let (lease, [primary, ..]) = append(cluster, &client, "a").await;
+            sleep(2 * SECOND).await;
+            stop_reports(cluster, &primary);
+            for letter in ALPHABET[1..].split_inclusive(|_| true) {
+                sleep(SECOND / 100).await;
+                times.push(runtime::wall_time());
+                sleep(SECOND / 100).await;
+                append(cluster, &client, letter).await;
+            }
+            lose_frames(cluster, &client, &lease, chunk, &[4]).await;
             for (nth, pair) in times.windows(2).enumerate() {
                 assert_eq!(read_window(&client, pair[0], pair[1]).await, ALPHABET[nth..=nth]);
             }
@@ -433,19 +428,23 @@ fn a_pad_that_a_seal_has_made_afresh_moves_no_time() {
     }
 }
 
+/// Only the first chunk is recorded before the seal, so the search for a later time leaves it out, and begins at the damaged one.
 #[test]
 fn windows_meet_though_a_chunk_has_lost_its_last_record_and_its_pad() {
-    for chunk in [2, 4] {
-        usual().tell(async move |cluster, client| {
-            let times = lose_in_one_chunk(cluster, &client, chunk, &[3, 4]).await;
-            let mut letters = String::new();
-            for (nth, since) in times.iter().enumerate() {
-                let to = times.get(nth + 1).copied().map(Stop::Time);
-                let options = ReadOptions { to, allow_repeats: true, ..window(*since, *since) };
-                letters += &read_with(&client, options).await.0;
-            }
-            let lost = ALPHABET.chars().nth(4 * chunk as usize + 3).unwrap();
-            assert_eq!(letters, ALPHABET.replace(lost, ""));
-        });
-    }
+    usual().tell(async |cluster, client| {
+        let mut since = quiet_time().await;
+        let (lease, [primary, ..]) = append(cluster, &client, "abcde").await;
+        sleep(SECOND * 3 / 2).await;
+        stop_reports(cluster, &primary);
+        append(cluster, &client, &ALPHABET[5..]).await;
+        let ended = runtime::wall_time();
+        lose_frames(cluster, &client, &lease, 1, &[3, 4]).await;
+        let mut letters = String::new();
+        for until in [ended + SECOND / 10, ended + 10 * SECOND, runtime::wall_time()] {
+            letters +=
+                &read_with(&client, ReadOptions { allow_repeats: true, ..window(since, until) }).await.0;
+            since = until;
+        }
+        assert_eq!(letters, ALPHABET.replace('h', ""));
+    });
 }
