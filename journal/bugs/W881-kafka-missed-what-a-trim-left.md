@@ -21,15 +21,16 @@
 **Cause.** Only an open read knew which trim its consumer had begun after. The gateway closes one that is unused for 30 s, and opens a new one when a client steps back, as librdkafka does after a pause.
 
 **Fix.** Each connection remembers which numbers of a file it has been led through, and after which trim. A fetch among those numbers is told once of a later trim. A step back to the log's start, or a search by time, begins afresh.
-A trim is now known by the file's start, since one may leave the highest trimmed number as it was.
+Only a trim that raises the highest trimmed number counts. We first went by the file's start, but an independent test of this fix showed that a trim of records which the consumer had had then made it skip stored ones.
 
-**Cost.** A read that starts among the gaps takes one more request, and a connection keeps about 50 bytes for each of up to 16,384 files. A consumer that seeks back among the gaps, to an offset that it had before the trim, gets the error, as it would on Kafka.
+**Cost.** A connection keeps about 50 bytes for each of up to 16,384 files. A consumer that seeks back among the gaps, to an offset that it had before the trim, gets the error, as it would on Kafka.
 
 **Test.** `a_paused_consumer_is_told_of_a_trim_once_and_then_gets_all_that_is_left`.
 
 ## What is left
 
 A consumer that comes back on a new connection passes the trimmed records with no error, if its offset is the log's start, or is above that and isn't committed, or was committed after the trim in the ways that [W940](W940-an-overtaken-group-looped.md) gives. `a_consumer_with_no_group_that_the_trim_has_overtaken_is_told` is the marked test.
+So does a paused one, if the trim leaves the highest trimmed number as it was.
 
 No answer to that fetch is right. Take a stored record *n* that a gap follows. One consumer had *n* before the trim, and another began after the trim and has just had *n*. Both reconnect, and send the same bytes: a fetch from *n* + 1.
 The first is owed the error. For the second it is false, and does more harm than the silence. On `latest`, the default, its client skips every stored record, and Spark either stops or skips the rest of its range.

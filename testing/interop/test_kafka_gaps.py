@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 import tallyfs
 from confluent_kafka import KafkaError
 from kafka_clients import consumer, places, take
@@ -34,3 +35,12 @@ def test_closing_commits_past_no_unread_record_and_the_end_is_still_reached(doom
     with consumer(settings, "g", topic) as member:
         *rest, end = take(member, len(RECORDS) - 2)
     assert ([it.value() for it in rest], end.error().code()) == (RECORDS[3:], KafkaError._PARTITION_EOF)
+
+
+@pytest.mark.known_bug("W982", "a trim of the gap would overtake the group")
+def test_a_group_that_has_read_everything_is_not_overtaken_by_a_trim_of_the_gap(doomed):
+    topic = fill_until_a_gap_is_last(doomed)
+    with consumer({"bootstrap.servers": doomed.kafka, "enable.partition.eof": True}, "g", topic) as member:
+        take(member, len(RECORDS) + 1)
+    [(place, _)] = places(doomed, "g")
+    assert place > len(RECORDS), "a trim of the gap would overtake the group"

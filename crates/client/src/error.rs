@@ -79,9 +79,9 @@ pub enum Error {
     WindowTrimmed,
     /// A read up to a cursor can't give a record that the cursor's reader had, and a read from the cursor leaves it out.
     #[error(
-        "a second seal has cut the record at offset {offset}, which the reader of the cursor to stop at had been given; if \
-         it was resent, its copy may lie beyond that cursor, so read on past it, or to get the rest, read with repeats allowed \
-         (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+        "a second seal has cut the record at offset {offset}, which the reader of the cursor to stop at had been given; a \
+         read from that cursor leaves out its resent copy, so to miss nothing, make this read with no stop, or up to a \
+         cursor that is beyond the copy"
     )]
     CutBeforeStop {
         /// Where the record was.

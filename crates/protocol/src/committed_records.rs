@@ -22,6 +22,10 @@ impl CommittedRecords {
         self.runs.iter().any(|run| run.writer == writer && (run.first..=run.last).contains(&sequence))
     }
 
+    pub fn lists_later(&self, writer: WriterId, sequence: Sequence) -> bool {
+        self.runs.iter().any(|run| run.writer == writer && sequence < run.first)
+    }
+
     pub fn add(&mut self, mut new: WriterRun) {
         self.runs.retain(|run| {
             let touches = run.writer == new.writer

@@ -14,7 +14,7 @@ BREAKS = {
     "W830": [6, 102], "W840": [65], "W841": [27], "W842": [58], "W850": [103],
     "X10": [89], "X11": [89],
     "H970": [12, 186], "W880": [101], "W972": [103], "H896": [194],
-    "W920": [135], "W960": [12], "W963": [19, 102], "L983": [100, 101],
+    "W920": [135], "W960": [12], "W963": [19, 102], "L983": [100, 101, 104], "W982": [103],
 }
 # The known issues that have no bug's file. Each counts until it is taken out of here.
 UNFILED = {
@@ -22,6 +22,10 @@ UNFILED = {
     "a restored lease that waits for its servers": [12],
     "slow scrubbing on a busy host": [78],
     "missed time limits on a starved machine": [12, 28, 29, 67, 89],
+    "a read with one bound of time after a trim": [135],
+    "a start at a wide file's end by number": [28, 135],
+    "a lost topic's offsets after a restore": [124],
+    "a Kafka batch whose cut has been trimmed": [27],
     "a forged Raft message": [90],
     "a seek that a Kafka consumer with `assign` undoes": [149],
     "a wide file's cursor after a restore": [79],

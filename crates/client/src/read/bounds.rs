@@ -68,11 +68,14 @@ impl SourceFile {
     /// and give none that a second seal could yet move beyond it (S13).
     pub async fn check_range_to_cursor(&self, from: &Position, stop: &Cursor) -> Result<(), Error> {
         let mut offsets = stop.position().passed().without(&from.passed());
-        for range in offsets.ranges() {
+        // The cursor lists each record that its reader had and that could be cut.
+        let unread_below = stop.origin.map_or(Offset(u64::MAX), |origin| origin.delivered_from);
+        for range in offsets.within(Offset(0)..unread_below).ranges() {
             self.await_finalized(range.clone()).await?;
         }
         let mut deliveries = stop.provisional_deliveries.clone();
         while let Some(offset) = deliveries.first_run_end_among(&offsets) {
+            self.await_finalized(offset..offset + 1).await?;
             let layout = self.locate(self.chunk_size.index_of(offset), 1).await?;
             deliveries.handle_layout(offset, &layout, self.chunk_size);
             // The read reports a trim for itself.

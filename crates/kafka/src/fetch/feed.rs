@@ -290,7 +290,7 @@ impl Shared {
         let numbers = self.client.catalog_numbers_of(self.partition.opened.clone()).await?;
         let beginning = begin_passage(&self.client, &self.partition, numbers, self.recipient.from, earlier);
         let passage = Box::pin(beginning).await?;
-        let known_trim = passage.known_trim.map_or(RecordNumber(0), |_| numbers.trimmed_below);
+        let known_trim = passage.known_trim.unwrap_or_default();
         self.update(|state| {
             state.passage = Some(passage);
             state.start = Some(numbers.first);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use client::{Client, Error, FileNumbers};
-use protocol::{FileId, Offset, RecordNumber};
+use protocol::{FileId, RecordNumber};
 
 use crate::topics::Partition;
 
@@ -18,8 +18,8 @@ const PASSAGES_MAX: usize = 16_384;
 pub struct Passage {
     pub from: RecordNumber,
     pub to: RecordNumber,
-    /// Where the file started after the trim whose gaps it may pass, if there is one.
-    pub known_trim: Option<Offset>,
+    /// It may pass the trimmed numbers below this.
+    pub known_trim: Option<RecordNumber>,
 }
 
 impl Passage {
@@ -64,10 +64,9 @@ pub async fn begin_passage(
     if !(first..trimmed_below).contains(&from) {
         return Ok(passage);
     }
-    let found = client.stat(path.as_str()).await?;
-    let file = found.file.filter(|it| it.id == opened.file).ok_or_else(|| Error::Replaced(path.clone()))?;
     let is_overtaken = match resumed {
-        Some(resumed) => resumed.known_trim != Some(file.start),
+        // A later trim that left this as it was may have taken only what the consumer has had. A false error would make it skip.
+        Some(resumed) => resumed.known_trim != Some(trimmed_below),
         // A consumer that has been told is reset to the log's start, so no new passage can be refused there.
         None if from == first => false,
         None => {
@@ -76,5 +75,5 @@ pub async fn begin_passage(
             !here.is_empty() && here.iter().all(|it| it.is_overtaken)
         }
     };
-    Ok(Passage { known_trim: (!is_overtaken).then_some(file.start), ..passage })
+    Ok(Passage { known_trim: (!is_overtaken).then_some(trimmed_below), ..passage })
 }

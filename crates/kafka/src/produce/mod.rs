@@ -262,14 +262,18 @@ async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) ->
                 outcome
                     .map(|offset| offset.map_or(-i64::from(records), |it| it.try_into().unwrap_or(i64::MAX)))
             };
-            // Java retries UNKNOWN_PRODUCER_ID for ever if the log's start is given as unknown. Zero is never past the real one.
+            // Zero is never past the log's real start.
             let mut partition = PartitionProduceResponse::default()
                 .with_index(index)
                 .with_base_offset(-1)
                 .with_log_start_offset(0);
             match outcome.await {
                 Ok(offset) => partition.base_offset = offset,
-                Err(Failure { error, message }) => {
+                Err(Failure { mut error, message }) => {
+                    // The other error is fatal to librdkafka. But on this one, kafka-python begins again in the same epoch.
+                    if error == ResponseError::UnknownProducerId && !context.is_librdkafka {
+                        error = ResponseError::OutOfOrderSequenceNumber;
+                    }
                     if error == ResponseError::UnknownTopicOrPartition {
                         context.session.topics.forget(&topic.name);
                     }

@@ -381,6 +381,7 @@ impl Producer {
 
     fn refuse_oldest(&mut self, error: ResponseError) {
         let may_be_filled = self.unanswered[0].may_follow_failure();
+        self.sequences.handle_refused(error);
         runtime::cover("a Kafka batch is refused for its sequence number");
         let (error, message) = match error {
             // Its client knows nothing of sequence numbers, and needs only to hear that the batch is stored.

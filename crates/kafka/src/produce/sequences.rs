@@ -55,8 +55,10 @@ pub struct Sequences {
     /// The latest committed batches, in order.
     batches: VecDeque<NumberedBatch>,
     may_have_forgotten: bool,
-    /// The epoch of `sent` was used for another partition, whose name the file had then.
+    /// The numbers below `sent` were used for another partition, whose name the file had then.
     is_of_other_name: bool,
+    /// A batch has been refused for that, and no later one of its epoch may overtake it.
+    has_refused_epoch: bool,
     /// Another token has stored batches under this producer's id, so only a batch's own bytes show that it is stored.
     has_other_tokens: bool,
     /// Each such token's batches, in order. Nothing tells the producer's other token from a stranger who knows its id.
@@ -115,8 +117,9 @@ impl Sequences {
             Some(known) if (known.sequence, known.records) == (sequence, records) => {
                 return Verdict::Differs(*known);
             }
-            // These ask the client for a new epoch. A batch that happens to follow the other name's would overtake its own.
-            _ if self.is_of_other_name && epoch_of(sequence) <= epoch_of(self.sent) => {
+            // These ask the client for a new epoch.
+            _ if self.is_of_other_name && sequence < self.sent => ResponseError::UnknownProducerId,
+            _ if self.has_refused_epoch && epoch_of(sequence) == epoch_of(self.sent) => {
                 ResponseError::UnknownProducerId
             }
             _ if epoch_of(end) > epoch_of(sequence) => ResponseError::UnknownProducerId,
@@ -151,10 +154,14 @@ impl Sequences {
         self.has_other_tokens
     }
 
+    pub fn handle_refused(&mut self, error: ResponseError) {
+        self.has_refused_epoch |= self.is_of_other_name && error == ResponseError::UnknownProducerId;
+    }
+
     pub fn handle_sent(&mut self, sequence: Sequence, records: u32) {
         assert!(self.sent <= sequence, "K3: a batch is appended only if it repeats nothing");
         self.sent = sequence + records.into();
-        self.is_of_other_name = false;
+        (self.is_of_other_name, self.has_refused_epoch) = (false, false);
         // The producer had yet to store this batch, so no later one is its own.
         self.of_other_tokens.iter_mut().for_each(|listed| listed.retain(|it| it.next_sequence() <= sequence));
     }
@@ -175,6 +182,7 @@ impl Sequences {
         }
         self.sent = self.committed;
         self.is_of_other_name = *found.is_of_other_name;
+        self.has_refused_epoch &= self.is_of_other_name;
         self.may_have_forgotten = found.may_have_forgotten;
         self.has_other_tokens |= !found.of_other_tokens.is_empty();
         self.of_other_tokens = std::mem::take(&mut found.of_other_tokens);

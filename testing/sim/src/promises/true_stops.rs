@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use protocol::frame::{Header, Kind};
+use protocol::level::Level;
 use protocol::messages::amendments::SealCut;
 use protocol::messages::kafka_batches::NextSequences;
 use protocol::messages::places::SETTLING_DELAY;
@@ -107,12 +108,17 @@ fn cuts_in_catalogs(cluster: &Cluster, id: FileId) -> Vec<SealCut> {
     files.flat_map(|file| file.cuts.iter().cloned()).collect()
 }
 
-/// Only a chunk that was provisional is cut, and never where a record was acknowledged, unless an amendment says so.
+/// Level 2 lists each cut. Below that, only a chunk that was provisional is cut, and never where a record was acknowledged,
+/// unless an amendment says so.
 pub(crate) fn was_cut(cluster: &Cluster, id: FileId, offset: Offset) -> bool {
     let state = cluster.wire_state.borrow();
     let (file, index) = (&state.files[&id], state.chunk_size.index_of(offset));
-    file.provisional.keys().any(|&(first, end)| (first..end).contains(&index))
-        && !(file.acknowledged.contains_key(&offset) && file.amendments.is_empty())
+    let may_be_unlisted = *cluster.settings.cluster.level < Level(2)
+        && file.provisional.keys().any(|&(first, end)| (first..end).contains(&index))
+        && !(file.acknowledged.contains_key(&offset) && file.amendments.is_empty());
+    may_be_unlisted
+        || file.cuts.iter().any(|(start, end)| (*start..*end).contains(&offset))
+        || cuts_in_catalogs(cluster, id).iter().any(|cut| cut.offsets.contains(&offset))
 }
 
 /// A second seal can also cut a copy from before the start of a reader that had the next record.

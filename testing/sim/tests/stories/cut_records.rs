@@ -75,6 +75,19 @@ fn a_read_up_to_a_cursor_is_told_that_a_record_of_its_reader_has_been_cut() {
 }
 
 #[test]
+fn a_read_up_to_a_cursor_from_before_a_fault_waits_for_no_seal() {
+    usual().tell(async |cluster, client| {
+        let (_, [primary, ..]) = append(cluster, &client, "ab").await;
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        while reader.next().await.unwrap().is_some() {}
+        cluster.servers.iter().filter(|it| it.addr != primary.addr).for_each(|it| it.stop(Stop::PowerCut));
+        sleep(10 * SECOND).await;
+        assert_eq!(read_with(&client, up_to(reader.cursor())).await, ("ab".to_owned(), None));
+        cluster.servers.iter().filter(|it| it.addr != primary.addr).for_each(|it| it.restart());
+    });
+}
+
+#[test]
 fn a_read_up_to_a_cursor_gives_no_record_that_may_yet_be_cut() {
     usual().tell(async |cluster, client| {
         let meanwhile = async {

@@ -114,12 +114,26 @@ fn a_producer_that_filled_a_file_under_another_name_is_asked_for_a_new_epoch() {
             (answer.error_code, answer.base_offset)
         };
         for text in ["a", "X"] {
-            assert_eq!(to_live(&mut one, 0, text).await, (UnknownProducerId.code(), -1));
+            assert_eq!(to_live(&mut one, 0, text).await, (OutOfOrderSequenceNumber.code(), -1));
         }
         for gateway in [&mut one, &mut other] {
             assert_eq!(to_live(gateway, 1, "a").await, (0, 2));
         }
         assert_eq!(deliver(&mut other, batch("b")).await, at(1));
+    });
+}
+
+#[test]
+fn a_producer_goes_on_with_a_names_own_numbers_in_a_file_that_it_filled_under_another() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("abc").await;
+        write_each(&client, "/queues/staged", "x").await;
+        send_to(&mut gateway, "staged", batch("a")).await;
+        assert_eq!(gateway.answer().await, at(1));
+        client.rename(PATH, "/old", false).await.unwrap();
+        client.rename("/queues/staged", PATH, false).await.unwrap();
+        sleep(CACHE_EXPIRY).await;
+        assert_eq!(deliver(&mut gateway, batch("d")).await, at(STRIDE + 2));
     });
 }
 
@@ -129,7 +143,7 @@ fn no_batch_overtakes_those_that_were_refused_for_another_names_numbers() {
     tell(async |_, client, [mut gateway, _]| {
         gateway.produce_each("ab").await;
         rotate(&client, PATH, "/queues/live").await;
-        for (epoch, answers) in [(0, [Err(UnknownProducerId); 3]), (1, [at(2), at(3), at(4)])] {
+        for (epoch, answers) in [(0, [Err(OutOfOrderSequenceNumber); 3]), (1, [at(2), at(3), at(4)])] {
             for (sequence, text) in (0..).zip(["X", "Y", "Z"]) {
                 send_to(&mut gateway, "live", letters(KafkaClaim { id: 7, epoch, sequence }, text)).await;
             }

@@ -111,12 +111,12 @@ fn a_lone_consumer_keeps_a_writers_order_though_a_trim_cuts_among_first_copies()
         sleep(20 * SECOND).await;
         trim(cluster, &client, Offset(CHUNK_BYTES.into())).await;
         assert_eq!(consume(&client, "single", 1, false).await.unwrap(), "e");
-        for _ in 0..2 {
-            let stop = consume(&client, "single", 9, false).await;
-            assert!(matches!(stop, Err(Error::ConsumerOutOfOrder { .. })), "{stop:?}");
-        }
-        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "d");
         assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "ed");
+        let stop = consume(&client, "single", 9, false).await;
+        let Err(Error::ConsumerOutOfOrder { offset }) = stop else { panic!("{stop:?}") };
+        assert_eq!(trim(cluster, &client, offset).await, offset);
+        assert_eq!(consume(&client, "single", 9, false).await, stop);
+        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "d");
     });
 }
 

@@ -44,6 +44,10 @@ impl Commits {
         self.records.lists(writer, sequence)
     }
 
+    pub fn lists_later(&self, writer: WriterId, sequence: Sequence) -> bool {
+        self.records.lists_later(writer, sequence)
+    }
+
     /// Whether an earlier batch may have had an unlisted record in this range that is gone.
     pub fn may_hide_delivery_in(&self, holes: &Holes, range: std::ops::Range<Offset>) -> bool {
         self.unlisted.within(range).ranges().iter().any(|part| holes.hide_delivery_in(part.clone()))

@@ -353,6 +353,10 @@ impl DuplicateFilter {
                         self.commits = None;
                         return Classification::Unknown;
                     }
+                    // A further trim may have taken the later records too, and then no look-back finds them.
+                    if self.keeps_order && commits.lists_later(header.writer, header.sequence) {
+                        return Classification::Late;
+                    }
                 }
                 let repeats = if self.keeps_order { Repeats::Forbidden } else { self.repeats };
                 let provisional = self.provisional_deliveries.newest(header.writer);
