@@ -2676,7 +2676,7 @@ Allowing gaps had been exempted from all of promises 95 and 96, and two guides h
 | H870's story | The old one supposed an order of numbers that T4 doesn't promise. The new one asserts that premise, and runs on more seeds |
 | W941's story of a restarted group | The old one demanded W941. The new one has the same cases, and the old demand is kept in a story that is marked for W850 |
 | `test_retention_drops_no_more_than_it_said` | The old one ignored half of what the command had said. The second figure counts only once the lease has ended, and a command that never gives a bound still fails |
-| The simulator's `was_cut`, for W984's new error | **Looser than it need be,** and not mended. It excuses the error at any unacknowledged offset of a chunk that was ever provisional, and at an acknowledged one if the file has any amendment. It should demand that a cut or an amendment covers the offset |
+| The simulator's `was_cut`, for W984's new error | It was looser than it need be. It now demands a listed cut, except in runs that begin below level 2, which list none. There it excuses any unacknowledged offset of a chunk that was provisional |
 | The simulator's consumers, for W963 | The old ones forbade the stop that keeps order. It is judged as a reader's `OutOfOrder` is, and is still forbidden to a pool and with gaps allowed |
 | Promise 103 in `docs/promises.md` | It had lost "even if its topic is replaced". That is restored, and the gap is [W972](bugs/W972-unread-records-of-a-rotated-topic.md) |
 
