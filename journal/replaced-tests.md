@@ -2691,3 +2691,7 @@ It failed in 1 of about 320 tries on two overloaded cores. The command had said 
 
 It now adds the second figure, but only if the file has left its first lease. Otherwise the limit is the old one. Two more false failures were found by reading and by pausing servers. It took "drops at least N … More may go" for a promise to drop nothing, and now repeats such a try with a new file, until three have given a bound.
 And it took a `cat` that a trim overtook for the file's contents, and now reads again. It is checked above.
+
+## A seed that shows a known bug (X11)
+
+Seed 1000000617 of the secured sweep fails on what is left of [X11](bugs/X11-backward-numbers.md#what-is-left). It now runs as a test of its own, which is marked as expected to fail with that message. No limit or checker has changed, and every other seed must still pass.

@@ -45,6 +45,8 @@ An honest writer that was paused sends the same bytes, and giving its record was
 A resend that points at the file's start also makes each reader that began later read the whole file once. Any limit in the reader would either repeat an honest record or be one more way to stop it.
 A primary could refuse resends from over an hour ago, which would bound that at an hour of appends. But a writer that was cut off for longer would then fail, and the lie about a recent trim would remain. This wasn't built.
 
+Seed 1000000617 shows that wait. Its file has thousands of chunks of 1,293 bytes on spinning disks, and two look-backs keep an honest read for over 10 s. The seed runs by itself, as the marked test `a_false_bound_on_a_resend_keeps_no_reader_waiting`.
+
 ## Review
 
 An independent review read the fix, and ran its scripted tests again. It found no honest writer's record that the narrower rule lets out of order, and made no attack of its own.
