@@ -2694,4 +2694,4 @@ And it took a `cat` that a trim overtook for the file's contents, and now reads 
 
 ## A seed that shows a known bug (X11)
 
-Seed 1000000617 of the secured sweep fails on what is left of [X11](bugs/X11-backward-numbers.md#what-is-left). It now runs as a test of its own, which is marked as expected to fail with that message. No limit or checker has changed, and every other seed must still pass.
+Seed 1000000617 of the secured sweep fails on what is left of [X11](bugs/X11-backward-numbers.md#what-is-left). It now runs as a test of its own, which is marked as expected to fail with that message. No limit or checker has changed, and every other seed must still pass. An independent check confirmed the trigger, and noted that this seed's later checks no longer run.

@@ -5,7 +5,7 @@
 - **Cause.** A producer numbers its batches from 0 for each partition, but the gateway judged them by all that the file had under the producer's id.
 - **Fix.** The departures that [W880](W880-a-kafka-retry-after-a-rotation.md) notes say under which name a batch was produced. The leader lists none of another name, and says if the producer's last one is such. A batch that needs numbers which that has used is refused, and so are those behind it ([W971](W971-a-batch-overtook-refused-ones.md)).
   librdkafka gets `UNKNOWN_PRODUCER_ID`, on which it begins a new epoch. Others get `OUT_OF_ORDER_SEQUENCE_NUMBER`, since an independent test of this fix showed that kafka-python loops on the former.
-- **Test.** `a_producer_that_filled_a_file_under_another_name_is_asked_for_a_new_epoch`.
+- **Test.** `a_producer_that_filled_a_file_under_another_name_is_asked_for_a_new_epoch`, and with librdkafka `test_equal_records_are_stored_again_under_the_new_name`.
 - **Cost.** One more round trip for such a producer, and a new field in a reply of level 2.
 
 ## What is left

@@ -45,7 +45,8 @@ An honest writer that was paused sends the same bytes, and giving its record was
 A resend that points at the file's start also makes each reader that began later read the whole file once. Any limit in the reader would either repeat an honest record or be one more way to stop it.
 A primary could refuse resends from over an hour ago, which would bound that at an hour of appends. But a writer that was cut off for longer would then fail, and the lie about a recent trim would remain. This wasn't built.
 
-Seed 1000000617 shows that wait. Its file has thousands of chunks of 1,293 bytes on spinning disks, and two look-backs keep an honest read for over 10 s. The seed runs by itself, as the marked test `a_false_bound_on_a_resend_keeps_no_reader_waiting`.
+Seed 1000000617 shows that wait. One false bound sends an honest read back over half the file, which is 920 chunks of 1,293 bytes. An independent check found that it rereads nothing, but that it and every other reader of old chunks get only about five a second, so it would take minutes.
+The spinning disks are probably saturated by the 140 replicas a second that appends create, but that isn't proven. The seed runs by itself, as the marked test `a_false_bound_on_a_resend_keeps_no_reader_waiting`.
 
 ## Review
 

@@ -406,20 +406,43 @@ async fn lose_frames(cluster: &Cluster, client: &Client, lease: &Lease, chunk: u
     sleep(60 * SECOND).await;
 }
 
+/// Appends the alphabet with no chunk recorded, and gives a time before each letter.
+async fn append_at_times(cluster: &Cluster, client: &Client) -> (Lease, Vec<SystemTime>) {
+    let mut times = vec![quiet_time().await];
+    let (lease, [primary, ..]) = append(cluster, client, "a").await;
+    sleep(2 * SECOND).await;
+    stop_reports(cluster, &primary);
+    for letter in ALPHABET[1..].split_inclusive(|_| true) {
+        sleep(SECOND / 100).await;
+        times.push(runtime::wall_time());
+        sleep(SECOND / 100).await;
+        append(cluster, client, letter).await;
+    }
+    (lease, times)
+}
+
+#[test]
+fn windows_of_one_record_meet_around_a_chunk_that_has_lost_its_end() {
+    for (chunk, lost) in [(2, 'l'), (4, 't')] {
+        usual().tell(async move |cluster, client| {
+            let (lease, times) = append_at_times(cluster, &client).await;
+            lose_frames(cluster, &client, &lease, chunk, &[3, 4]).await;
+            let mut letters = String::new();
+            for (nth, since) in times.iter().enumerate() {
+                let to = times.get(nth + 1).copied().map(Stop::Time);
+                let options = ReadOptions { to, allow_repeats: true, ..window(*since, *since) };
+                letters += &read_with(&client, options).await.0;
+            }
+            assert_eq!(letters, ALPHABET.replace(lost, ""));
+        });
+    }
+}
+
 #[test]
 fn a_pad_that_a_seal_has_made_afresh_moves_no_time() {
     for chunk in [0, 4] {
         usual().tell(async move |cluster, client| {
-            let mut times = vec![quiet_time().await];
-            let (lease, [primary, ..]) = append(cluster, &client, "a").await;
-            sleep(2 * SECOND).await;
-            stop_reports(cluster, &primary);
-            for letter in ALPHABET[1..].split_inclusive(|_| true) {
-                sleep(SECOND / 100).await;
-                times.push(runtime::wall_time());
-                sleep(SECOND / 100).await;
-                append(cluster, &client, letter).await;
-            }
+            let (lease, times) = append_at_times(cluster, &client).await;
             lose_frames(cluster, &client, &lease, chunk, &[4]).await;
             for (nth, pair) in times.windows(2).enumerate() {
                 assert_eq!(read_window(&client, pair[0], pair[1]).await, ALPHABET[nth..=nth]);
