@@ -54,9 +54,19 @@ impl SourceFile {
     /// The same for a follower, which keeps to its first list. Beginning again after a wait for one lease would skip all that
     /// the others had acknowledged meanwhile.
     async fn find_first_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
-        let list = self.call(&ListLeases { file: self.file }).await?;
-        let asking = list.leases.iter().map(|listed| self.mark_unless_ended(listed.clone(), list.version));
-        let found = try_join_all(asking).await?;
+        let (list, found) = loop {
+            let list = self.call(&ListLeases { file: self.file }).await?;
+            let asking =
+                list.leases.iter().map(|listed| self.mark_unless_ended(listed.clone(), list.version));
+            let found = try_join_all(asking).await?;
+            // A list's `next` isn't beyond an exclusive lease that was still running, and no other lease ran beside that one.
+            let has_outgrown = |(it, mark): (&UnsealedLease, &Option<Offset>)| {
+                it.concurrent.is_none() && !it.is_skipped && mark.is_none()
+            };
+            if !list.leases.iter().zip(&found).any(has_outgrown) {
+                break (list, found);
+            }
+        };
         let (leases, marks) =
             list.leases.into_iter().zip(found).filter_map(|(it, mark)| Some((it, mark?))).unzip();
         Ok((LeaseList { leases, ..list }, marks))

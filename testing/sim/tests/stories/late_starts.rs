@@ -89,3 +89,19 @@ fn followers_of_a_wide_file_get_what_one_lease_takes_while_they_wait_for_the_sea
         });
     }
 }
+
+#[test]
+fn followers_that_start_during_a_failover_begin_at_the_failed_leases_end() {
+    Story::on(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
+        let (_, [primary, ..]) = append(cluster, &client, "abc").await;
+        primary.stop(Stop::Crash);
+        let starts =
+            [(Start::End, false), (Start::Last(1), false), (Start::End, true), (Start::Last(1), true)];
+        let followers = open_followers(&client, &starts).await;
+        primary.restart();
+        append(cluster, &client, "d").await;
+        for (mut follower, expected) in followers.into_iter().zip(["d", "cd"].repeat(2)) {
+            assert_eq!(drain(&mut follower).await, (expected.to_owned(), None));
+        }
+    });
+}
