@@ -145,7 +145,7 @@ Seed 103 was planned for 3498403 too, and was not started for lack of time. The 
 
 ## The first pass for 0.3.0, on 30a53895 and 3c28d3a7
 
-These were development builds. [All 124 probes](../testing/promises/verdicts/30a53895-probes.txt) ran on 30a53895, with upgrades from 0.1.0. On 3c28d3a7 ran [the upgrades from 0.2.0](../testing/promises/verdicts/3c28d3a7-from-0.2.0.txt), [three changed probes](../testing/promises/verdicts/3c28d3a7-changed-probes.txt), and seeds
+These were development builds. [A last run of every probe](../testing/promises/verdicts/3c28d3a7.txt) on 3c28d3a7 had seed 1205. Before it, [all 124 probes](../testing/promises/verdicts/30a53895-probes.txt) ran on 30a53895, with upgrades from 0.1.0. On 3c28d3a7 ran [the upgrades from 0.2.0](../testing/promises/verdicts/3c28d3a7-from-0.2.0.txt), [three changed probes](../testing/promises/verdicts/3c28d3a7-changed-probes.txt), and seeds
 [1201](../testing/promises/verdicts/3c28d3a7-seed1201.txt), [1202](../testing/promises/verdicts/3c28d3a7-seed1202.txt) (secured), [1203](../testing/promises/verdicts/3c28d3a7-seed1203.txt) (500 appenders) and [1204](../testing/promises/verdicts/3c28d3a7-seed1204.txt) (harmed disks).
 Nothing was `UNCHECKED`, and the harness met no error. Five failures were new, and no probe or fault was loosened for any of them.
 
