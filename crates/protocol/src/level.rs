@@ -21,7 +21,7 @@ impl Level {
     /// The first release's level.
     pub const OLDEST: Self = Self(0);
     /// This release's level, at which a new cluster starts.
-    pub const NEWEST: Self = Self(2);
+    pub const NEWEST: Self = Self(3);
 
     pub fn has(self, feature: Feature) -> bool {
         self >= feature.level()
@@ -298,6 +298,34 @@ pub enum Feature {
     /// Retention waits until a seal is final (W8).
     #[error("holding back retention for provisional seals")]
     RetentionAfterFinalSeals,
+
+    /// The leader judges each resent frame once, and the catalog keeps the verdict for every reader.
+    #[error("judging duplicates once")]
+    Verdicts,
+
+    /// Only a lease with a window stores resends, and a later writer asks the leader.
+    #[error("windows for resends")]
+    ResendWindows,
+
+    /// A final seal is never reopened.
+    #[error("seals that never change")]
+    FinalSeals,
+
+    /// A loss is one range of offsets, which no read starts in or crosses.
+    #[error("losses as ranges")]
+    LossRanges,
+
+    /// A trim separates no resend from its first copy, and keeps the last stamp of what it drops.
+    #[error("trims that change no answer")]
+    OrderlyTrims,
+
+    /// A topic that loses its file has ended.
+    #[error("ending topics")]
+    EndedTopics,
+
+    /// A Kafka producer's id belongs to one token, and its batches to one range of offsets.
+    #[error("Kafka producers that belong to a token")]
+    ProducerIdBlocks,
 }
 
 impl Feature {
@@ -359,6 +387,13 @@ impl Feature {
             | Self::ShortSeals
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
+            Self::Verdicts
+            | Self::ResendWindows
+            | Self::FinalSeals
+            | Self::LossRanges
+            | Self::OrderlyTrims
+            | Self::EndedTopics
+            | Self::ProducerIdBlocks => Level(3),
         }
     }
 }
