@@ -7,7 +7,7 @@ use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::level::Feature;
 use protocol::messages::topics::OffsetRange;
-use protocol::{FileId, FilePath, Fingerprint, RecordNumber, Refusal};
+use protocol::{FileId, FilePath, Fingerprint, LogIndex, RecordNumber, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
@@ -84,11 +84,13 @@ struct Partition {
     next: RecordNumber,
     /// A lost history may have used the name's offsets below this.
     base_min: u64,
+    /// What a new range is marked with.
+    log_index: LogIndex,
 }
 
 impl KafkaOffsets {
     /// The range that a partition should have.
-    fn due(&self, Partition { name, file, next, base_min }: Partition) -> OffsetRange {
+    fn due(&self, Partition { name, file, next, base_min, log_index }: Partition) -> OffsetRange {
         let used = self.used.get(&name).copied();
         let held = self
             .ranges
@@ -99,7 +101,8 @@ impl KafkaOffsets {
         let base = held.map_or(unused, |(_, range)| range.base);
         // Gateways look a topic up every second, so half a stride is ample room for what is appended meanwhile.
         let end = base.saturating_add((next.0 + STRIDE / 2).next_multiple_of(STRIDE));
-        OffsetRange { base, end, earlier: held.and_then(|(_, range)| *range.earlier).into() }
+        let new = OffsetRange { base, log_index: log_index.into(), ..OffsetRange::default() };
+        OffsetRange { end, ..held.map_or(new, |(_, range)| *range) }
     }
 
     /// Notes the range that a file has just left. If it has come back to a name, its consumers may still be in its old range there.
@@ -221,7 +224,9 @@ impl Catalog {
             let skipped =
                 if self.has(Feature::EarlierOffsets) { self.entries_skipped_before(as_new_as) } else { 0 };
             let base_min = (skipped / LOST_ENTRIES_PER_RANGE).saturating_mul(STRIDE);
-            Partition { name: Name::of(path, index), file, next: self.file_numbers(file).next, base_min }
+            let log_index = if self.has(Feature::EndedTopics) { self.head.applied } else { LogIndex(0) };
+            let next = self.file_numbers(file).next;
+            Partition { name: Name::of(path, index), file, next, base_min, log_index }
         };
         self.partitions_of(node).into_iter().enumerate().map(partition).collect()
     }
@@ -232,8 +237,13 @@ mod tests {
     use super::*;
 
     fn assign(offsets: &mut KafkaOffsets, name: u64, file: u64, next: u64) -> u64 {
-        let partition =
-            Partition { name: Name(0, name), file: FileId(file), next: RecordNumber(next), base_min: 0 };
+        let partition = Partition {
+            name: Name(0, name),
+            file: FileId(file),
+            next: RecordNumber(next),
+            base_min: 0,
+            log_index: LogIndex(1),
+        };
         offsets.assign(partition, 2);
         offsets.ranges[&FileId(file)].1.base / STRIDE
     }

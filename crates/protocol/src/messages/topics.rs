@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::consumers::ConsumerName;
 use super::namespace::{Creation, Opened};
-use crate::level::{Added, Hint};
-use crate::{Addr, ClusterId, FileId, FilePath, Nonce, RecordNumber, Rights};
+use crate::level::{Added, Hint, Since};
+use crate::{Addr, ClusterId, FileId, FilePath, LogIndex, Nonce, RecordNumber, Rights};
 
 requests! {
     270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 24 << 10;
@@ -47,6 +47,8 @@ pub struct OffsetRange {
     pub end: u64,
     /// The base and the end that the same file last had under this name, if it has left the name and come back.
     pub earlier: Hint<2, Option<(u64, u64)>>,
+    /// The entry that gave the file this range, which it keeps as the range grows. It is zero for a range from before level 3.
+    pub log_index: Since<3, LogIndex>,
 }
 
 impl OffsetRange {
