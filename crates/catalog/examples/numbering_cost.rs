@@ -89,7 +89,7 @@ impl Log {
         let chunks =
             (0..finished).map(|_| digest(REPORTS_PER_CHUNK)).chain(Some(open).filter(|it| it.length > 0));
         let commit = self.catalog.chunk_size().end_of(lease.first + finished, &open);
-        Progress { lease: lease.id, commit, first: lease.first, chunks: chunks.collect() }
+        Progress { lease: lease.id, commit, first: lease.first, chunks: chunks.collect(), marks: None.into() }
     }
 
     fn report(&mut self, name: &str) {

@@ -2,7 +2,7 @@
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use protocol::messages::heartbeat::{Assignment, Phase};
+use protocol::messages::heartbeat::{Assignment, Phase, Resends};
 use protocol::{ChunkIndex, Incarnation, LeaseId};
 
 use super::{Catalog, Grant, Stage};
@@ -17,6 +17,7 @@ struct Mutable {
     phase: Phase,
     unrecorded: ChunkIndex,
     limit: ChunkIndex,
+    resends: Resends,
 }
 
 /// What turns one [`AssignmentSet`] into a later one.
@@ -77,8 +78,8 @@ impl AssignmentSet {
 }
 
 impl Mutable {
-    fn of(Grant { lease, stage, .. }: &Grant) -> Self {
-        Self { phase: phase(*stage), unrecorded: lease.unrecorded, limit: lease.limit }
+    fn of(Grant { lease, stage, resends, .. }: &Grant) -> Self {
+        Self { phase: phase(*stage), unrecorded: lease.unrecorded, limit: lease.limit, resends: **resends }
     }
 }
 
@@ -87,6 +88,7 @@ fn assignment(grant: &Grant) -> Assignment {
         lease: grant.lease.clone(),
         phase: phase(grant.stage),
         follows_hand_over: grant.follows_hand_over,
+        resends: grant.resends,
     }
 }
 

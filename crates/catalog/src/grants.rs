@@ -35,7 +35,9 @@ impl Catalog {
             return Err(Refusal::Unavailable("the file has a lease already".to_owned()));
         }
         terms.truncate(self.grant_count(past.file) as usize);
-        self.grant_all(past.file, terms, &[past.version], self.caller).map(drop)
+        let granted = self.grant_all(past.file, terms, &[past.version], self.caller)?;
+        self.open_windows(&granted, None);
+        Ok(())
     }
 
     /// Grants as many of these leases as it can, and fails if that isn't even the first.
@@ -115,6 +117,7 @@ impl Catalog {
             follows_hand_over: false,
             succession: Succession { group: vec![id.version], successors: 1 },
             copies: Vec::new(),
+            resends: Default::default(),
         };
         self.leases.insert(grant);
         self.head.last_grant = self.head.epoch.map(|_| self.log_position());

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use protocol::level::Feature;
 use protocol::messages::admin::Reason;
-use protocol::messages::heartbeat::Progress;
+use protocol::messages::heartbeat::{Progress, Resends};
 use protocol::messages::width::MAX_SUCCESSORS;
 use protocol::{
     ChunkDigest, ChunkIndex, FileId, Incarnation, Lease, LeaseId, Offset, Refusal, ReplicaSlot, Version,
@@ -54,6 +54,7 @@ pub struct Grant {
     pub has_reported_to_backup: protocol::level::Since<2, bool>,
     /// When the first leader epoch after its end began. Every renewal had been asked for by then (S3).
     pub renewed_before: protocol::level::Since<2, Option<crate::Uptime>>,
+    pub resends: protocol::level::Since<3, Resends>,
 }
 
 impl Grant {
@@ -65,6 +66,11 @@ impl Grant {
     /// Whether writers and readers may be sent to its primary.
     pub fn is_serving(&self) -> bool {
         !self.is_closed && self.stage.is_open()
+    }
+
+    /// Whether it has a window for resends that its primary has yet to report closed (S9).
+    pub fn has_open_window(&self) -> bool {
+        matches!(*self.resends, Resends::Window { .. })
     }
 
     /// The replica that the lease is ending because of, if any was named.
@@ -117,6 +123,7 @@ impl Catalog {
 
 impl Catalog {
     pub(super) fn record_progress(&mut self, progress: &Progress, chunk_allowance: u32) {
+        self.record_marks(progress);
         let Some((grant, unrecorded)) = self.unrecorded_chunks(progress) else { return };
         if progress.commit < grant.commit {
             return;
@@ -225,6 +232,7 @@ impl Catalog {
             )));
         };
         self.record_finished(progress.lease, chunks);
+        self.record_marks(progress);
         if self.leases[progress.lease].stage.is_open() {
             self.record_lease_end(progress.lease);
         }
@@ -249,6 +257,9 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         self.transition_lease(id, Stage::is_open, Stage::Ending { reason, suspect })?;
         self.record_lease_end(id);
+        if self.leases[id].is_closed && reason != Reason::Removed {
+            self.hand_over_successors(id);
+        }
         Ok(())
     }
 
@@ -363,7 +374,10 @@ impl Catalog {
             self.defer_retention(&grant.lease);
         }
         self.record_seal(id);
-        if grant.is_current() { self.grant_successors(&grant, next, owner) } else { Vec::new() }
+        let successors =
+            if grant.is_current() { self.grant_successors(&grant, next, owner) } else { Vec::new() };
+        self.follow_windows(id.file);
+        successors
     }
 
     /// Follows the end of a lease, which is given as it was before. If it is the last of its group to end, this grants
@@ -376,7 +390,9 @@ impl Catalog {
         }
         next.truncate(self.successor_count(ended) as usize);
         // If the grants are refused the lease has still ended, and the next writer to ask gets a new placement.
-        self.grant_all(file, next, group, owner).unwrap_or_default()
+        let granted = self.grant_all(file, next, group, owner).unwrap_or_default();
+        self.open_windows(&granted, Some(ended));
+        granted
     }
 
     /// Records that one of the file's leases has ended, and so precedes none of the others.

@@ -59,6 +59,7 @@ mod tokens;
 mod topics;
 mod uptime;
 mod width;
+mod windows;
 mod witness_panel;
 #[cfg(test)]
 mod work_tests;
@@ -160,6 +161,7 @@ pub struct Catalog {
     leases: lease_table::Leases,
     concurrent: lease_table::ConcurrentLeases,
     provisional: lease_table::ProvisionalSeals,
+    windows: windows::Windows,
     /// For each disk, the last entry that told it to discard a replica of a chunk that is in the table (S20).
     last_discards: OrdMap<DiskNumber, LogIndex>,
     /// The same for pieces. It is kept apart, since coding discards replicas all the time on the disks that make pieces.

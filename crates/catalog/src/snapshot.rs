@@ -35,6 +35,7 @@ pub const MOVE: u8 = 27;
 pub const TRASH_ORIGIN: u8 = 25;
 pub const PRODUCER: u8 = 29;
 pub const BATCH: u8 = 30;
+pub const WINDOW: u8 = 31;
 pub const STAMP: u8 = 40;
 pub const OLD_IMAGES: u8 = 41;
 pub const MOUNT_POINT: u8 = 42;
@@ -113,6 +114,7 @@ impl StateMachine for Catalog {
         parts.add_map(EPOCH, catalog.of(|it| &it.epochs));
         Table::save(catalog.of(|it| &it.leases), &mut parts);
         Table::save(catalog.of(|it| &it.provisional), &mut parts);
+        Table::save(catalog.of(|it| &it.windows), &mut parts);
         parts.add_map(LAST_DISCARD, catalog.of(|it| &it.last_discards));
         parts.add_map(LAST_PIECE_DISCARD, catalog.of(|it| &it.last_piece_discards));
         Table::save(catalog.of(|it| &it.coding_rules), &mut parts);
@@ -177,6 +179,7 @@ impl Catalog {
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
             LEASE => self.leases.restore(id, bytes)?,
             PROVISIONAL => self.provisional.restore(id, bytes)?,
+            WINDOW => self.windows.restore(id, bytes)?,
             LAST_DISCARD => restore_entry(&mut self.last_discards, id, bytes)?,
             LAST_PIECE_DISCARD => restore_entry(&mut self.last_piece_discards, id, bytes)?,
             CODING_RULE => self.coding_rules.restore(id, bytes)?,

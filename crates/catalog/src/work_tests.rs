@@ -101,7 +101,13 @@ impl Catalog {
 
     fn commit_release(&mut self, file: FileId) {
         let lease = self.current_leases(file).next().unwrap().lease.id;
-        let progress = Progress { lease, commit: Offset(0), first: ChunkIndex(0), chunks: Vec::new() };
+        let progress = Progress {
+            lease,
+            commit: Offset(0),
+            first: ChunkIndex(0),
+            chunks: Vec::new(),
+            marks: None.into(),
+        };
         self.commit(Command::Release { progress, next: Vec::new() });
     }
 }

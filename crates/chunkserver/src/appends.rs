@@ -70,7 +70,7 @@ impl InOrder<Append> for Server {
         let (file, payload_bytes) = (request.lease.file, records.payload_bytes());
         let call =
             AppendCall { responder, file, records: records.count(), payload_bytes, arrived, _credit: credit };
-        let append = IncomingAppend { call, records, arrived };
+        let append = IncomingAppend { call, records: records.sent_with(sender.principal.token()), arrived };
         replica.driver.with(|shard| shard.handle_append(request.lease, append, pool, now()));
     }
 }

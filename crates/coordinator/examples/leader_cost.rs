@@ -82,7 +82,13 @@ fn heartbeat(server: u64) -> Heartbeat {
 
 fn progress(lease: LeaseId, seconds: u32) -> Progress {
     let chunk = ChunkDigest { length: 200_000 * seconds, records: 9 * seconds, ..Default::default() };
-    Progress { lease, commit: Offset(chunk.length.into()), first: ChunkIndex(0), chunks: vec![chunk] }
+    Progress {
+        lease,
+        commit: Offset(chunk.length.into()),
+        first: ChunkIndex(0),
+        chunks: vec![chunk],
+        marks: None.into(),
+    }
 }
 
 fn main() {

@@ -82,6 +82,9 @@ pub enum Refusal {
     /// The file takes no appends until space is freed or a quota on bytes is raised.
     #[error("{1}")]
     OverQuota(Added<1>, String),
+    /// A resent record may be in an earlier lease, and this one has no window for it. The leader can find out (S9).
+    #[error("a record was resent too late to be stored unchecked, and is being looked for")]
+    AskLeader(Added<3>),
 }
 
 impl From<Superseded> for Refusal {

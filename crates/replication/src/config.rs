@@ -21,6 +21,12 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
     pub successor_idle_timeout: Duration,
+    /// How many marked frames a lease's window takes in all, which keeps their verdicts within a few entries of the log (S9).
+    pub marked_frames: usize,
+    /// How many it takes from one token.
+    pub marked_frames_per_token: usize,
+    /// How long a window stays open after its primary hears that the earlier leases are final.
+    pub window_closing_delay: Duration,
 }
 
 impl Default for Config {
@@ -34,6 +40,9 @@ impl Default for Config {
             own_writer_table_entries: 1 << 14,
             idle_timeout: Duration::from_secs(60),
             successor_idle_timeout: Duration::from_secs(30),
+            marked_frames: 1 << 16,
+            marked_frames_per_token: 1 << 14,
+            window_closing_delay: Duration::from_secs(10),
         }
     }
 }

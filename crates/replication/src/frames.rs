@@ -5,7 +5,7 @@ use bytes::{Bytes, BytesMut};
 use protocol::frame::{self, BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::data::{Append, MAX_APPEND_BYTES};
 use protocol::messages::replication::Replicate;
-use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Refusal, Sequence, WriterId};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Refusal, Sequence, TokenId, WriterId};
 
 const SMALL_FRAME_BYTES: usize = 2 << 10;
 
@@ -13,6 +13,7 @@ const SMALL_FRAME_BYTES: usize = 2 << 10;
 #[derive(Debug)]
 pub struct Records {
     pub(crate) oldest_outstanding: Sequence,
+    pub(crate) token: Option<TokenId>,
     pub(crate) headers: Vec<Header>,
     pub(crate) frames: BytesMut,
 }
@@ -44,7 +45,12 @@ impl Records {
             rest = &rest[header.frame_bytes()..];
             headers.push(Header { writer: stored_writer, stamp_us: 0, ..header });
         }
-        Ok(Self { oldest_outstanding: request.oldest_outstanding, headers, frames })
+        Ok(Self { oldest_outstanding: request.oldest_outstanding, token: None, headers, frames })
+    }
+
+    /// Names the token whose share of a window they use (S9).
+    pub fn sent_with(self, token: Option<TokenId>) -> Self {
+        Self { token, ..self }
     }
 
     /// Whether the previous release would take any of the frames for damage.

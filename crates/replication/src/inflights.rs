@@ -97,7 +97,7 @@ impl Inflights {
     pub fn progress(&self, lease: LeaseId) -> Progress {
         let first = self.committed.first();
         let chunks = self.committed.chunks_from(first).expect("it starts at its first chunk");
-        Progress { lease, commit: self.commit(), first, chunks }
+        Progress { lease, commit: self.commit(), first, chunks, marks: None.into() }
     }
 
     pub fn forget_before(&mut self, index: ChunkIndex) {

@@ -8,17 +8,17 @@ use protocol::{LeaseId, Offset};
 /// What the leader has been told. The default is nothing, which is right for a leader that may have missed a heartbeat.
 #[derive(Default)]
 pub struct Reported {
-    commits: BTreeMap<LeaseId, Offset>,
+    commits: BTreeMap<LeaseId, (Offset, bool)>,
     idle: BTreeSet<LeaseId>,
 }
 
 impl Reported {
     /// Takes the reports of all leases, and removes those that are no news.
     pub fn keep_news(&mut self, progress: &mut Vec<Progress>, reports: &mut Vec<LeaseReport>) {
-        let commits = progress.iter().map(|it| (it.lease, it.commit)).collect();
+        let commits = progress.iter().map(|it| (it.lease, it.stage())).collect();
         let is_idle = |it: &LeaseReport| it.bytes_per_second == 0 && it.batches == 0;
         let idle = reports.iter().filter(|it| is_idle(it)).map(|it| it.lease).collect();
-        progress.retain(|it| self.commits.get(&it.lease) != Some(&it.commit));
+        progress.retain(|it| self.commits.get(&it.lease) != Some(&it.stage()));
         reports.retain(|it| !is_idle(it) || !self.idle.contains(&it.lease));
         *self = Self { commits, idle };
     }

@@ -22,7 +22,8 @@ pub mod replica;
 pub mod sequencer;
 mod shard;
 mod time;
-pub mod writers;
+pub mod window;
+mod writers;
 
 pub use crate::config::Config;
 pub use crate::output::{Action, Probe, Write};

@@ -5,11 +5,11 @@ use std::task::Poll;
 use std::time::Duration;
 
 use protocol::frame::FrameKey;
-use protocol::level::Feature;
+use protocol::level::{Added, Feature};
 use protocol::messages::data::{Appended, CommitMark};
 use protocol::messages::heartbeat::{Assignment, Cause, Close, LeaseReport, Progress, Release};
 use protocol::messages::replication::{Confirm, Replicate};
-use protocol::{ChunkIndex, ChunkSize, Incarnation, Lease, LeaseId, Offset, Refusal, TimeOfDay};
+use protocol::{ChunkIndex, ChunkSize, Incarnation, LeaseId, Offset, Refusal, TimeOfDay};
 
 use crate::delays::DelayMeter;
 use crate::demand::{Demand, DemandMeter, Queue};
@@ -105,7 +105,7 @@ impl<A> Primary<A> {
             stage: Stage::Serving,
             live_until: Instant::default(),
             last_append: now,
-            sequencer: Sequencer::new(lease, chunk_size, frame_key, config),
+            sequencer: Sequencer::new(lease, chunk_size, frame_key, config).storing(*assignment.resends),
             inflights: Inflights::new(chunk_size, lease.first),
             barrier: ReadBarrier::default(),
             unanswered: VecDeque::new(),
@@ -156,6 +156,7 @@ impl<A> Primary<A> {
                 }
             }
             Err(Rejection::Refused(refusal)) => out.push(Action::Answer(call, Err(refusal))),
+            Err(Rejection::Late) => out.push(Action::Answer(call, Err(Refusal::AskLeader(Added)))),
             Err(full) => {
                 let is_limit = full == Rejection::LimitReached;
                 out.push(if is_limit {
@@ -330,8 +331,9 @@ impl<A> Primary<A> {
     }
 
     /// Takes the lease's terms as the coordinator now has them.
-    pub fn update(&mut self, lease: &Lease) {
+    pub fn update(&mut self, Assignment { lease, resends, .. }: &Assignment, now: Instant) {
         self.sequencer.raise_limit(lease.limit);
+        self.sequencer.window.update(**resends, &self.config, now);
         self.inflights.forget_before(lease.unrecorded);
     }
 
@@ -363,6 +365,7 @@ impl<A> Primary<A> {
         }
         self.stage = Stage::HandingOver { idle };
         self.sequencer.pad();
+        self.sequencer.window.close();
         out.push(Action::RefuseWaiting(self.lease));
         if !idle && !self.is_drained() {
             let until = self.sequencer.open_index();
@@ -379,6 +382,7 @@ impl<A> Primary<A> {
         // Puts the commit mark in our replica's report, so that the seal can treat everything below it as final.
         let _ = replica.confirm(self.inflights.commit());
         self.sequencer.clear();
+        self.sequencer.window.close();
         self.unanswered_bytes = 0;
         for append in self.unanswered.drain(..) {
             out.push(Action::Answer(append.call, Err(Refusal::InDoubt)));
@@ -393,6 +397,7 @@ impl<A> Primary<A> {
         if self.stage == Stage::Stopped {
             return false;
         }
+        self.sequencer.window.tick(now);
         if now - self.last_append >= self.config.idle_timeout {
             self.hand_over(true, out);
         }
@@ -435,7 +440,7 @@ impl<A> Primary<A> {
     }
 
     pub fn progress(&self) -> Progress {
-        self.inflights.progress(self.lease)
+        Progress { marks: self.sequencer.window.report().into(), ..self.inflights.progress(self.lease) }
     }
 
     /// `None` if the lease is too new to have a rate, or takes no more appends.

@@ -4,16 +4,20 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::BytesMut;
 use protocol::frame::{FrameKey, HEADER_BYTES, Header, Kind};
+use protocol::messages::heartbeat::Resends;
 use protocol::messages::kafka_batches::CHUNK_WRITERS_MAX;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, TimeOfDay, WriterId};
 
 use crate::Config;
 use crate::frames::{Batch, Records};
+use crate::window::ResendWindow;
 use crate::writers::{DedupTable, EntryPool};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Rejection {
     Refused(Refusal),
+    /// A record may have a copy in an earlier lease, and this one has no window for it (S9).
+    Late,
     /// Only a new lease can take more.
     WriterTableFull,
     /// Only a new lease can take more.
@@ -40,6 +44,7 @@ pub struct Sequencer {
     limit: ChunkIndex,
     config: Config,
     writers: DedupTable,
+    pub(crate) window: ResendWindow,
     /// How many records the lease has taken.
     records: u64,
     /// What the next frame is stamped with. Zero leaves it unstamped.
@@ -64,6 +69,7 @@ impl Sequencer {
             limit: lease.limit,
             config,
             writers: DedupTable::new(&config),
+            window: ResendWindow::new(Resends::Any, chunk_size.start_of(lease.first)),
             records: 0,
             stamp: TimeOfDay(0),
             index: lease.first,
@@ -72,6 +78,10 @@ impl Sequencer {
             uncommitted: VecDeque::new(),
             unsent: VecDeque::new(),
         }
+    }
+
+    pub fn storing(self, resends: Resends) -> Self {
+        Self { window: ResendWindow::new(resends, self.chunk_size.start_of(self.first)), ..self }
     }
 
     pub fn raise_limit(&mut self, limit: ChunkIndex) {
@@ -112,13 +122,20 @@ impl Sequencer {
 
     /// Gives every record its offset, or takes none of them. A repeat gets the offset that it got before (S8).
     pub fn place(&mut self, records: Records, pool: impl EntryPool) -> Result<Placed, Rejection> {
-        let Records { oldest_outstanding, headers, mut frames } = records;
+        let Records { oldest_outstanding, token, headers, mut frames } = records;
         if !self.writers.make_room(pool) {
             return Err(Rejection::WriterTableFull);
+        }
+        // Another sender of the same batch may have found its first frames in an earlier lease, and sent only the rest (S23).
+        if self.window.is_for_leader(&headers[0]) && self.writers.has_passed(&headers[0]) {
+            return Err(Rejection::Late);
         }
         let (mut offsets, mut ordinals) =
             self.writers.repeats(oldest_outstanding, &headers).map_err(Rejection::Refused)?;
         let (repeated, fresh) = headers.split_at(offsets.len());
+        if !self.window.admits(fresh, token, &self.config) {
+            return Err(Rejection::Late);
+        }
         let is_crowded = self.kafka_writers.len() >= CHUNK_WRITERS_MAX
             && fresh.first().is_some_and(|first| !self.kafka_writers.contains(&first.writer));
         if self.last_chunk_needed_by(fresh, is_crowded) >= self.limit {
@@ -140,21 +157,16 @@ impl Sequencer {
             offsets.push(self.end());
             ordinals.push(self.records);
             self.records += u64::from(record.records());
-            self.push(self.without_needless_look_back(*record), frames.split_to(record.frame_bytes()));
+            let mut header = *record;
+            if self.window.earlier_bound(record).is_some() {
+                self.window.handle_marked(self.end()..self.end() + record.frame_bytes() as u64, token);
+            } else {
+                header.kind = Kind::Record;
+            }
+            self.push(header, frames.split_to(record.frame_bytes()));
         }
         self.writers.remember(fresh, &offsets[repeated.len()..], &ordinals[repeated.len()..]);
         Ok(Placed { offsets, ordinals, repeats: repeated.len(), new_bytes })
-    }
-
-    /// S9: a lease stores no record twice, so a resend that claims no copy below this lease is a first copy. It is stored
-    /// as one, which spares every reader a look-back.
-    fn without_needless_look_back(&self, record: Header) -> Header {
-        match record.kind {
-            Kind::Resent { look_back_to } if look_back_to >= self.chunk_size.start_of(self.first) => {
-                Header { kind: Kind::Record, ..record }
-            }
-            _ => record,
-        }
     }
 
     /// S7: closes the open chunk, unless it is still empty, and moves on to the next.

@@ -168,14 +168,15 @@ impl<A, B> Shard<A, B> {
         true
     }
 
-    fn update(&mut self, Assignment { lease, phase, .. }: &Assignment, live_until: Instant, now: Instant) {
+    fn update(&mut self, assignment: &Assignment, live_until: Instant, now: Instant) {
+        let Assignment { lease, phase, .. } = assignment;
         let Some(active) = self.leases.get_mut(&lease.id) else { return };
         active.replica.forget_before(lease.unrecorded);
         if *phase == Phase::Ending || self.fenced_early.contains_key(&lease.id) {
             return self.fence(lease.id);
         }
         self.with_primary(lease.id, |primary, _, out| {
-            primary.update(lease);
+            primary.update(assignment, now);
             primary.extend_life(live_until);
             if *phase == Phase::HandOver {
                 primary.handle_hand_over_request(now, out);

@@ -71,6 +71,11 @@ impl DedupTable {
         entries < self.entries_max
     }
 
+    /// Whether the record's writer has said that it has its answer.
+    pub fn has_passed(&self, record: &Header) -> bool {
+        self.writers.get(&record.writer).is_some_and(|writer| record.sequence < writer.oldest)
+    }
+
     /// Checks that consecutive `records` leave no gap after what was taken from their writer, and gives the
     /// offsets and ordinals of those at the front that were taken already.
     pub fn repeats(

@@ -47,7 +47,8 @@ impl LeaseStep {
         let file = lease.file;
         let count = u32::from(self.chunks % 4).min(grant.lease.limit.0 - first.0);
         let end = catalog.chunk_size().start_of(first + count);
-        let progress = Progress { lease, commit: end, first, chunks: vec![FULL; count as usize] };
+        let progress =
+            Progress { lease, commit: end, first, chunks: vec![FULL; count as usize], marks: None.into() };
         let chunk_allowance = self.chunk_allowance.into();
         let terms = LeaseTerms { replicas: grant.lease.replicas.clone(), chunk_allowance };
         let next = vec![terms; usize::from(self.successors % 8)];

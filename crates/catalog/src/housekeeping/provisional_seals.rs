@@ -160,6 +160,7 @@ impl Catalog {
         }
         self.defer_retention_for_final_seal(lease);
         self.provisional.finalize(lease);
+        self.follow_windows(lease.file);
         self.number_file(lease.file);
         self.leap_if_short(lease);
         Ok(())

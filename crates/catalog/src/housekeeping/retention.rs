@@ -246,6 +246,7 @@ impl Catalog {
             self.number_file(file);
             dropped.chunks_left -= 1;
         }
+        self.follow_windows(file);
     }
 
     pub(crate) fn drop_row(&mut self, file: FileId, row: &Row, dropped: &mut DroppedChunks) {

@@ -58,6 +58,8 @@ pub struct File {
     pub has_undated_trims: Since<2, bool>,
     /// When each of its losses was accepted, with the version of that amendment.
     pub loss_times: Since<2, Vec<(Version, Uptime)>>,
+    /// Its leases from this one on store resends only in windows (S9).
+    pub windows_from: Since<3, Option<Version>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -89,7 +89,7 @@ impl LeaseManager {
         for progress in &heartbeat.progress {
             if let Some(grant) = cx.catalog.lease(progress.lease)
                 && grant.lease.primary().incarnation == heartbeat.incarnation
-                && progress.commit > grant.commit
+                && progress.stage() > (grant.commit, !grant.has_open_window())
             {
                 self.progress.handle_report(progress.clone());
                 if cx.catalog.check_byte_quotas(progress.lease.file).is_err() {

@@ -28,7 +28,7 @@ impl Default for ProgressQueue {
 impl ProgressQueue {
     /// Heartbeats can arrive out of order, and a primary reports each commit mark only once.
     pub fn handle_report(&mut self, progress: Progress) {
-        if self.waiting.get(&progress.lease).is_none_or(|waiting| waiting.commit < progress.commit) {
+        if self.waiting.get(&progress.lease).is_none_or(|waiting| waiting.stage() < progress.stage()) {
             self.waiting.insert(progress.lease, progress);
         }
     }

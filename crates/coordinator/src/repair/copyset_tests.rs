@@ -126,6 +126,7 @@ impl Fleet {
             commit: size.start_of(lease.limit),
             first: lease.first,
             chunks: vec![digest; CHUNKS_PER_LEASE as usize],
+            marks: None.into(),
         };
         self.apply(Command::Release { progress, next: Vec::new() });
     }

@@ -24,8 +24,13 @@ fn a_lease_is_reported_while_it_is_in_use_and_once_more() {
         (5, 0, false, false),
     ];
     for (commit, bytes_per_second, has_progress, has_report) in heartbeats {
-        let mut progress =
-            vec![Progress { lease: LEASE, commit: Offset(commit), first: ChunkIndex(0), chunks: Vec::new() }];
+        let mut progress = vec![Progress {
+            lease: LEASE,
+            commit: Offset(commit),
+            first: ChunkIndex(0),
+            chunks: Vec::new(),
+            marks: None.into(),
+        }];
         let mut reports = vec![report(bytes_per_second, 0)];
         reported.keep_news(&mut progress, &mut reports);
         assert_eq!((!progress.is_empty(), !reports.is_empty()), (has_progress, has_report));

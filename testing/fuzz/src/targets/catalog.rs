@@ -121,7 +121,8 @@ impl Log {
             );
             let lease = log.leader.current_leases(file).next().unwrap().lease.id;
             let commit = chunk_size.start_of(ChunkIndex(2));
-            let progress = Progress { lease, commit, first: ChunkIndex(0), chunks: vec![FULL; 2] };
+            let progress =
+                Progress { lease, commit, first: ChunkIndex(0), chunks: vec![FULL; 2], marks: None.into() };
             log.apply(Command::Progress { reports: vec![progress], chunk_allowance: 200 });
             if name != "/a/a" {
                 log.apply(Command::End { lease, reason: Reason::Restarted, suspect: None });
@@ -367,7 +368,7 @@ pub fn known_in(catalog: &Catalog) -> KnownValues {
                 lacks_a_disk: false.into(),
                 is_commit_final: false.into(),
             }]);
-            known.add([Progress { lease, commit: end, first, chunks }]);
+            known.add([Progress { lease, commit: end, first, chunks, marks: None.into() }]);
         }
     }
     let rows = |id: &FileId| {

@@ -178,7 +178,7 @@ pub fn fake_progress(manifest: &Manifest, lease: &Lease, count: u32, size: Chunk
     }
     let (commit, chunks) =
         (size.start_of(ChunkIndex(lease.first.0 + count)), vec![digest(size); count as usize]);
-    Ok(Progress { lease: lease.id, commit, first: lease.first, chunks })
+    Ok(Progress { lease: lease.id, commit, first: lease.first, chunks, marks: None.into() })
 }
 
 /// The digest of every synthetic chunk, which is nearly full of 64 KiB records.

@@ -186,5 +186,11 @@ fn chunks(first: u32, end: u64) -> Vec<ChunkDigest> {
 }
 
 fn progress(lease: LeaseId, first: u32, commit: u64) -> Progress {
-    Progress { lease, commit: Offset(commit), first: ChunkIndex(first), chunks: chunks(first, commit) }
+    Progress {
+        lease,
+        commit: Offset(commit),
+        first: ChunkIndex(first),
+        chunks: chunks(first, commit),
+        marks: None.into(),
+    }
 }

@@ -28,7 +28,7 @@ pub enum SealedBy {
 impl Log {
     fn progress_to(&self, lease: LeaseId, end: u64) -> Progress {
         let first = self.lease(lease).unwrap().lease.unrecorded;
-        Progress { lease, commit: Offset(end), first, chunks: records(first, end) }
+        Progress { lease, commit: Offset(end), first, chunks: records(first, end), marks: None.into() }
     }
 
     pub fn report_to(&mut self, lease: LeaseId, end: u64) {

@@ -29,6 +29,7 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
         commit: Offset(count),
         first: ChunkIndex(count as u32),
         chunks: Vec::new(),
+        marks: None.into(),
     };
     let report = LeaseReport {
         lease: lease.id,
