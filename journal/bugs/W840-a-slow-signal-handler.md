@@ -7,10 +7,13 @@
 - **Test.** `test_an_append_has_no_effect_however_long_a_handler_takes_to_raise` failed without the fix. Another shows that the record is sent once a slow handler returns.
 - **Cost.** While such a handler runs, the record waits, and another thread takes the GIL ten times a second.
 
-## What is left
+## The rest, fixed in 0.4.0
 
-If the appender is used while the handler runs, as by a `flush` or a `close` in the handler itself, the record is sent. No fix is possible there. If the handler then returns, so does `append`, and the flush must have covered its record.
-Nobody can know during the flush whether the handler will return or raise. The marked test is `test_an_append_has_no_effect_if_a_handler_flushes_and_then_raises`.
+The record was still sent if the appender was used while the handler ran, as by a `flush` in the handler, or if a profile function took 100 ms. We had thought that no fix was possible, since a flush must cover every queued record.
+But that `append` hasn't returned, so the flush needn't cover it. Now a held record is released only on evidence: its `Ack` is seen to arrive, or a thread that holds the GIL finds no hook running inside the call. No passing of time releases it.
 
-The record is also sent if a profile function takes 100 ms before the interrupt, or if the main thread doesn't run for that long between the call's return and the handler's start.
-In each case, repeating it as the next record stores it once.
+- **Removing the timer altogether** lost. `list(map(append, stdin))` runs no Python code between records, so its last record would have waited for the next line. The timer stays, and only looks.
+- **Failing the `Ack` after a handler's `close`** lost. A program that ignores its `Ack`s would lose a record that it now keeps. The record is sent if the handler returns, and the exit waits for it.
+- The adoption of a repeated record, for one that had been sent though its `append` raised, is deleted.
+
+Replaced tests: `test_an_append_that_is_interrupted_long_after_it_returned_is_stored_once_if_it_is_repeated` waited in a profiler until the record was stored, which no longer happens. Its successor asserts that nothing is stored, and keeps the other assertions.

@@ -164,12 +164,11 @@ stop_interrupting()
     run(cluster, path, script)
 
 
-def test_an_append_that_is_interrupted_long_after_it_returned_is_stored_once_if_it_is_repeated(cluster, path):
+def test_an_append_that_a_slow_profiler_interrupts_has_no_effect(cluster, path):
     script = """
 def slow_profiler(_frame, event, function):
     if event == "c_return" and function.__name__ == "append":
-        while not stored():
-            time.sleep(0.02)
+        time.sleep(1)
         raise KeyboardInterrupt
 with fs.appender(path) as out:
     try:
@@ -177,6 +176,8 @@ with fs.appender(path) as out:
         out.append("record")
         sys.exit("it wasn't interrupted")
     except KeyboardInterrupt:
+        out.flush()
+        assert stored() == []
         assert out.append("record").result() == 0
     assert out.append("record").result() > 0
 assert stored() == ["record"] * 2
@@ -213,10 +214,22 @@ def test_a_record_is_sent_unasked_once_a_slow_handler_has_returned(cluster, path
     assert stored_after_a_signal(cluster, path, "time.sleep(1)") == [b"record"]
 
 
-@pytest.mark.known_bug("W840", "an append that raised was stored")
-def test_an_append_has_no_effect_if_a_handler_flushes_and_then_raises(cluster, path):
-    stored = stored_after_a_signal(cluster, path, "out.flush(); raise KeyboardInterrupt")
+IN_A_THREAD = "import threading; thread = threading.Thread(target=out.flush); thread.start(); thread.join()"
+
+
+@pytest.mark.parametrize("flush", ["out.flush()", IN_A_THREAD])
+def test_an_append_has_no_effect_if_a_handler_flushes_and_then_raises(cluster, path, flush):
+    stored = stored_after_a_signal(cluster, path, f"{flush}; raise KeyboardInterrupt")
     assert stored == [b"next"], "an append that raised was stored"
+
+
+def test_an_append_has_no_effect_if_a_handler_appends_and_then_raises(cluster, path):
+    stored = stored_after_a_signal(cluster, path, "out.append('stopping').result(); raise KeyboardInterrupt")
+    assert stored == [b"stopping", b"next"]
+
+
+def test_a_record_is_sent_if_a_handler_closes_its_appender_and_returns(cluster, path):
+    assert stored_after_a_signal(cluster, path, "out.close()") == [b"record"]
 
 
 @pytest.mark.parametrize("error", ["ValueError", "SystemExit", "KeyboardInterrupt"])

@@ -12,7 +12,6 @@ use pyo3::types::{PyBytes, PyDict, PyMapping, PyMemoryView, PyString};
 
 use crate::errors::{raise, raise_outcome, seconds};
 use crate::exit;
-use crate::interrupts::is_main_thread;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::receipt::{CallSite, Receipt};
 use crate::session::Session;
@@ -137,8 +136,8 @@ impl Appender {
         };
         let writer = self.writer(py)?;
         let outcome = self.reserve(py, &writer, &record)?.and_then(|reservation| match site {
-            Some(_) => writer.hold(reservation, record),
-            None => writer.queue(reservation, &record),
+            Some(site) => writer.hold(site, reservation, record),
+            None => writer.queue(py, reservation, &record).map(Outcome::of),
         });
         let outcome = outcome.map_err(|error| raise_refusal(&writer, error))?;
         let record = Arc::new(ProcessLocal::new(
@@ -155,11 +154,11 @@ impl Appender {
         if records.is_instance_of::<PyString>() || records.is_instance_of::<PyBytes>() {
             return Err(PyTypeError::new_err("extend takes an iterable of records; use append for one"));
         }
-        let (writer, is_main_thread) = (self.writer(py)?, is_main_thread(py)?);
+        let writer = self.writer(py)?;
         for data in records.try_iter()? {
             let record = OwnedRecord { key: None, headers: Vec::new(), value: payload(&data?)? };
             self.reserve(py, &writer, &record)?
-                .and_then(|reservation| writer.queue_unwatched(reservation, &record, is_main_thread))
+                .and_then(|reservation| writer.queue(py, reservation, &record))
                 .map_err(|error| raise_refusal(&writer, error))?;
         }
         Ok(())
@@ -168,6 +167,7 @@ impl Appender {
     /// Waits for every record queued so far, and raises if any of them has failed, however long ago.
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
         let Some(writer) = self.existing() else { return Ok(()) };
+        writer.release_arrived(py);
         let flushed = writer.runtime.wait(py, writer.flush())?;
         flushed.inspect_err(|_| writer.note_failure_reported()).map_err(raise_outcome)
     }
@@ -243,7 +243,7 @@ impl Appended {
         if self.outcome.is_held()
             && let Some(writer) = self.writer.upgrade()
         {
-            writer.release();
+            writer.release(&self.outcome);
         }
     }
 }

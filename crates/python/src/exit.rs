@@ -12,7 +12,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
-use crate::writer::{HOLD_TIMEOUT, Writer};
+use crate::writer::Writer;
 
 /// How long an exit waits before it says why.
 const NOTICE_DELAY: Duration = Duration::from_secs(3);
@@ -43,8 +43,7 @@ pub fn forget_when_settled(writer: Arc<Writer>) {
     let Some((runtime, writers)) = own_writers() else { return };
     runtime.spawn(async move {
         // In `fs.appender(path).append(record)` the appender is dropped while the record may yet be withdrawn.
-        tokio::time::sleep(HOLD_TIMEOUT).await;
-        writer.await_handler().await;
+        writer.await_nothing_held().await;
         if writer.unreported_failure().await.is_none() {
             lock(&writers).remove(&writer.appender.writer());
         }
@@ -56,6 +55,7 @@ async fn flush(writers: Writers) -> bool {
     let writers = Vec::from_iter(lock(&writers).values().cloned());
     let mut is_well = true;
     for writer in &writers {
+        writer.release_all();
         let mut flushing = pin!(writer.unreported_failure());
         let failure = match tokio::time::timeout(NOTICE_DELAY, &mut flushing).await {
             Ok(failure) => failure,

@@ -26,7 +26,7 @@ thread_local! {
     static IS_CHECK_SCHEDULED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// The address of the code of the last signal handler that was seen to delay a result, or 0 once it is known to have ended.
+/// The address of the code of the last signal handler that was seen to delay a result.
 static DELAYING_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
 struct Awaited {
@@ -82,10 +82,17 @@ impl CallSite {
         receipt
     }
 
+    /// Whether a hook is delaying the call's result, and so may yet raise in its place. Any thread may ask: the main thread
+    /// gives up the GIL only after it has looked for signals, so without a hook on its stack the result has been taken.
+    pub fn is_delayed(&self, py: Python<'_>) -> bool {
+        let hook = Some(DELAYING_HANDLER.load(SeqCst));
+        Self { hook, ..*self }.running_hook(py).is_ok_and(|hook| hook.is_some())
+    }
+
     /// The code of the hook that is running inside the instruction that made the call. Any other code that runs there, such as
     /// the source of a `map`, shows that the result has been taken.
     fn running_hook(&self, py: Python<'_>) -> PyResult<Option<usize>> {
-        let Some(mut frame) = running_frame(py) else { return Ok(None) };
+        let Some(mut frame) = main_thread_frame(py)? else { return Ok(None) };
         while !frame.is_none() && frame.as_ptr().addr() != self.instruction.frame {
             let caller = frame.getattr(intern!(py, "f_back"))?;
             if caller.as_ptr().addr() == self.instruction.frame
@@ -193,22 +200,6 @@ fn confirm_arrivals(py: Python<'_>) {
     }
 }
 
-/// Whether a signal's handler is still delaying a result, and so may yet raise in its place. Nothing tells the main thread
-/// that a handler has returned, so another thread looks at its stack. That takes the GIL, but only after a handler was seen.
-pub async fn is_delayed_by_handler() -> bool {
-    let look = |py: Python<'_>| {
-        let code = DELAYING_HANDLER.load(SeqCst);
-        let interrupts = py.import("tallyfs._interrupts")?;
-        let is_running = interrupts.call_method1("is_running_on_main_thread", (code,))?.is_truthy()?;
-        if !is_running {
-            _ = DELAYING_HANDLER.compare_exchange(code, 0, SeqCst, SeqCst);
-        }
-        PyResult::Ok(is_running)
-    };
-    let attach = move || Python::try_attach(|py| look(py).ok()).flatten() == Some(true);
-    DELAYING_HANDLER.load(SeqCst) != 0 && tokio::task::spawn_blocking(attach).await.unwrap_or(false)
-}
-
 /// Python calls this on the main thread, just after it has next looked for signals and no handler has raised.
 extern "C" fn check_arrivals(_: *mut c_void) -> c_int {
     IS_CHECK_SCHEDULED.set(false);
@@ -237,4 +228,12 @@ fn profiler(py: Python<'_>) -> PyResult<Option<usize>> {
 fn running_frame(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
     // SAFETY: this thread holds the GIL, and the result is a borrowed reference or null.
     unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }
+}
+
+fn main_thread_frame(py: Python<'_>) -> PyResult<Option<Bound<'_, PyAny>>> {
+    if is_main_thread(py)? {
+        return Ok(running_frame(py));
+    }
+    let frame = py.import("tallyfs._interrupts")?.call_method0("main_thread_frame")?;
+    Ok(Some(frame).filter(|frame| !frame.is_none()))
 }

@@ -10,14 +10,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use client::{AppendError, Bytes, Error, NewRecord, Offset, Reservation};
-use tokio::time::Instant;
+use pyo3::Python;
 
 use crate::process::{ProcessRuntime, lock};
-use crate::receipt::is_delayed_by_handler;
+use crate::receipt::CallSite;
 
-/// The longest that a record is held, unless a signal's handler is running. In `list(map(append, stdin))` no Python code runs
+/// How often another thread looks whether a held record's `Ack` has arrived. In `list(map(append, stdin))` no Python code runs
 /// that could release it sooner.
-pub const HOLD_TIMEOUT: Duration = Duration::from_millis(100);
+const ARRIVAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Writer {
     pub runtime: ProcessRuntime,
@@ -30,22 +30,14 @@ pub struct Writer {
 
 #[derive(Default)]
 struct State {
-    latest: Option<Latest>,
+    /// Oldest first. There are several only if a signal's handler appends.
+    held: Vec<Held>,
     has_timer: bool,
     /// A held record was refused on its release, which the client's own flush doesn't know.
     late_refusal: Option<AppendError>,
 }
 
-impl State {
-    /// The program was told that an orphan wasn't queued, so the main thread's next record takes its place if they are equal.
-    fn adopt_orphan(&mut self, next: &OwnedRecord) -> Option<Outcome> {
-        let latest = self.latest.as_mut()?;
-        (std::mem::take(&mut latest.is_orphan) && latest.record == *next).then(|| latest.outcome.clone())
-    }
-}
-
 /// A record that has been copied out of Python.
-#[derive(PartialEq)]
 pub struct OwnedRecord {
     pub key: Option<Bytes>,
     pub headers: Vec<(String, Bytes)>,
@@ -62,15 +54,13 @@ impl OwnedRecord {
     }
 }
 
-/// The main thread's latest record.
-struct Latest {
+struct Held {
     record: OwnedRecord,
+    reservation: Reservation,
     outcome: Outcome,
-    /// `None` once the record has been released.
-    held: Option<Reservation>,
-    release_at: Instant,
-    /// Its `append` raised after it had been released.
-    is_orphan: bool,
+    site: CallSite,
+    /// It was there when the timer last looked.
+    is_overdue: bool,
 }
 
 /// What has become of one record.
@@ -84,8 +74,16 @@ enum Stage {
 }
 
 impl Outcome {
+    pub fn of(ack: client::Ack) -> Self {
+        Self::new(Stage::Queued(ack))
+    }
+
     fn new(stage: Stage) -> Self {
         Self(Arc::new(Mutex::new(stage)))
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     pub fn is_held(&self) -> bool {
@@ -109,104 +107,102 @@ impl Writer {
         Self { runtime, path, appender, is_failure_reported: AtomicBool::new(false), state: Mutex::default() }
     }
 
-    /// Queues a record of a thread that can't be interrupted.
-    pub fn queue(&self, reservation: Reservation, record: &OwnedRecord) -> Result<Outcome, Error> {
-        self.release();
-        let _entered = self.runtime.enter();
-        Ok(Outcome::new(Stage::Queued(record.submit(&self.appender, reservation)?)))
-    }
-
-    /// Queues a record whose outcome only a flush will give.
-    pub fn queue_unwatched(
+    /// Queues a record whose call can't be interrupted as it returns.
+    pub fn queue(
         &self,
+        py: Python<'_>,
         reservation: Reservation,
         record: &OwnedRecord,
-        is_main_thread: bool,
-    ) -> Result<(), Error> {
-        let mut state = lock(&self.state);
-        self.release_in(&mut state);
-        if is_main_thread && state.adopt_orphan(record).is_some() {
-            return Ok(());
-        }
+    ) -> Result<client::Ack, Error> {
+        self.release_arrived(py);
         let _entered = self.runtime.enter();
-        record.submit(&self.appender, reservation).map(drop)
+        record.submit(&self.appender, reservation)
     }
 
     /// Holds a record of the main thread, until it is released or withdrawn.
-    pub fn hold(self: &Arc<Self>, reservation: Reservation, record: OwnedRecord) -> Result<Outcome, Error> {
+    pub fn hold(
+        self: &Arc<Self>,
+        site: CallSite,
+        reservation: Reservation,
+        record: OwnedRecord,
+    ) -> Result<Outcome, Error> {
         if let Some(cause) = self.appender.closing_cause() {
             return Err(cause);
         }
-        let mut state = lock(&self.state);
-        self.release_in(&mut state);
-        if let Some(outcome) = state.adopt_orphan(&record) {
-            return Ok(outcome);
-        }
         let outcome = Outcome::new(Stage::Held);
-        state.latest = Some(Latest {
-            record,
-            outcome: outcome.clone(),
-            held: Some(reservation),
-            release_at: Instant::now() + HOLD_TIMEOUT,
-            is_orphan: false,
-        });
+        let mut state = lock(&self.state);
+        state.held.push(Held { record, reservation, outcome: outcome.clone(), site, is_overdue: false });
         if !std::mem::replace(&mut state.has_timer, true) {
-            self.runtime.spawn(self.clone().release_when_overdue());
+            self.runtime.spawn(self.clone().check_arrivals());
         }
         Ok(outcome)
     }
 
-    /// Queues the record that is held, if there is one.
-    pub fn release(&self) {
-        self.release_in(&mut lock(&self.state));
+    /// Queues a record whose `Ack` has arrived, if it is still held.
+    pub fn release(&self, outcome: &Outcome) {
+        self.release_if(|held| held.outcome.is(outcome));
     }
 
-    fn release_in(&self, state: &mut State) {
-        let Some(latest) = &mut state.latest else { return };
-        let Some(reservation) = latest.held.take() else { return };
+    /// Queues each held record but those whose `append` a hook may yet make raise.
+    pub fn release_arrived(&self, py: Python<'_>) {
+        // Looking at frames can run any Python code, so the state isn't locked meanwhile.
+        let held = Vec::from_iter(lock(&self.state).held.iter().map(|it| (it.site, it.outcome.clone())));
+        for (_, outcome) in held.iter().filter(|(site, _)| !site.is_delayed(py)) {
+            self.release(outcome);
+        }
+    }
+
+    /// For the end of the process, when no `append` can raise any more.
+    pub fn release_all(&self) {
+        self.release_if(|_| true);
+    }
+
+    fn release_if(&self, is_released: impl Fn(&Held) -> bool) {
+        let State { held, late_refusal, .. } = &mut *lock(&self.state);
         let _entered = self.runtime.enter();
-        *lock(&latest.outcome.0) = match latest.record.submit(&self.appender, reservation) {
-            Ok(ack) => Stage::Queued(ack),
-            Err(cause) => Stage::Done(Err(state.late_refusal.insert(AppendError::Refused(cause)).clone())),
-        };
+        for Held { record, reservation, outcome, .. } in held.extract_if(.., |it| is_released(it)) {
+            *lock(&outcome.0) = match record.submit(&self.appender, reservation) {
+                Ok(ack) => Stage::Queued(ack),
+                Err(cause) => Stage::Done(Err(late_refusal.insert(AppendError::Refused(cause)).clone())),
+            };
+        }
     }
 
     /// Takes back a record whose `append` has raised.
     pub fn withdraw(&self, outcome: &Outcome) {
-        let mut state = lock(&self.state);
-        if let Some(latest) = state.latest.as_mut().filter(|it| Arc::ptr_eq(&it.outcome.0, &outcome.0)) {
-            latest.is_orphan = latest.held.take().is_none();
+        lock(&self.state).held.retain(|held| !held.outcome.is(outcome));
+    }
+
+    /// It takes the GIL only for a record that has been held for a whole interval.
+    async fn check_arrivals(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(ARRIVAL_CHECK_INTERVAL).await;
+            let has_overdue = {
+                let mut state = lock(&self.state);
+                if state.held.is_empty() {
+                    state.has_timer = false;
+                    return;
+                }
+                let has_overdue = state.held[0].is_overdue;
+                state.held.iter_mut().for_each(|held| held.is_overdue = true);
+                has_overdue
+            };
+            if has_overdue {
+                let writer = self.clone();
+                _ = tokio::task::spawn_blocking(move || Python::try_attach(|py| writer.release_arrived(py)))
+                    .await;
+            }
         }
     }
 
-    async fn release_when_overdue(self: Arc<Self>) {
-        while let Some(next_check) = self.release_if_overdue() {
-            tokio::time::sleep_until(next_check).await;
-            self.await_handler().await;
+    pub async fn await_nothing_held(&self) {
+        while !lock(&self.state).held.is_empty() {
+            tokio::time::sleep(ARRIVAL_CHECK_INTERVAL).await;
         }
     }
 
-    /// Waits while a record is held, and a signal's handler may yet make its `append` raise.
-    pub async fn await_handler(&self) {
-        let is_held = || lock(&self.state).latest.as_ref().is_some_and(|it| it.held.is_some());
-        while is_held() && is_delayed_by_handler().await {
-            tokio::time::sleep(HOLD_TIMEOUT).await;
-        }
-    }
-
-    /// Gives the time to look again. It goes on looking while records come, so that each needn't start a timer.
-    fn release_if_overdue(&self) -> Option<Instant> {
-        let mut state = lock(&self.state);
-        let next_check = state.latest.as_ref().map(|it| it.release_at).filter(|at| Instant::now() < *at);
-        if next_check.is_none() {
-            self.release_in(&mut state);
-            state.has_timer = false;
-        }
-        next_check
-    }
-
+    /// It covers no record that is still held, whose `append` hasn't returned.
     pub async fn flush(&self) -> Result<(), AppendError> {
-        self.release();
         self.appender.flush().await?;
         lock(&self.state).late_refusal.clone().map_or(Ok(()), Err)
     }

@@ -61,8 +61,5 @@ def delay() -> float | None:
     return _OWN_HANDLER_DELAY if callable(handler) and is_main_thread() else None
 
 
-def is_running_on_main_thread(code_address: int) -> bool:
-    frame = sys._current_frames().get(threading.main_thread().ident or 0)
-    while frame and id(frame.f_code) != code_address:
-        frame = frame.f_back
-    return frame is not None
+def main_thread_frame() -> FrameType | None:
+    return sys._current_frames().get(threading.main_thread().ident or 0)
