@@ -24,6 +24,11 @@ pub enum OpenError {
     )]
     DamagedIdentity(PathBuf),
     #[error(
+        "{path} is either damaged or in disk format {format}, which this program doesn't know; \
+         if another release has run on this disk, start that one, and otherwise {LOST_IDENTITY_ADVICE}"
+    )]
+    DamagedOrOtherFormat { path: PathBuf, format: u32 },
+    #[error(
         "{path} is in disk format {format}, which this program no longer reads; \
          use an empty directory, and bring the data over with the earlier program's `cat` and this one's `append`"
     )]
