@@ -105,7 +105,7 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
         ("cluster_free_bytes", "What could still be written to them", status.free_bytes),
         ("files", "Files, those in the trash included", status.files),
         ("chunks", "Recorded chunks", status.chunks),
-        ("chunk_bytes", "What they hold, counted once", status.chunk_bytes),
+        ("chunk_bytes", "What they and the open ones hold, counted once", status.chunk_bytes),
         (
             "chunks_under_replicated",
             "Chunks with fewer than three copies within reach",

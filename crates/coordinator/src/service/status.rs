@@ -55,6 +55,7 @@ impl Leader {
         let degraded = outages.is_empty() && !warnings.is_empty();
         let alarms = [outages, warnings].concat();
         let racks = racks(&registry);
+        let open_bytes: u64 = catalog.leases().map(|grant| u64::from(grant.open_chunk.length)).sum();
         let up = || catalog.disks().map(|(disk, _)| disk).filter(|disk| registry.is_up(*disk));
         let sum = |figure: fn(&DiskReport) -> u64| {
             up().filter_map(|disk| registry.disk_report(disk)).map(figure).fold(0, u64::saturating_add)
@@ -74,7 +75,7 @@ impl Leader {
             append_bytes_per_second: sum(|it| it.append_bytes_per_second) / 3,
             files: catalog.file_count(),
             chunks: catalog.table().total().chunks,
-            chunk_bytes: catalog.table().total().bytes,
+            chunk_bytes: catalog.table().total().bytes + open_bytes,
             under_replicated: replication.under_replicated,
             unavailable: replication.unavailable,
             open_leases: leases.open,

@@ -42,7 +42,7 @@ pub struct ClusterStatus {
     pub total_bytes: u64,
     pub free_bytes: u64,
     pub append_bytes_per_second: u64,
-    /// Files, chunks and bytes include what is in the trash, and count each chunk once.
+    /// Files, chunks and bytes include what is in the trash, and count each chunk once. Only the bytes include open chunks.
     pub files: u64,
     pub chunks: u64,
     pub chunk_bytes: u64,

@@ -54,7 +54,7 @@ fn print(status: &ClusterStatus, upgrade: Option<&Upgrade>) -> Result<()> {
         (false, false) => "UNHEALTHY",
     };
     let chunks = format!(
-        "{} holding {}; {} under-replicated, {} unavailable",
+        "{} finished, holding {} with the open ones; {} under-replicated, {} unavailable",
         show_count(status.chunks),
         show_bytes(status.chunk_bytes),
         show_count(status.under_replicated),
