@@ -239,11 +239,25 @@ def test_unusual_timestamps_survive_a_copy_in_json(cluster):
     assert copied == [(timestamp, value) for timestamp in times for value in (b"x", b"")]
 
 
-def test_append_ignores_a_users_own_field_named_timestamp_ms(cluster):
-    for value in [b"1700000000123", b"1700000000123.5", b'"1700000000123"']:
-        cluster.run("append", "--format", "json", "/own-field", input=b'{"data":"eA==","timestamp_ms":%s}' % value)
-    lines = cluster.run("cat", "--format", "json", "/own-field").splitlines()
-    assert [b"timestamp_ms" in line for line in lines] == [False] * 3
+def test_append_takes_back_records_that_only_kafkas_port_would_take_anew(cluster):
+    sent = [
+        {"value": b"before"},
+        {"value": b"".join(b"row %d of a long page\n" % nth for nth in range(150_000))},
+        {"value": b"x", "key": b"k" * 100_000, "headers": [("", b"nameless")]},
+        {"value": b"after"},
+    ]
+    producer = Producer({**cluster.settings, "message.max.bytes": 10 << 20, "compression.type": "zstd"})
+    for record in sent:
+        producer.produce("pages", **record)
+        assert producer.flush(TIMEOUT) == 0
+    printed = cluster.run("cat", "--format", "json", "/queues/pages")
+    cluster.run("append", "--format", "json", "/pages-copy", input=printed)
+    fields = ["timestamp_ms", "key", "headers", "data"]
+    originals, copies = (
+        [[json.loads(line).get(name) for name in fields] for line in text.splitlines()]
+        for text in [printed, cluster.run("cat", "--format", "json", "/pages-copy")]
+    )
+    assert len(originals) == len(sent) and copies == originals
 
 
 def test_nulls_and_timestamps_reach_native_readers_and_survive_a_copy_in_json(cluster):

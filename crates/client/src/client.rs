@@ -154,7 +154,7 @@ impl Client {
     /// Looks up a file's id and the cluster's chunk size. With `create`, makes the file and the directories above it
     /// if they are missing. Nothing is held open, so there is nothing to close.
     ///
-    /// If it fails, it may still have made the empty file. Calling it again is safe.
+    /// It fails with [`Error::Unknown`] if it may have made the empty file. Calling it again is safe.
     pub async fn open(&self, path: &str, create: bool) -> Result<Opened, Error> {
         let path: FilePath = path.parse()?;
         if let Some(name) = &self.snapshot {
@@ -163,11 +163,9 @@ impl Client {
         let open = |create| Open { path: path.clone(), create };
         match self.shared.coordinators.call(&open(None), self.config().timeout).await {
             Err(CallError::Refused(Refusal::NoFile { seen, .. })) if create => {
-                self.create(
-                    &path,
-                    Some(seen),
-                    |creation| async move { self.call(&open(Some(creation))).await },
-                )
+                self.create(&path, Some(seen), |creation| async move {
+                    self.send_change(&open(Some(creation))).await
+                })
                 .await
             }
             found => Ok(found?),

@@ -9,6 +9,7 @@
 //! [`pinned`] is a writer that never changes lease, for Kafka's producers.
 
 mod acks;
+mod copies;
 mod file_sender;
 mod flood;
 mod framing;
@@ -172,11 +173,17 @@ impl Client {
         let began = runtime::now();
         let opened = self.open(path, options.create).await;
         let time_left = options.give_up_after.saturating_sub(began.elapsed());
-        if !matches!(opened, Err(Error::Unavailable(_))) || time_left.is_zero() {
+        if !matches!(opened, Err(Error::Unavailable(_) | Error::Unknown(_))) || time_left.is_zero() {
             return opened;
         }
-        self.call_within(&FindLeader, time_left).await?;
-        self.open(path, options.create).await
+        let again = async {
+            self.call_within(&FindLeader, time_left).await?;
+            self.open(path, options.create).await
+        };
+        match (opened, again.await) {
+            (Err(Error::Unknown(_)), Err(error)) => Err(error.after("the file may have been made")),
+            (_, again) => again,
+        }
     }
 
     async fn stored_writer(&self, file: FileId, writer: WriterId) -> Result<WriterId, Error> {
@@ -212,17 +219,6 @@ impl Appender {
         self.submit(self.reserve(record).await?, record, None, None)
     }
 
-    /// Like [`append_record`](Self::append_record), for a copy of what a Kafka producer sent, whose value may be empty.
-    #[doc(hidden)]
-    pub async fn append_copy(&self, record: NewRecord<'_>, fields: KafkaFields<'_>) -> Result<Ack, Error> {
-        let reservation = self.reserve(record.stand_in_for_copy()).await?;
-        Error::check_record(
-            1 + record.packed_bytes_max() + fields.packed_bytes_max(),
-            self.chunk_size().max_payload_bytes(),
-        )?;
-        self.submit_with(reservation, record, fields, None, None)
-    }
-
     /// The first half of [`append`](Self::append), which checks the record and waits for room.
     #[doc(hidden)]
     pub async fn reserve(&self, record: NewRecord<'_>) -> Result<Reservation, Error> {
@@ -253,7 +249,10 @@ impl Appender {
 
     async fn wait_for_room(&self, record: NewRecord<'_>) -> Result<Reservation, Error> {
         self.check(record).await?;
-        let room = self.room_for(&record);
+        self.reserve_room(self.room_for(&record)).await
+    }
+
+    async fn reserve_room(&self, room: u32) -> Result<Reservation, Error> {
         self.packer.close_if_holding_over(self.room_bytes - room as usize);
         let acquired = self.packer.room.clone().acquire_many_owned(room).await;
         acquired.map(Reservation).map_err(|_| self.sender.closing_cause(self.packer.writer))

@@ -133,6 +133,20 @@ impl Packer {
         Ok(ack)
     }
 
+    /// Sends a frame of one record, after the open pack.
+    pub fn push_frame(&self, frame: Frame, room: u32) -> Result<Ack, Error> {
+        let state = &mut *self.state.lock();
+        self.close(state);
+        if self.room.is_closed() {
+            return Err(self.sender.closing_cause(self.writer));
+        }
+        let (outcome, receiver) = oneshot::channel();
+        self.send(state, frame, None, &mut Some(AckSender { outcome, room }))?;
+        let sequence = Sequence(state.next_sequence);
+        state.next_sequence += 1;
+        Ok(Ack::alone(sequence, receiver))
+    }
+
     /// Adds the first few of `records` to the open pack, if there is one. Each comes with the room that it needs.
     pub fn fill<'a>(
         &self,

@@ -171,12 +171,22 @@ impl PackBuilder {
         put_value(out, record.value, fields.is_null);
         put_varint(out, record.headers.len());
         for (nth, (name, value)) in record.headers.iter().enumerate() {
-            assert!(!name.is_empty(), "a record is checked before it is packed");
             put_field(out, name.as_bytes());
             put_value(out, value, fields.null_headers.binary_search(&nth).is_ok());
         }
         self.records += 1;
         self.appended_bytes += record.appended_bytes();
+    }
+
+    /// Like [`finish`](Self::finish), but it compresses as hard as it must for the payload to have at most `bytes_max`.
+    pub fn finish_within(self, bytes_max: usize) -> Option<(Pack, Bytes)> {
+        let Self { records, appended_bytes, times, .. } = self;
+        let payloads = compression::compress_ever_harder(&self.payload[1..]);
+        let smaller = payloads.map(|it| payload_of(records, times, &it)).find(|it| it.len() <= bytes_max);
+        let pack =
+            Pack { codec: Codec::Zstd, records, appended_bytes: appended_bytes as u32, is_kafka: false };
+        let finished = smaller.map_or_else(|| self.finish(Compression::None), |payload| (pack, payload));
+        (finished.1.len() <= bytes_max).then_some(finished)
     }
 
     /// The pack's part of its frame's header, and the frame's payload. The same records always give the same bytes (S23).

@@ -56,6 +56,11 @@ pub(super) fn compress<T>(bytes: &[u8], keep: impl FnOnce(&[u8]) -> T) -> Option
     (length <= bytes.len() - bytes.len() / 10).then(|| keep(&compressed))
 }
 
+/// The bytes at two of zstd's levels, of which the second is slow, and beats any setting that a Kafka producer is likely to have.
+pub(super) fn compress_ever_harder(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    [ZSTD_LEVEL, 19].into_iter().filter_map(|level| zstd::bulk::compress(bytes, level).ok())
+}
+
 pub(super) fn decompress(codec: Codec, bytes: &[u8], limit: usize) -> Result<Vec<u8>, BadPack> {
     let mut out = match codec {
         Codec::None => read(bytes, limit),

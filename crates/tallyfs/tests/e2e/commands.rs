@@ -429,3 +429,32 @@ fn bench_ends_on_the_fields_of_the_peer_harness_and_leaves_no_files() {
     assert!(table.contains("cut short") && table.contains("records verified"), "{table}");
     assert_eq!(cluster.tallyfs("ls /bench").run().ok(), "");
 }
+
+#[test]
+fn a_time_in_a_line_of_json_is_kept_as_the_producers() {
+    let cluster = Cluster::small();
+    let append = |fields: &str| {
+        cluster.tallyfs("append /old --format json").feed(format!(r#"{{{fields},"data":"aGk="}}"#))
+    };
+    append(r#""time":"2015-05-17T10:05:32.5+02:00""#).ok();
+    append(r#""time":"2015-05-17T08:05:32Z","timestamp_ms":7"#).ok();
+    append(r#""time":"17/May/2015""#).fails(1, r#""time" must be"#);
+    append(r#""timestamp_ms":1.5"#).fails(1, r#""timestamp_ms" must be"#);
+    let records = cluster.tallyfs("cat /old --json").run().json_lines();
+    assert_eq!(
+        Vec::from_iter(records.iter().map(|it| it["timestamp_ms"].clone())),
+        [1_431_849_932_500_i64, 7]
+    );
+}
+
+#[test]
+fn status_counts_the_bytes_of_open_chunks() {
+    let cluster = Cluster::small();
+    let mut append = cluster.tallyfs("append /log --acks").start();
+    let status = eventually("the bytes are counted", || {
+        append.write("a record, so that the lease isn't idle\n");
+        append.read_line();
+        Some(cluster.tallyfs("status --json").run().json()).filter(|status| status["chunk_bytes"] != 0)
+    });
+    assert_eq!(status["chunks"], 0);
+}

@@ -56,6 +56,11 @@ impl Invocation {
         self
     }
 
+    pub fn read_from(mut self, input: impl Into<OwnedFd>) -> Self {
+        self.0.stdin(input.into());
+        self
+    }
+
     pub fn write_to(mut self, output: impl Into<OwnedFd>) -> Self {
         self.0.stdout(output.into());
         self
@@ -179,6 +184,10 @@ impl Running {
 
     pub fn close_stdout(&mut self) {
         self.stdout = None;
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.as_ref().unwrap().id()
     }
 
     pub fn is_alive(&self) -> bool {

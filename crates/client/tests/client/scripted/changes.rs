@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::messages::changes::{GetRevision, Revision};
-use protocol::messages::namespace::Remove;
+use protocol::messages::namespace::{Open, Remove};
 use protocol::{LeaderEpoch, LogIndex, LogPosition, Refusal};
 use rpc::{Identity, Router};
 use tallyfs_client::{ErrorKind, FileId};
@@ -43,4 +43,23 @@ fn a_change_that_may_have_been_made_is_unknown_though_its_retry_is_turned_away()
     assert_eq!(kind_of_removal(vec![Refusal::InDoubt]), ErrorKind::Unknown);
     let kinds = [too_many, expired].map(|refusal| kind_of_removal(vec![Refusal::InDoubt, refusal]));
     assert_eq!(kinds, [ErrorKind::Unknown; 2]);
+}
+
+#[test]
+fn an_open_that_may_have_made_its_file_is_unknown() {
+    sim_runtime::run(0, |world| async move {
+        let mut router = Router::default();
+        router.call(&Arc::new(()), |_, Open { path, create }| async move {
+            Err(match create {
+                None => Refusal::NoFile { path, seen: LogIndex(1) },
+                Some(_) => Refusal::InDoubt,
+            })
+        });
+        world.machine("coordinator").spawn(async move {
+            rpc::serve(runtime::net::listen("coordinator:1").await.unwrap(), Identity::default(), router)
+                .await;
+        });
+        let client = Client::new(["coordinator:1".into()], Config::default());
+        assert_eq!(client.open("/file", true).await.unwrap_err().kind(), ErrorKind::Unknown);
+    })
 }

@@ -1,24 +1,27 @@
 //! From stdin to records. A thread reads it, and hands over all that each read brings at once.
 
-use std::io::{self, Read};
+use std::thread::JoinHandle;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use client::{Error, Line, LineSplitter};
 use protocol::frame::MAX_RECORD_BYTES;
-use protocol::pack::KafkaFields;
+use protocol::pack::{KafkaFields, MAX_UNPACKED_BYTES};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use tokio::sync::mpsc;
 
+use super::stdin::{Piece, Stdin};
 use crate::records::Format;
 
-/// Room for the largest record in base64, even with every slash escaped, and for the other keys that `cat` prints.
-const MAX_JSON_LINE_BYTES: usize = 4 * MAX_RECORD_BYTES;
+/// Room for the largest record that `cat` prints, even if it is all headers whose names JSON has to escape.
+const MAX_JSON_LINE_BYTES: usize = 6 * MAX_UNPACKED_BYTES;
 const TOO_LARGE: &str = "it is too large, since a record holds at most 1 MiB; split it up";
 const BAD_HEADERS: &str = r#"its "headers" must be {NAME: BASE64} or [[NAME, BASE64]]"#;
+const BAD_TIMESTAMP: &str = r#"its "timestamp_ms" must be a whole number of milliseconds since 1970"#;
+const BAD_TIME: &str = r#"its "time" must be like "2015-05-17T08:05:32Z", with a Z or an offset"#;
 const READ_BYTES: usize = 256 << 10;
 const READS_AHEAD: usize = 2;
 
@@ -35,10 +38,12 @@ pub struct Attributes {
     timestamp_ms: Option<i64>,
     is_null: bool,
     null_headers: Vec<usize>,
+    /// `cat` printed it with a producer's time, so it may be any record that Kafka's port takes.
+    pub is_printed: bool,
 }
 
 impl Attributes {
-    /// `None` unless the record is a copy of a Kafka producer's.
+    /// `None` unless the record has a time or a null.
     pub fn kafka_fields(&self) -> Option<KafkaFields<'_>> {
         let fields = KafkaFields {
             time_ms: self.timestamp_ms,
@@ -49,24 +54,51 @@ impl Attributes {
     }
 }
 
-/// Each list has at least one item.
-pub fn read_stdin(format: Format) -> mpsc::Receiver<Vec<Item>> {
-    let (lists, incoming) = mpsc::channel(READS_AHEAD);
-    std::thread::spawn(move || match format {
-        Format::Raw => _ = lists.blocking_send(vec![read_whole().unwrap_or_else(Item::Bad)]),
-        Format::Lines => read_lines(MAX_RECORD_BYTES, |line| Item::Record(line, None), &lists),
-        Format::Json => {
-            read_lines(MAX_JSON_LINE_BYTES, |line| decode_json(&line).unwrap_or_else(Item::Bad), &lists)
-        }
-    });
-    incoming
+/// How far the input was read.
+pub struct Taken {
+    /// Those of whole lines, or of all the input.
+    pub bytes: u64,
+    /// A stop came before the end of these, so they make no record.
+    pub unfinished_bytes: u64,
 }
 
-fn read_whole() -> Result<Item> {
-    let mut bytes = Vec::new();
-    io::stdin().take(MAX_RECORD_BYTES as u64 + 1).read_to_end(&mut bytes).context("can't read stdin")?;
-    ensure!(bytes.len() <= MAX_RECORD_BYTES, TOO_LARGE);
-    Ok(Item::Record(check_record(bytes.into())?, None))
+/// Each list has at least one item. The thread ends when they do.
+pub fn read_stdin(mut stdin: Stdin, format: Format) -> (mpsc::Receiver<Vec<Item>>, JoinHandle<Taken>) {
+    let (lists, incoming) = mpsc::channel(READS_AHEAD);
+    let thread = std::thread::spawn(move || {
+        let read = match format {
+            Format::Raw => read_whole(&mut stdin, &lists),
+            Format::Lines => {
+                read_lines(&mut stdin, MAX_RECORD_BYTES, |line| Item::Record(line, None), &lists)
+            }
+            Format::Json => {
+                let decode = |line: Bytes| decode_json(&line).unwrap_or_else(Item::Bad);
+                read_lines(&mut stdin, MAX_JSON_LINE_BYTES, decode, &lists)
+            }
+        };
+        let unfinished_bytes = read.unwrap_or_else(|error| {
+            _ = lists.blocking_send(vec![Item::Bad(error)]);
+            0
+        }) as u64;
+        Taken { bytes: stdin.taken_bytes - unfinished_bytes, unfinished_bytes }
+    });
+    (incoming, thread)
+}
+
+/// Gives the count of bytes that a stop left unfinished, as does [`read_lines`].
+fn read_whole(stdin: &mut Stdin, lists: &mpsc::Sender<Vec<Item>>) -> Result<usize> {
+    let (mut buffer, mut input) = (vec![0; READ_BYTES], Vec::new());
+    loop {
+        match stdin.read(&mut buffer, false).context("can't read stdin")? {
+            Piece::Bytes(bytes) => input.extend_from_slice(bytes),
+            Piece::Stopped => return Ok(input.len()),
+            Piece::End => {
+                _ = lists.blocking_send(vec![Item::Record(check_record(input.into())?, None)]);
+                return Ok(0);
+            }
+        }
+        ensure!(input.len() <= MAX_RECORD_BYTES, TOO_LARGE);
+    }
 }
 
 fn check_record(bytes: Bytes) -> Result<Bytes> {
@@ -78,28 +110,39 @@ fn check_record(bytes: Bytes) -> Result<Bytes> {
     Ok(bytes)
 }
 
-fn read_lines(line_bytes_max: usize, decode: impl Fn(Bytes) -> Item, lists: &mpsc::Sender<Vec<Item>>) {
+fn read_lines(
+    stdin: &mut Stdin,
+    line_bytes_max: usize,
+    decode: impl Fn(Bytes) -> Item,
+    lists: &mpsc::Sender<Vec<Item>>,
+) -> Result<usize> {
     let mut splitter = LineSplitter::new(line_bytes_max);
-    let mut piece = vec![0; READ_BYTES];
+    let mut buffer = vec![0; READ_BYTES];
     let mut input = BytesMut::new();
+    let mut is_within_line = false;
     loop {
-        let length = match io::stdin().read(&mut piece) {
-            Ok(length) => length,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-            Err(error) => {
-                let _ = lists.blocking_send(vec![Item::Bad(anyhow!(error).context("can't read stdin"))]);
-                return;
-            }
+        let bytes = match stdin.read(&mut buffer, is_within_line).context("can't read stdin")? {
+            Piece::Bytes(bytes) => bytes,
+            Piece::End => &[],
+            Piece::Stopped => return Ok(input.len()),
         };
-        let has_ended = length == 0;
-        input.extend_from_slice(&piece[..length]);
+        let has_ended = bytes.is_empty();
+        is_within_line = !bytes.ends_with(b"\n");
+        input.extend_from_slice(bytes);
+        // The splitter would search all of a long line again for each piece of it.
+        if !has_ended
+            && !bytes.contains(&b'\n')
+            && (1..=line_bytes_max).contains(&(input.len() - bytes.len()))
+        {
+            continue;
+        }
         let lines = std::iter::from_fn(|| splitter.next(&mut input, has_ended));
         let items = Vec::from_iter(lines.map(|line| match line {
             Line::Text(text) => decode(text),
             Line::Blank => Item::Blank,
         }));
         if !items.is_empty() && lists.blocking_send(items).is_err() || has_ended {
-            return;
+            return Ok(0);
         }
     }
 }
@@ -110,7 +153,10 @@ fn decode_json(text: &[u8]) -> Result<Item> {
         /// It may be null, but not missing.
         #[serde(deserialize_with = "Option::deserialize")]
         data: Option<String>,
-        timestamp_ms: Option<IgnoredAny>,
+        writer: Option<IgnoredAny>,
+        seq: Option<IgnoredAny>,
+        time: Option<Value>,
+        timestamp_ms: Option<Value>,
         key: Option<String>,
         headers: Option<Value>,
     }
@@ -122,26 +168,23 @@ fn decode_json(text: &[u8]) -> Result<Item> {
     let headers = object.headers.map(decode_headers).transpose()?.unwrap_or_default();
     let null_headers = (0..headers.len()).filter(|nth| headers[*nth].1.is_none()).collect();
     let headers = headers.into_iter().map(|(name, value)| (name, value.unwrap_or_default())).collect();
-    let timestamp_ms = object.timestamp_ms.and_then(|_| printed_timestamp(text));
-    let attributes = Attributes { key, headers, timestamp_ms, is_null, null_headers };
-    if attributes.kafka_fields().is_some() {
-        return Ok(Item::Record(data, Some(Box::new(attributes))));
-    }
-    let has_attributes = attributes.key.is_some() || !attributes.headers.is_empty();
-    Ok(Item::Record(check_record(data)?, has_attributes.then(|| Box::new(attributes))))
+    let is_printed = object.writer.is_some() && object.seq.is_some() && object.timestamp_ms.is_some();
+    let timestamp_ms = decode_time(object.timestamp_ms, object.time)?;
+    let attributes = Attributes { key, headers, timestamp_ms, is_null, null_headers, is_printed };
+    let may_be_empty = is_null || !attributes.null_headers.is_empty();
+    let data = if is_printed || (may_be_empty && data.is_empty()) { data } else { check_record(data)? };
+    let has_attributes =
+        attributes.key.is_some() || !attributes.headers.is_empty() || attributes.kafka_fields().is_some();
+    Ok(Item::Record(data, has_attributes.then(|| Box::new(attributes))))
 }
 
-/// The producer's timestamp in a line that `cat` printed. In any other line, a field of that name is the user's own.
-fn printed_timestamp(text: &[u8]) -> Option<i64> {
-    #[derive(Deserialize)]
-    struct Printed {
-        #[serde(rename = "writer")]
-        _writer: String,
-        #[serde(rename = "seq")]
-        _sequence: u64,
-        timestamp_ms: i64,
+/// The producer's time that a line gives its record. A Kafka record has both fields, and then `time` is that of its append.
+fn decode_time(timestamp_ms: Option<Value>, time: Option<Value>) -> Result<Option<i64>> {
+    if let Some(timestamp_ms) = timestamp_ms {
+        return timestamp_ms.as_i64().context(BAD_TIMESTAMP).map(Some);
     }
-    serde_json::from_slice::<Printed>(text).ok().map(|line| line.timestamp_ms)
+    let parse = |time: Value| time.as_str()?.parse::<jiff::Timestamp>().ok();
+    time.map(|time| Ok(parse(time).context(BAD_TIME)?.as_millisecond())).transpose()
 }
 
 fn decode_headers(headers: Value) -> Result<Vec<(String, Option<Bytes>)>> {

@@ -1,23 +1,27 @@
 mod input;
+mod stdin;
 
+use std::cell::Cell;
 use std::io::{self, BufWriter, Write};
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use client::{
-    Ack, AppendError, AppendOptions, Appender, Bucket, Compression, Error, NewRecord, RecordLimits,
+    Ack, AppendError, AppendOptions, Appender, Bucket, Client, Compression, Error, NewRecord, RecordLimits,
 };
 use futures::{FutureExt, Stream, StreamExt, stream};
 use protocol::FilePath;
 use protocol::level::{Feature, not_finalized};
 use tokio::sync::{Notify, mpsc};
 
-use self::input::{Attributes, Item, read_stdin};
-use crate::Global;
+use self::input::{Attributes, Item, Taken, read_stdin};
+use self::stdin::Stdin;
+use crate::exit::Exit;
 use crate::output::{self, Unwritable, say};
 use crate::records::Format;
 use crate::units::{self, show_bytes, show_count};
+use crate::{Global, signals};
 
 const MAX_UNREPORTED_RUNS: usize = 1 << 16;
 /// How long a missing file waits for the first record, so that input which is refused at once leaves no empty file.
@@ -30,7 +34,11 @@ const CREATION_DELAY: Duration = Duration::from_secs(1);
 /// With --format json or raw, a record that is empty, too large or malformed stops the command.
 ///
 /// With --format json, each line is {"data": BASE64}, and may also have "key": BASE64 and "headers": {NAME: BASE64}.
-/// A Kafka record, as `cat` prints it, keeps its "timestamp_ms" and its nulls, and its "data" may be empty.
+/// Its "timestamp_ms", or else its "time", is stored as the producer's time, which `cat` and Kafka's consumers show.
+/// --since and --until go by the time of the append. Any record that `cat` prints is taken, with its nulls.
+///
+/// At Ctrl-C or SIGTERM it stops reading at the end of a line, stores what it has read, says how far it got, and ends by
+/// that signal. A second signal stops it at once.
 ///
 /// Exits 0 only if every record was acknowledged and none left out, and 5 if any may or may not have been stored.
 ///
@@ -69,7 +77,36 @@ impl Append {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
         let format = self.format.unwrap_or(Format::Lines);
-        let mut incoming = read_stdin(format);
+        let stop = signals::stop_requested()?;
+        let stdin = Stdin::open().context("can't read stdin")?;
+        let signal = stdin.stop.clone();
+        let (incoming, reader) = read_stdin(stdin, format);
+        let acknowledged = Cell::new(0);
+        tokio::select! {
+            stored = self.store(&client, global, format, incoming, &acknowledged) => stored?,
+            _ = stop.then(|()| signals::stopped_again()) => {
+                let count = show_count(acknowledged.get());
+                return Err(Exit::Unknown.because(format!(
+                    "stopped twice; records acknowledged: {count}, and any that were read after those may or may not be stored"
+                )));
+            }
+        }
+        match signal.get() {
+            Some(signal) => {
+                end_by(signal, acknowledged.get(), reader.join().expect("a panic stops the process"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn store(
+        self,
+        client: &Client,
+        global: &Global,
+        format: Format,
+        mut incoming: mpsc::Receiver<Vec<Item>>,
+        acknowledged: &Cell<u64>,
+    ) -> Result<()> {
         let mut records = pin!(stream::poll_fn(|context| incoming.poll_recv(context)).peekable());
         let bucket = Some(Bucket::of(self.producer.unwrap_or_else(host_name).as_bytes()));
         // The report awaits every outcome, which would send each record at once even though nobody is waiting for it.
@@ -111,7 +148,7 @@ impl Append {
             let _ = appender.flush().await;
             fed
         };
-        let (fed, reported) = tokio::join!(feeding, report(to_report, self.acks, &failed));
+        let (fed, reported) = tokio::join!(feeding, report(to_report, self.acks, &failed, acknowledged));
         if skipped.blank_lines > 0 {
             say!("tallyfs: blank lines skipped: {}", show_count(skipped.blank_lines));
         }
@@ -131,6 +168,21 @@ impl Append {
     }
 }
 
+/// The status tells a script that some of the input may be unread, and tells a service manager that the stop was clean.
+fn end_by(signal: i32, acknowledged: u64, taken: Taken) -> Result<()> {
+    let Taken { bytes, unfinished_bytes } = taken;
+    let progress = format!(
+        "stopped; records stored: {}, from the first {bytes} bytes of the input",
+        show_count(acknowledged)
+    );
+    ensure!(
+        unfinished_bytes == 0,
+        "{progress}; the next {unfinished_bytes} bytes were read and aren't stored, since their record hadn't ended"
+    );
+    say!("tallyfs: {progress}; nothing more was read");
+    Ok(signal_hook::low_level::emulate_default_handler(signal)?)
+}
+
 /// Fails if the first record would stop the command.
 fn check_first_record(
     items: &mut [Item],
@@ -143,11 +195,20 @@ fn check_first_record(
         Some(Item::Record(value, attributes))
             if format != Format::Lines || value.len() <= limits.bytes_max() =>
         {
-            let record = new_record(value, attributes.as_deref(), key);
-            let is_copy = attributes.as_deref().and_then(Attributes::kafka_fields).is_some();
-            Ok(limits.check(if is_copy { record.stand_in_for_copy() } else { record })?)
+            let attributes = attributes.as_deref();
+            Ok(to_check(new_record(value, attributes, key), attributes)
+                .map_or(Ok(()), |it| limits.check(it))?)
         }
         _ => Ok(()),
+    }
+}
+
+/// What has to be within the limits of a record. A copy of a Kafka producer's need only fit in a frame.
+fn to_check<'a>(record: NewRecord<'a>, attributes: Option<&Attributes>) -> Option<NewRecord<'a>> {
+    match attributes {
+        Some(attributes) if attributes.is_printed => None,
+        Some(attributes) if attributes.kafka_fields().is_some() => Some(record.stand_in_for_copy()),
+        _ => Some(record),
     }
 }
 
@@ -231,7 +292,12 @@ impl Feeder<'_> {
             Item::Record(value, attributes) => {
                 let record = new_record(&value, attributes.as_deref(), self.key);
                 let ack = match attributes.as_deref().and_then(Attributes::kafka_fields) {
-                    Some(fields) => self.appender.append_copy(record, fields).await?,
+                    Some(fields) => {
+                        if let Some(record) = to_check(record, attributes.as_deref()) {
+                            self.appender.check(record).await?;
+                        }
+                        self.appender.append_copy(record, fields).await?
+                    }
                     None => self.appender.append_record(record).await?,
                 };
                 self.add_run(Run { index, records: 1, ack }).await;
@@ -276,11 +342,16 @@ impl Feeder<'_> {
 }
 
 /// Waits for the outcome of all that was sent. The error is the first that is unknown, or else the first of any.
-async fn report(mut sent: mpsc::Receiver<Run>, mut print: bool, failed: &Notify) -> Result<()> {
+async fn report(
+    mut sent: mpsc::Receiver<Run>,
+    mut print: bool,
+    failed: &Notify,
+    acknowledged: &Cell<u64>,
+) -> Result<()> {
     let mut stdout = BufWriter::new(io::stdout());
     let (mut failure, mut unwritable) = (None::<(u64, AppendError)>, None);
     while let Some(Run { index, records, ack }) = flushing(&mut stdout, sent.recv()).await {
-        match flushing(&mut stdout, ack).await {
+        match flushing(&mut stdout, ack).await.inspect(|_| acknowledged.update(|count| count + records)) {
             Ok(offset) if print => {
                 let print_ack =
                     |nth| writeln!(stdout, r#"{{"index":{},"offset":{}}}"#, index + nth, offset + nth);

@@ -1,0 +1,68 @@
+//! `append` at Ctrl-C or SIGTERM: every byte of its input is stored, or still there for the next run.
+
+use std::io::{PipeWriter, Read, Write, pipe};
+
+use local::process::Signal;
+
+use crate::harness::{Cluster, Running, eventually};
+
+#[test]
+fn a_stopped_append_stores_what_it_has_read_and_leaves_whole_lines() {
+    let cluster = Cluster::small();
+    for (path, signal) in [("/terminated", Signal::TERM), ("/interrupted", Signal::INT)] {
+        let (mut output, mut input) = pipe().unwrap();
+        let arguments = format!("append {path} --linger 1h");
+        let append = cluster.tallyfs(&arguments).read_from(output.try_clone().unwrap()).start();
+        let text = String::from_iter((0..100_000).map(|nth| format!("line {nth}\n")));
+        let (first, rest) = text.split_at(200_003);
+        write_and_await_reading(&mut input, first);
+        append.send(signal);
+        await_handler(&append);
+        let rest = rest.to_owned();
+        std::thread::spawn(move || input.write_all(rest.as_bytes()));
+        let ended = append.finish();
+
+        let stored = cluster.tallyfs(&format!("cat {path}")).run().ok();
+        let mut left = String::new();
+        output.read_to_string(&mut left).unwrap();
+        assert!(stored.len() >= first.len(), "lines that had been read are lost");
+        assert!(stored.clone() + &left == text, "a line is lost or torn");
+        assert_eq!(ended.code, None, "it ends by the signal: {}", ended.stderr);
+        assert!(ended.stderr.contains(&format!("the first {} bytes", stored.len())), "{}", ended.stderr);
+    }
+}
+
+#[test]
+fn a_record_that_a_stop_leaves_unfinished_is_reported_and_not_stored() {
+    let cluster = Cluster::small();
+    for (format, has_ended, stored, unfinished) in
+        [("lines", false, "whole\n", 4), ("lines", true, "whole\n", 4), ("raw", true, "", 10)]
+    {
+        let (path, (output, mut input)) = (format!("/{format}-{has_ended}"), pipe().unwrap());
+        let append = cluster.tallyfs(&format!("append {path} --format {format}")).read_from(output).start();
+        write_and_await_reading(&mut input, "whole\nhalf");
+        append.send(Signal::INT);
+        await_handler(&append);
+        let _still_open = (!has_ended).then_some(input);
+        append.finish().fails(1, &format!("the next {unfinished} bytes were read and aren't stored"));
+        assert_eq!(cluster.tallyfs(&format!("cat {path}")).run().ok(), stored);
+    }
+}
+
+fn write_and_await_reading(input: &mut PipeWriter, text: &str) {
+    input.write_all(text.as_bytes()).unwrap();
+    eventually("the input is read", || (rustix::io::ioctl_fionread(&*input) == Ok(0)).then_some(()));
+}
+
+/// Waits until no signal is pending, and no thread blocks one as it would within a handler.
+fn await_handler(append: &Running) {
+    let is_clear = |line: &str| {
+        let mask = line.strip_prefix("ShdPnd:").or(line.strip_prefix("SigBlk:"));
+        mask.is_none_or(|mask| u64::from_str_radix(mask.trim(), 16) == Ok(0))
+    };
+    eventually("the signal is handled", || {
+        let mut threads = std::fs::read_dir(format!("/proc/{}/task", append.id())).unwrap().flatten();
+        let status = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("status"));
+        threads.all(|thread| status(thread).unwrap_or_default().lines().all(is_clear)).then_some(())
+    });
+}
