@@ -197,6 +197,9 @@ impl Catalog {
             Some(_) => self.kafka_writers.handle_recorded(file, index, self.head.uptime),
             None => self.kafka_writers.handle_dropped(file, index),
         }
+        if after.is_none() {
+            self.forget_verdicts(file, index..index + 1);
+        }
         self.sizes.mark_stale(file);
         let owner = self.ledgers.names.owner(&file);
         self.ledgers.chunks.resize(owner, before.is_some().into(), after.is_some().into());

@@ -192,6 +192,8 @@ pub enum Command {
     SettleTime(Added<2>, protocol::TimeOfDay),
     /// Records the Kafka batches of the provisional seal with this version, in case a second seal cuts some (S13).
     NoteProvisionalBatches(Added<2>, LeaseId, Version, super::LastBatches),
+    /// Records the verdict on the next part of a chunk, unless that has one already (V3).
+    RecordVerdict(Added<3>, super::Judgment),
 }
 
 impl Command {
@@ -413,6 +415,7 @@ impl Catalog {
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,
             Command::SaveRoster(request) => self.save_roster(request)?,
+            Command::RecordVerdict(_, judgment) => self.record_verdict(judgment),
             Command::SetWriterKey(key) => self.tokens.set_writer_key(key),
         }
         Ok(Answer::Done)

@@ -58,6 +58,7 @@ mod times;
 mod tokens;
 mod topics;
 mod uptime;
+mod verdicts;
 mod width;
 mod windows;
 mod witness_panel;
@@ -103,6 +104,7 @@ pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use tallies::{DecidedOrder, Numbering};
 pub use uptime::Uptime;
+pub use verdicts::Judgment;
 pub use width::Succession;
 pub use witness_panel::{PanelMember, WitnessPanel, WitnessPanels, WitnessState};
 
@@ -181,6 +183,7 @@ pub struct Catalog {
     table: ChunkTable,
     tallies: tallies::Tallies,
     pins: pins::Pins,
+    verdicts: verdicts::Verdicts,
     /// Derived from the leases and the namespace, and so not in a snapshot.
     lease_index: lease_index::LeaseIndex,
     /// The token whose request is being applied.

@@ -60,6 +60,7 @@ pub const KAFKA_BEGINNING: u8 = 88;
 pub const KAFKA_DEPARTURES: u8 = 89;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
+pub const VERDICT: u8 = 57;
 pub const CODING_RULE: u8 = 70;
 pub const LAST_PIECE_DISCARD: u8 = 71;
 
@@ -94,6 +95,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.namespace), &mut parts);
         Table::save(catalog.of(|it| &it.answers), &mut parts);
         Table::save(catalog.of(|it| &it.pins), &mut parts);
+        Table::save(catalog.of(|it| &it.verdicts), &mut parts);
         Table::save(catalog.of(|it| &it.tallies), &mut parts);
         Table::save(catalog.of(|it| &it.consumers), &mut parts);
         Table::save(catalog.of(|it| &it.tokens), &mut parts);
@@ -158,6 +160,7 @@ impl Catalog {
             ANSWER | ANSWER_OWNER => self.answers.restore(id, bytes)?,
             USER_SNAPSHOT | PIN | PIN_SOURCE | PIN_RELEASE => self.pins.restore(id, bytes)?,
             TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
+            VERDICT => self.verdicts.restore(id, bytes)?,
             CONSUMER => self.consumers.restore(id, bytes)?,
             TOKEN | WRITER_KEY => self.tokens.restore(id, bytes)?,
             BYTE_SETTINGS => self.byte_settings = bytes.decode()?,

@@ -19,6 +19,7 @@ mod principal;
 mod refusal;
 pub mod stats;
 mod time_of_day;
+pub mod verdict;
 mod walker;
 pub mod wire;
 mod writer_run;

@@ -4,6 +4,7 @@
 //! |---|---|---|---|
 //! | [`namespace`] | client | coordinator | 100… |
 //! | [`layout`] | client | coordinator | 200… |
+//! | [`verdicts`] | client, and then the leader | leader, and then chunkserver | 210…, 340 |
 //! | [`batches`] | client | coordinator | 221… |
 //! | [`producers`] | client | coordinator | 225 |
 //! | [`numbers`] | client | coordinator | 230… |
@@ -102,6 +103,7 @@ pub mod tokens;
 pub mod topics;
 pub mod traffic;
 pub mod upgrade;
+pub mod verdicts;
 pub mod width;
 
 /// How long a long poll waits for a change before it answers that there is none.
@@ -158,6 +160,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     housekeeping::visit(visitor);
     upgrade::visit(visitor);
     topics::visit(visitor);
+    verdicts::visit(visitor);
     width::visit(visitor);
     producers::visit(visitor);
 }
