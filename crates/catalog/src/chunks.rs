@@ -153,6 +153,7 @@ impl Catalog {
         let (mut cuts, below): (Vec<_>, Vec<_>) = begun.cloned().partition(|cut| asked_from < cut.end);
         cuts.extend(below.into_iter().max_by_key(|cut| cut.end));
         let cuts = cuts.into();
+        let marks = self.marks_of(&chunks, &tail).into();
         Layout {
             cluster,
             version,
@@ -165,7 +166,17 @@ impl Catalog {
             amended,
             cuts,
             provisional: self.provisional_offsets(locate.file, locate.from).into(),
+            marks,
         }
+    }
+
+    fn marks_of(&self, chunks: &[Chunk], tail: &LayoutTail) -> Vec<(Version, Offset)> {
+        let mut leases = Vec::from_iter(chunks.iter().filter(|it| it.provisional).map(|it| it.handle.lease));
+        if let LayoutTail::Unsealed { lease, .. } = tail {
+            leases.push(*lease);
+        }
+        leases.dedup();
+        leases.into_iter().filter_map(|lease| Some((lease.version, self.commit_mark(lease)?))).collect()
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

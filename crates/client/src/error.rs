@@ -71,10 +71,10 @@ pub enum Error {
         first: protocol::RecordNumber,
     },
     /// A read between two times may lack records, since they have been trimmed (T10). See
-    /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    /// [`ReadOptions::allow_gaps`](crate::ReadOptions::allow_gaps).
     #[error(
         "records from that window of time may have been trimmed; to get what is left of it, leave out `since`, or read with \
-         repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+         gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     WindowTrimmed,
     /// A read up to a cursor can't give a record that the cursor's reader had, and a read from the cursor leaves it out.
@@ -88,10 +88,10 @@ pub enum Error {
         offset: Offset,
     },
     /// A numbered read has come to numbers that were given up, and records may have been lost there or numbered again (T5).
-    /// See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    /// See [`ReadOptions::allow_gaps`](crate::ReadOptions::allow_gaps).
     #[error(
         "the file's numbers leap from {from} to {to}, because {cause}; records may be missing there, and some may come again \
-         under new numbers; to go on, read from number {to}, or with repeats allowed (`--allow-repeats`, or `allow_repeats` \
+         under new numbers; to go on, read from number {to}, or with gaps allowed (`--allow-gaps`, or `allow_gaps` \
          over HTTP and in a library)"
     )]
     Leapt {
@@ -156,11 +156,11 @@ pub enum Error {
         to: Offset,
     },
     /// An operator has accepted the loss of records that may have been acknowledged, by `repair give-up` or `accept-loss`. See
-    /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    /// [`ReadOptions::allow_gaps`](crate::ReadOptions::allow_gaps).
     #[error(
         "acknowledged records may be missing between offsets {from} and {to}, where an operator has accepted a loss \
-         (`repair give-up` or `accept-loss`); to go on without them, make the same read once with repeats \
-         allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+         (`repair give-up` or `accept-loss`); to go on without them, make the same read once with gaps \
+         allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     Lost {
         /// Where the loss starts.

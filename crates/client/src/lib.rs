@@ -126,4 +126,6 @@ pub use read::dedup::filter as duplicate_filter;
 #[doc(hidden)]
 pub use read::StoredFrame;
 pub use read::dedup::memory::ReaderMemory;
-pub use read::{Cursor, Headers, ReadOptions, Reader, Record, RecordKind, SealWatch, Split, Start, Stop};
+pub use read::{
+    Cursor, Gap, Headers, OnGap, ReadOptions, Reader, Record, RecordKind, SealWatch, Split, Start, Stop,
+};

@@ -65,7 +65,7 @@ pub async fn next_batch(
         batch_bytes: BATCH_BYTES,
         allow_gaps: options.allow_gaps,
         give_up_after: shared.config.timeout,
-        follow: false,
+        ..ConsumeOptions::default()
     };
     let opening = session.client.consumer(&options.name, path.as_str(), consume_options);
     let mut consumer = deadline.run("opening the consumer", opening).await?;

@@ -53,6 +53,8 @@ pub struct Options {
     follow: bool,
     #[serde(default)]
     allow_repeats: bool,
+    #[serde(default)]
+    allow_gaps: bool,
     order: Option<Order>,
     snapshot: Option<String>,
     #[serde(default)]
@@ -77,6 +79,7 @@ impl Options {
             cursors,
             follow,
             allow_repeats,
+            allow_gaps,
             order,
             format,
         } = self;
@@ -124,7 +127,7 @@ impl Options {
         let to = time(until)?.map(Stop::Time).or(to);
         let hold_back_for = match (format, cursors) {
             // It may be resumed from an offset, which can't say which records came from a chunk that then shrank.
-            (Format::Json, false) if !allow_repeats => Duration::MAX,
+            (Format::Json, false) if !(allow_repeats || allow_gaps) => Duration::MAX,
             (Format::Json, true) | (_, false) => Duration::ZERO,
             (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
         };
@@ -139,6 +142,7 @@ impl Options {
             hold_back_for,
             resumes: follow,
             allow_repeats,
+            allow_gaps,
             ..ReadOptions::default()
         })
     }

@@ -150,3 +150,8 @@ impl Printer {
         self.format.write(record, self.kinds, &mut self.json_line, &mut self.stdout)
     }
 }
+
+/// Names on standard error each range that `--allow-gaps` passes.
+pub fn warn_of_gaps() -> client::OnGap {
+    client::OnGap::new(|gap| say!("warning: {gap}"))
+}

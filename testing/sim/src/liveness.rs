@@ -456,7 +456,7 @@ impl LivenessPhase<'_> {
     /// Such a reader stops at nothing, and misses none of the records that the disks hold.
     async fn read_allowing_repeats(&self, file: &QueueFile, contents: &Contents) -> Result<(), Error> {
         let mut unread: BTreeSet<_> = contents.values().copied().collect();
-        let options = ReadOptions { allow_repeats: true, ..ReadOptions::default() };
+        let options = ReadOptions { allow_gaps: true, ..ReadOptions::default() };
         let mut reader = self.client.reader(&file.path, options).await?;
         while let Some(record) = reader.next().await? {
             read_once::on_delivery(self.cluster, file.id, &record);

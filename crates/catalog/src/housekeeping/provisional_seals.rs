@@ -45,7 +45,7 @@ impl Catalog {
     }
 
     /// The highest commit mark of a lease whose end isn't final yet.
-    fn commit_mark(&self, lease: LeaseId) -> Option<Offset> {
+    pub(crate) fn commit_mark(&self, lease: LeaseId) -> Option<Offset> {
         self.lease(lease).map(|grant| grant.commit).or_else(|| Some(self.provisional(lease)?.commit))
     }
 

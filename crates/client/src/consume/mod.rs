@@ -47,6 +47,8 @@ pub struct ConsumeOptions {
     pub follow: bool,
     /// Go on past records that have been trimmed or lost, where the consumer would otherwise stop with an error.
     pub allow_gaps: bool,
+    /// What to call with each gap that the consumer passes.
+    pub on_gap: crate::OnGap,
     /// How long to retry a read without progress before returning an error, unless `follow` is set. The default is 30 s.
     pub give_up_after: Duration,
 }
@@ -60,6 +62,7 @@ impl Default for ConsumeOptions {
             batch_bytes: 64 << 20,
             follow: false,
             allow_gaps: false,
+            on_gap: Default::default(),
             give_up_after,
         }
     }
@@ -280,11 +283,9 @@ impl Consumer {
             at_least_once: true,
             consumer: Some(self.named.name.clone()),
             keeps_order: !self.options.shared && !self.options.allow_gaps,
-            allow_repeats: self.options.allow_gaps,
-            skip_trimmed_below: match self.options.allow_gaps {
-                true => RecordNumber(u64::MAX),
-                false => self.state.known_trim.below,
-            },
+            allow_gaps: self.options.allow_gaps,
+            on_gap: self.options.on_gap.clone(),
+            skip_trimmed_below: self.state.known_trim.below,
             ..ReadOptions::default()
         }
     }

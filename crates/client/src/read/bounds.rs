@@ -65,23 +65,33 @@ impl SourceFile {
     }
 
     /// A read from `stop` goes by what that cursor's reader was given. So a read up to it must lack none of those records,
-    /// and give none that a second seal could yet move beyond it (S13).
-    pub async fn check_range_to_cursor(&self, from: &Position, stop: &Cursor) -> Result<(), Error> {
+    /// and give none that a second seal could yet move beyond it (S13). One that allows repeats waits for no seal.
+    pub async fn check_range_to_cursor(
+        &self,
+        from: &Position,
+        stop: &Cursor,
+        allows_repeats: bool,
+    ) -> Result<(), Error> {
         let mut offsets = stop.position().passed().without(&from.passed());
         // The cursor lists each record that its reader had and that could be cut.
         let unread_below = stop.origin.map_or(Offset(u64::MAX), |origin| origin.delivered_from);
-        for range in offsets.within(Offset(0)..unread_below).ranges() {
+        for range in offsets.within(Offset(0)..unread_below).ranges().iter().filter(|_| !allows_repeats) {
             self.await_finalized(range.clone()).await?;
         }
         let mut deliveries = stop.provisional_deliveries.clone();
         while let Some(offset) = deliveries.first_run_end_among(&offsets) {
-            self.await_finalized(offset..offset + 1).await?;
+            if !allows_repeats {
+                self.await_finalized(offset..offset + 1).await?;
+            }
             let layout = self.locate(self.chunk_size.index_of(offset), 1).await?;
             deliveries.handle_layout(offset, &layout, self.chunk_size);
             // The read reports a trim for itself.
             offsets.remove(Offset(0)..layout.start);
             if deliveries.first_run_end_among(&offsets) == Some(offset) {
-                return Err(Error::CutBeforeStop { offset });
+                if !layout.chunks.first().is_some_and(|chunk| chunk.provisional) {
+                    self.gaps.pass(super::Gap::Cut(offset))?;
+                }
+                offsets.remove(Offset(0)..offset + 1);
             }
         }
         Ok(())

@@ -179,8 +179,8 @@ impl CatchUp {
                 Err(error) if self.options.follow && error.is_transient() => {
                     runtime::sleep(self.source.client.config().backoff_max).await;
                 }
-                Err(Error::Trimmed { start }) if self.options.allow_repeats => {
-                    tracing::warn!(offsets = ?self.reopened.offsets, "records that were put back have been trimmed");
+                Err(Error::Trimmed { start }) if self.source.gaps.are_allowed() => {
+                    self.source.gaps.pass(super::Gap::Trimmed(self.reopened.offsets.start..start))?;
                     self.reopened.offsets.start = start;
                     self.scan.skip_to(start);
                 }

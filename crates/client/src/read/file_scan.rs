@@ -284,6 +284,11 @@ fn skip_trim(scanned: Scanned, stream: &mut LeaseStream, may_skip_below: Offset)
             stream.skip_to(start.min(may_skip_below));
             Ok(Some(stream.empty_stretch()))
         }
+        Err(Error::Trimmed { start }) => {
+            stream.locator().source().gaps.pass(super::Gap::Trimmed(stream.at()..start))?;
+            stream.skip_to(start);
+            Ok(Some(stream.empty_stretch()))
+        }
         scanned => scanned,
     }
 }

@@ -149,8 +149,12 @@ impl LeaseStream {
     pub async fn next(&mut self) -> Result<Option<Stretch>, Error> {
         let from = self.at;
         while self.at < self.until {
-            if let Some(void) = &self.lost {
-                return Err(Error::Lost { from: void.start, to: void.end });
+            if let Some(lost) = self.lost.clone() {
+                self.locator.source().gaps.pass(super::Gap::Lost(lost.clone()))?;
+                self.lost = None;
+                self.skip_to(lost.end);
+                self.pass_void(lost);
+                return Ok(Some(self.empty_stretch()));
             }
             match self.step().await {
                 Ok(frames) if self.at > from => {

@@ -22,6 +22,7 @@ pub mod dedup;
 mod fetch;
 mod file_scan;
 mod frame;
+mod gaps;
 mod history;
 mod json;
 mod last;
@@ -70,6 +71,7 @@ use self::dedup::provisional::ProvisionalDeliveries;
 use self::dedup::recent_writers::RecentWriters;
 pub(crate) use self::fetch::ReplicaSelector;
 use self::frame::Frame;
+pub use self::gaps::{Gap, OnGap};
 pub use self::options::{ReadOptions, Start, Stop};
 use self::pipeline::{Pipeline, Query, Step};
 use self::plan::Finality;
@@ -175,11 +177,11 @@ impl Reader {
         self.ready.peek().map(Some)
     }
 
-    /// Repeats the first [`Error::Undecodable`], unless the read [allows repeats](ReadOptions::allow_repeats). A caller that
+    /// Repeats the first [`Error::Undecodable`], unless the read [allows gaps](ReadOptions::allow_gaps). A caller that
     /// goes on past such a pack asks this at its end, so that it neither hides other records nor succeeds without these.
     #[doc(hidden)]
     pub fn check_nothing_skipped(&mut self) -> Result<(), Error> {
-        self.first_skipped.take().filter(|_| !self.pipeline.allows_repeats()).map_or(Ok(()), Err)
+        self.first_skipped.take().filter(|_| !self.pipeline.source.gaps.are_allowed()).map_or(Ok(()), Err)
     }
 
     /// Waits until some frame is ready to be unpacked. Returns false at the end.

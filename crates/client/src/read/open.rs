@@ -6,6 +6,7 @@ use protocol::messages::namespace::Opened;
 use protocol::{Offset, Version};
 
 use super::cursor::Origin;
+use super::gaps::{Gap, Gaps};
 use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::Position;
@@ -70,13 +71,15 @@ impl Client {
         &self,
         opened: Opened,
         path: &str,
-        options: ReadOptions,
+        mut options: ReadOptions,
         seal_waits: SealWaits,
     ) -> Result<Reader, Error> {
+        options.allow_repeats |= options.allow_gaps;
         super::window::check_window(&options.from, options.to.as_ref())?;
         if options.is_numbered() {
             let source = SourceFile {
                 allows_repeats: options.allow_repeats,
+                gaps: Gaps::of(&options),
                 seal_waits,
                 awaits_seals: options.follow,
                 ..self.source(opened, options.give_up_after)
@@ -95,6 +98,7 @@ impl Client {
             seal_waits,
             awaits_seals: options.follow,
             allows_repeats: options.allow_repeats || matches!(options.from, Start::End | Start::Last(_)),
+            gaps: Gaps::of(&options),
             ..self.source(opened, options.give_up_after)
         };
         let mut undated = OffsetSet::default();
@@ -135,10 +139,8 @@ impl Client {
                 }
                 undated.insert_all(&cut.undated);
                 let position = source.position_at(&cut);
-                if !options.allow_repeats
-                    && source.is_window_trimmed(&options.from, options.to.as_ref()).await?
-                {
-                    return Err(Error::WindowTrimmed);
+                if source.is_window_trimmed(&options.from, options.to.as_ref()).await? {
+                    source.gaps.pass(Gap::TrimmedWindow)?;
                 }
                 let origin = Origin { scanned_from: position.head.offset, delivered_from: Offset(0) };
                 Cursor { origin: options.is_window().then_some(origin), ..cursor_at(position) }
@@ -171,11 +173,9 @@ impl Client {
                 cursor
             }
         };
-        if !options.allow_repeats {
-            source.check_no_loss_among(&undated).await?;
-            if let Some(stop) = &as_of {
-                Box::pin(source.check_range_to_cursor(&cursor.position(), stop)).await?;
-            }
+        source.pass_losses_among(undated).await?;
+        if let Some(stop) = &as_of {
+            Box::pin(source.check_range_to_cursor(&cursor.position(), stop, options.allow_repeats)).await?;
         }
         Ok(Reader::new(source, cursor, Query { may_skip_below, last, ..Query::new(options, to, as_of) }))
     }
@@ -194,6 +194,7 @@ impl Client {
             give_up_after,
             hold_back_for,
             allows_repeats: false,
+            gaps: Gaps::default(),
             open_when_split: Default::default(),
             hidden: Default::default(),
             given_up: Default::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use protocol::messages::consumers::ConsumerName;
 use protocol::{Offset, RecordNumber};
 
-use super::Cursor;
+use super::{Cursor, OnGap};
 
 /// Where a [`Reader`](crate::Reader) starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -95,10 +95,15 @@ pub struct ReadOptions {
     /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader, but never for a record that
     /// the reader has returned itself or that is out of order, and no longer once it has passed a frame that was given up on.
     ///
-    /// It also goes on without the records of [`Error::Lost`](crate::Error::Lost), and goes back for those of
-    /// [`Error::Missed`](crate::Error::Missed). No start implies either. It passes [`Error::Leapt`](crate::Error::Leapt)
-    /// and [`Error::WindowTrimmed`](crate::Error::WindowTrimmed) too.
+    /// It also goes back for the records of [`Error::Missed`](crate::Error::Missed), which no start implies. It never goes on
+    /// without a record.
     pub allow_repeats: bool,
+    /// Go on past records that have been lost or trimmed, where the read would otherwise stop with an error. Each such
+    /// [`Gap`](crate::Gap) is given to [`on_gap`](Self::on_gap). It implies [`allow_repeats`](Self::allow_repeats), since a
+    /// resent record's first copy may have been in the gap.
+    pub allow_gaps: bool,
+    /// What to call with each gap that the read passes.
+    pub on_gap: OnGap,
     /// Read in the order of the records' [numbers](crate::Record::number), which all readers share however wide the file is.
     /// A follower of a wide file then lags by about a second. Offsets can't bound such a read.
     pub number_order: bool,
@@ -133,6 +138,8 @@ impl Default for ReadOptions {
             hold_back_for: Duration::ZERO,
             resumes: false,
             allow_repeats: false,
+            allow_gaps: false,
+            on_gap: OnGap::default(),
             number_order: false,
             at_least_once: false,
             consumer: None,

@@ -27,7 +27,7 @@ use super::position::Position;
 use super::retried::RetriedBatches;
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
-use super::{Cursor, ReadOptions};
+use super::{Cursor, Gap, ReadOptions};
 use crate::Error;
 
 type Batches = BoxStream<'static, Result<Option<RecordBatch>, Error>>;
@@ -98,10 +98,6 @@ impl Pipeline {
         pipeline
     }
 
-    pub fn allows_repeats(&self) -> bool {
-        self.query.options.allow_repeats
-    }
-
     /// The oldest amendment that the reader has yet to deal with. Any batch comes from its range, behind the reader.
     pub fn pending(&self) -> Option<&Amendment> {
         let newest = self.query.as_of.as_ref().map_or(Version(u32::MAX), |cursor| cursor.amended);
@@ -143,7 +139,7 @@ impl Pipeline {
         }
         self.source.hidden = self.hidden_offsets(&cursor);
         self.source.voids = self.given_up_after(Version(0));
-        self.source.given_up = self.stops();
+        self.source.given_up = self.source.voids.clone();
         self.source.newly_given_up =
             self.given_up_after(cursor.position().version.unwrap_or(Version(u32::MAX)));
         self.source.retried = RetriedBatches::new(&self.amendments);
@@ -178,11 +174,6 @@ impl Pipeline {
         hidden
     }
 
-    /// The offsets of the losses that the reader is to stop at.
-    fn stops(&self) -> OffsetSet {
-        if self.query.options.allow_repeats { OffsetSet::default() } else { self.given_up_after(Version(0)) }
-    }
-
     fn given_up_after(&self, version: Version) -> OffsetSet {
         let mut offsets = OffsetSet::default();
         let losses =
@@ -193,15 +184,16 @@ impl Pipeline {
 
     /// No cursor carries on from a job's splits, so each of them fails if the job is known to lack acknowledged records.
     fn error_of_split(&self) -> Option<Error> {
-        let Query { as_of, options, delivered_mode, .. } = &self.query;
-        let made =
-            as_of.as_ref().filter(|_| *delivered_mode == ReadMode::OtherSplits && !options.allow_repeats)?;
+        let Query { as_of, delivered_mode, .. } = &self.query;
+        let made = as_of.as_ref().filter(|_| *delivered_mode == ReadMode::OtherSplits)?;
         self.amendments.iter().filter(|it| it.version > made.amended).find_map(
             |Amendment { offsets, kind, .. }| {
                 let (from, to) = (offsets.start, offsets.end);
                 match kind {
-                    AmendmentKind::Reopened { was_committed: true, .. } => Some(Error::Missed { from, to }),
-                    AmendmentKind::LostHistory => Some(Error::Lost { from, to }),
+                    AmendmentKind::Reopened { was_committed: true, .. } => {
+                        self.source.gaps.pass(Gap::Lost(from..to)).err().map(|_| Error::Missed { from, to })
+                    }
+                    AmendmentKind::LostHistory => self.source.gaps.pass(Gap::Lost(from..to)).err(),
                     AmendmentKind::Reopened { .. } | AmendmentKind::GivenUp | AmendmentKind::LostEnd => None,
                 }
             },
@@ -219,8 +211,9 @@ impl Pipeline {
                 stream::unfold(catch_up, |mut it| async { Some((it.next().await, it)) }).boxed()
             }
             // A reader that is beyond the gap can't go on at all, and its scan says so.
-            AmendmentKind::LostHistory if !options.allow_repeats && cursor.offset <= offsets.end => {
-                stream::repeat_with(move || Err(Error::Lost { from: offsets.start, to: offsets.end })).boxed()
+            AmendmentKind::LostHistory if cursor.offset <= offsets.end => {
+                let gaps = self.source.gaps.clone();
+                stream::repeat_with(move || gaps.pass(Gap::Lost(offsets.clone())).map(|()| None)).boxed()
             }
             AmendmentKind::LostHistory | AmendmentKind::GivenUp | AmendmentKind::LostEnd => {
                 stream::repeat_with(|| Ok(None)).boxed()

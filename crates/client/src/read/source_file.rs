@@ -11,6 +11,7 @@ use protocol::{ChunkIndex, ChunkSize, ClusterId, ConcurrentLease, FileId, Offset
 use tokio::sync::Notify;
 
 use super::Cursor;
+use super::gaps::Gaps;
 use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use super::seal_wait::SealWaits;
@@ -29,11 +30,12 @@ pub struct SourceFile {
     /// A look-back is limited in length, waits only briefly for a seal to be finalized, and never fails for a copy that
     /// is gone.
     pub allows_repeats: bool,
+    pub gaps: Gaps,
     /// For a split, the parts of the file that were in open leases when the splits were made.
     pub open_when_split: OffsetSet,
     /// The offsets that a reopened seal has filled, and that the reader is to see as empty (S11).
     pub hidden: OffsetSet,
-    /// The offsets of the acknowledged records that were given up on, and that the reader is to stop at.
+    /// The offsets of the acknowledged records that were given up on. A scan stops at each, or names it.
     pub given_up: OffsetSet,
     /// Those of them that were given up on after the reader's cursor was made.
     pub newly_given_up: OffsetSet,

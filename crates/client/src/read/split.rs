@@ -10,6 +10,7 @@ use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Version
 use serde::{Deserialize, Serialize};
 
 use super::cursor::Origin;
+use super::gaps::{Gap, Gaps, OnGap};
 use super::locate::Locator;
 use super::numbered::splits::NumberedPart;
 use super::offset_set::OffsetSet;
@@ -48,6 +49,9 @@ pub struct Split {
     /// Set it to read the split with [`ReadOptions::allow_repeats`], as a job must that meets [`Error::OutOfOrder`].
     #[serde(default)]
     pub allow_repeats: bool,
+    /// Set it to read the split with [`ReadOptions::allow_gaps`], as a job must that meets [`Error::Lost`].
+    #[serde(default)]
+    pub allow_gaps: bool,
     /// The commit marks of the concurrent leases that were open in the range. The split ends at each, so that it
     /// doesn't grow with them.
     marks: Vec<LeasePosition>,
@@ -282,12 +286,16 @@ impl Client {
 
     /// Opens a reader for the records of one split. It leaves out duplicates of records that earlier splits deliver.
     pub async fn read_split(&self, split: &Split) -> Result<Reader, Error> {
-        if split.reports_trim && !split.allow_repeats {
-            return Err(Error::WindowTrimmed);
-        }
+        self.read_split_reporting(split, OnGap::default()).await
+    }
+
+    /// Like [`read_split`](Self::read_split), with what to call for each gap if the split [allows them](Split::allow_gaps).
+    pub async fn read_split_reporting(&self, split: &Split, on_gap: OnGap) -> Result<Reader, Error> {
         let options = ReadOptions {
             from: Start::Seek(split.from),
-            allow_repeats: split.allow_repeats,
+            allow_repeats: split.allow_repeats || split.allow_gaps,
+            allow_gaps: split.allow_gaps,
+            on_gap,
             ..ReadOptions::default()
         };
         let mut source = self.source(
@@ -300,9 +308,13 @@ impl Client {
             },
             options.give_up_after,
         );
-        source.allows_repeats = split.allow_repeats;
-        if let Some(lost) = split.reports_loss.as_ref().filter(|_| !split.allow_repeats) {
-            return Err(Error::Lost { from: lost.start, to: lost.end });
+        source.allows_repeats = options.allow_repeats;
+        source.gaps = Gaps::of(&options);
+        if split.reports_trim {
+            source.gaps.pass(Gap::TrimmedWindow)?;
+        }
+        if let Some(lost) = &split.reports_loss {
+            source.gaps.pass(Gap::Lost(lost.clone()))?;
         }
         if let Some(part) = &split.numbered {
             return Ok(source.read_numbered_part(part));
@@ -329,7 +341,7 @@ impl Client {
     }
 }
 
-/// Has a split fail, and not the call that makes them, since a job allows repeats only on its splits.
+/// Has a split fail, and not the call that makes them, since a job allows gaps only on its splits.
 fn report_trim(splits: &mut Vec<Split>, empty: Split) {
     splits.extend(splits.is_empty().then_some(empty));
     splits[0].reports_trim = true;
@@ -376,6 +388,7 @@ impl Splitter {
             bytes: 0,
             servers: Vec::new(),
             allow_repeats: false,
+            allow_gaps: false,
             marks: Vec::new(),
             open_before: Vec::new(),
             amended: *self.opened.amended,

@@ -49,10 +49,13 @@ impl SourceFile {
         Ok(None)
     }
 
-    pub async fn check_no_loss_among(&self, offsets: &OffsetSet) -> Result<(), Error> {
-        self.loss_among(offsets)
-            .await?
-            .map_or(Ok(()), |lost| Err(Error::Lost { from: lost.start, to: lost.end }))
+    /// Stops at the first loss at one of these offsets, or names them all.
+    pub async fn pass_losses_among(&self, mut offsets: OffsetSet) -> Result<(), Error> {
+        while let Some(lost) = self.loss_among(&offsets).await? {
+            offsets.remove(lost.clone());
+            self.gaps.pass(super::Gap::Lost(lost))?;
+        }
+        Ok(())
     }
 
     /// A loss that may be from the time of `cut` or later, and of which no leap from `number` on tells.

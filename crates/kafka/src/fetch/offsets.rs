@@ -143,7 +143,8 @@ async fn search_stored(
         client.stat(path.as_str()).await?.file.is_none_or(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);
     let options = ReadOptions {
         from: Start::Number(if is_small { start } else { start.max(by_stamp) }),
-        allow_repeats: true,
+        allow_gaps: true,
+        on_gap: client::OnGap::new(|_| ()),
         skip_trimmed_below: RecordNumber(u64::MAX),
         ..ReadOptions::default()
     };

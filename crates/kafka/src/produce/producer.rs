@@ -333,7 +333,8 @@ impl Producer {
                 let reading = async {
                     let options = ReadOptions {
                         from: Start::Number(number),
-                        allow_repeats: true,
+                        allow_gaps: true,
+                        on_gap: client::OnGap::new(|_| ()),
                         ..ReadOptions::default()
                     };
                     self.client

@@ -99,9 +99,17 @@ pub struct Layout {
     pub cuts: crate::level::Hint<2, Vec<Range<Offset>>>,
     /// The offsets of each provisional seal that begins in chunk `from` or below it, which may yet be cut.
     pub provisional: crate::level::Hint<2, Vec<Range<Offset>>>,
+    /// The commit mark of each lease that has a provisional chunk here, or is the unsealed tail. See [`Self::mark_of`].
+    pub marks: crate::level::Hint<3, Vec<(Version, Offset)>>,
 }
 
 impl Layout {
+    /// The highest commit mark that the catalog has for a lease whose end isn't final. No seal cuts a frame that starts below
+    /// it (S13). `None` means that no mark is known, as below level 3.
+    pub fn mark_of(&self, lease: Version) -> Option<Offset> {
+        self.marks.iter().find_map(|(version, mark)| (*version == lease).then_some(*mark))
+    }
+
     /// Where to ask from next, to list the whole file past its unsealed leases. An exclusive lease that is being failed
     /// over is the tail of every later page too, so stop if this doesn't advance.
     pub fn next_page(&self) -> Option<ChunkIndex> {

@@ -19,7 +19,7 @@ pub struct Cat {
     path: FilePath,
     /// Print only the record that was acknowledged at this offset
     #[arg(long, value_name = "OFFSET", value_parser = units::offset)]
-    #[arg(conflicts_with_all = ["from", "to", "seek", "cursor", "to_cursor", "frames", "allow_repeats", "since", "until"])]
+    #[arg(conflicts_with_all = ["from", "to", "seek", "cursor", "to_cursor", "frames", "allow_repeats", "allow_gaps", "since", "until"])]
     at: Option<Offset>,
     /// Start with the first record at or after this offset
     #[arg(long, value_name = "OFFSET", value_parser = units::offset, group = "offsets")]
@@ -58,10 +58,12 @@ pub struct Cat {
     frames: bool,
     /// Print a resent record, and don't wait or fail, where it may be a repeat or is out of its writer's order
     ///
-    /// It also goes back for records that were put back behind the cursor, and goes on past a loss that an operator
-    /// has accepted.
+    /// It also goes back for records that were put back behind the cursor. It never goes on without a record.
     #[arg(long)]
     allow_repeats: bool,
+    /// Go on past records that have been lost or trimmed, and name each such range. It implies --allow-repeats
+    #[arg(long)]
+    allow_gaps: bool,
     /// Read the file as it was in this snapshot, of it or of a directory above it
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
@@ -109,6 +111,8 @@ impl Cat {
                 .or(self.window.stop()),
             frames: self.frames,
             allow_repeats: self.allow_repeats,
+            allow_gaps: self.allow_gaps,
+            on_gap: crate::records::warn_of_gaps(),
             ..global.cluster.read_options()
         };
         let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());

@@ -51,6 +51,7 @@ impl Consume {
             batch_records: self.batch,
             follow: self.follow,
             allow_gaps: self.allow_gaps,
+            on_gap: crate::records::warn_of_gaps(),
             give_up_after: global.cluster.read_options().give_up_after,
             ..ConsumeOptions::default()
         };

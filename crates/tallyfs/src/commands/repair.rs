@@ -140,7 +140,7 @@ async fn give_up(
         requests.push(GiveUp { even_if_acknowledged, ..frame.give_up() });
     }
     warning += "Unless another disk can still read such a frame, its record is given up for good. It may have been \
-                acknowledged. The records after it are kept. Readers stop at the gap unless they allow repeats, and if its \
+                acknowledged. The records after it are kept. Readers stop at the gap unless they allow gaps, and if its \
                 writer has sent it again, they meet that copy out of order.";
     consent.ask(&warning)?;
     for (index, request) in requests.iter().enumerate() {

@@ -52,10 +52,12 @@ pub struct Tail {
     cursor: Option<PathBuf>,
     /// Print a resent record, and don't wait or fail, where it may be a repeat or is out of its writer's order
     ///
-    /// It also goes back for records that were put back behind the cursor, and goes on past a loss that an operator
-    /// has accepted.
+    /// It also goes back for records that were put back behind the cursor. It never goes on without a record.
     #[arg(long)]
     allow_repeats: bool,
+    /// Go on past records that have been lost or trimmed, and name each such range. It implies --allow-repeats
+    #[arg(long)]
+    allow_gaps: bool,
     /// Read the file as it was in this snapshot, of it or of a directory above it
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
@@ -109,6 +111,8 @@ impl Tail {
             to: self.to_number.map(Stop::Number).or(self.window.stop()),
             follow: self.follow,
             allow_repeats: self.allow_repeats,
+            allow_gaps: self.allow_gaps,
+            on_gap: crate::records::warn_of_gaps(),
             offset_order: self.order == Some(Order::Offset),
             ..global.cluster.read_options()
         };

@@ -71,6 +71,7 @@ mod tests {
             amended: Version(0).into(),
             cuts: Default::default(),
             provisional: Default::default(),
+            marks: Default::default(),
         }
     }
 

@@ -115,7 +115,7 @@ impl Run {
 
     pub(super) async fn read_numbers(&self, client: &Client, file: &QueueFile) -> Result<(), Error> {
         if self.cluster.level().has(Feature::Numbers) {
-            let options = ReadOptions { number_order: true, allow_repeats: true, ..ReadOptions::default() };
+            let options = ReadOptions { number_order: true, allow_gaps: true, ..ReadOptions::default() };
             self.check_file(client, file, options, "a read by number").await?;
         }
         Ok(())
@@ -130,7 +130,7 @@ impl Run {
 
     pub(super) async fn check_snapshot(&self, client: &Client, name: &str) -> Result<(), Error> {
         for file in self.cluster.files() {
-            let options = ReadOptions { frames: true, allow_repeats: true, ..ReadOptions::default() };
+            let options = ReadOptions { frames: true, allow_gaps: true, ..ReadOptions::default() };
             let records = self.read(&client.at_snapshot(name), &file, options).await?;
             let mut snapshots = self.snapshots.borrow_mut();
             let snapshot = snapshots.get_mut(name).expect("it was asked for");
@@ -157,7 +157,7 @@ impl Run {
 
     pub(super) async fn check_the_end(&self, client: &Client) {
         for file in &self.cluster.files() {
-            let options = ReadOptions { allow_repeats: true, ..ReadOptions::default() };
+            let options = ReadOptions { allow_gaps: true, ..ReadOptions::default() };
             let read = async || {
                 self.repeat_changes(client).await?;
                 self.check_file(client, file, options.clone(), "a read").await

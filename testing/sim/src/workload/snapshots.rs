@@ -104,7 +104,7 @@ impl Snapshot {
     /// Every stored copy of each record.
     async fn read(&self, client: &Client, file: &QueueFile) -> Result<Records, Error> {
         let client = client.at_snapshot(self.name.as_str());
-        let options = ReadOptions { frames: true, allow_repeats: true, ..ReadOptions::default() };
+        let options = ReadOptions { frames: true, allow_gaps: true, ..ReadOptions::default() };
         let (mut reader, mut stored) = (client.reader(&file.path, options).await?, Records::new());
         while let Some(record) = reader.next().await? {
             if record.kind != RecordKind::Pad {

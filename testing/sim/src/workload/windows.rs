@@ -29,7 +29,7 @@ impl FileReader<'_> {
     /// Reads a file that nothing changes any more, in windows that meet at its records' own times. That is exact whatever
     /// any clock has done.
     pub async fn scan_by_past_windows(&self) -> Result<(), Error> {
-        let mut reader = self.open(ReadOptions { allow_repeats: true, ..ReadOptions::default() }).await?;
+        let mut reader = self.open(ReadOptions { allow_gaps: true, ..ReadOptions::default() }).await?;
         let mut stamps = vec![SystemTime::UNIX_EPOCH];
         while let Some(record) = reader.next().await? {
             stamps.extend(record.time);
@@ -79,8 +79,10 @@ impl FileReader<'_> {
         let mut records = BTreeSet::new();
         for until in times[done..].iter().copied().map(Some).chain([None]) {
             let to = until.map(Stop::Time);
+            let (named, gaps) = std::sync::mpsc::channel();
+            let on_gap = client::OnGap::new(move |gap| _ = named.send(gap.clone()));
             let options =
-                ReadOptions { from: from.clone(), to, allow_repeats: true, ..ReadOptions::default() };
+                ReadOptions { from: from.clone(), to, allow_gaps: true, on_gap, ..ReadOptions::default() };
             let mut reader = match self.open(options).await {
                 Err(Error::Invalid(_))
                     if until.is_some() && self.cluster.has_stepped_coordinators_clock.get() =>
@@ -92,6 +94,9 @@ impl FileReader<'_> {
             while let Some(record) = reader.next().await? {
                 read_once::on_delivery(self.cluster, self.file.id, &record);
                 records.insert(RecordId { writer: record.writer, sequence: record.sequence });
+            }
+            if let Some(overtaken) = gaps.try_iter().find(|gap| matches!(gap, client::Gap::Trimmed(_))) {
+                return Err(overtaken.into());
             }
             from = until.map_or(from, Start::Time);
         }

@@ -66,7 +66,7 @@ fn a_read_up_to_a_cursor_is_told_that_a_record_of_its_reader_has_been_cut() {
         assert_eq!(read_with(&client, from.clone()).await, (String::new(), None));
         let error = client.reader(PATH, up_to(cursor.clone())).await.err();
         assert_eq!(error, Some(Error::CutBeforeStop { offset }));
-        let rest = ReadOptions { allow_repeats: true, ..up_to(cursor.clone()) };
+        let rest = ReadOptions { allow_gaps: true, ..up_to(cursor.clone()) };
         assert_eq!(read_with(&client, rest).await, ("ab".to_owned(), None));
         // A range that begins after the cut isn't concerned.
         let empty = ReadOptions { from: from.from, ..up_to(cursor) };

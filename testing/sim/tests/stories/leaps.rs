@@ -53,7 +53,7 @@ async fn expect_leap(client: &Client, from: u64, before: &str, cause: LeapCause,
         "{letters}, {error:?}"
     );
     assert_eq!(
-        read_numbered(client, ReadOptions { allow_repeats: true, ..options }).await,
+        read_numbered(client, ReadOptions { allow_gaps: true, ..options }).await,
         (all.to_owned(), None)
     );
 }
@@ -186,7 +186,7 @@ pub async fn expect_leap_at_the_start(client: &Client, cause: LeapCause, all: &s
         let batch = client.consumer(name, PATH, options).await.unwrap().next().await.unwrap();
         assert_eq!(batch.unwrap().records.len(), all.len());
     }
-    let options = ReadOptions { allow_repeats: true, ..numbered() };
+    let options = ReadOptions { allow_gaps: true, ..numbered() };
     assert_eq!(read_numbered(client, options).await, (all.to_owned(), None));
 }
 

@@ -383,7 +383,7 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
             sleep(10 * SECOND).await;
             assert!(client.call(&Status).await.unwrap().healthy);
             assert_eq!(
-                read_with(&client, ReadOptions { allow_repeats: true, ..Default::default() }).await,
+                read_with(&client, ReadOptions { allow_gaps: true, ..Default::default() }).await,
                 "abc"
             );
         });

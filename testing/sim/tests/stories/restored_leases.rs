@@ -441,9 +441,8 @@ fn readers_from_before_an_accepted_loss_are_told_of_it_once() {
         accept_loss(&client).await;
         append("new").await.unwrap();
 
-        let resume = async |cursor, allow_repeats| {
-            let options =
-                ReadOptions { from: Start::Cursor(cursor), allow_repeats, ..ReadOptions::default() };
+        let resume = async |cursor, allow_gaps| {
+            let options = ReadOptions { from: Start::Cursor(cursor), allow_gaps, ..ReadOptions::default() };
             client.reader(PATH, options).await.unwrap()
         };
         let (mut resumed, mut split) =

@@ -403,10 +403,10 @@ async fn trim_the_first_chunk(client: &Client) {
     client.change(&client.prepare_trim(PATH, &until).await.unwrap()).await.unwrap();
 }
 
-async fn read_splits(client: &Client, splits: Vec<Split>, allow_repeats: bool) -> Result<String, Error> {
+async fn read_splits(client: &Client, splits: Vec<Split>, allow_gaps: bool) -> Result<String, Error> {
     let mut letters = String::new();
     for mut split in splits {
-        split.allow_repeats = allow_repeats;
+        split.allow_gaps = allow_gaps;
         letters += &letters_of(client.read_split(&split).await).await?;
     }
     Ok(letters)
@@ -422,16 +422,16 @@ async fn read_every_way(
     client: &Client,
     since: SystemTime,
     until: SystemTime,
-    allow_repeats: bool,
+    allow_gaps: bool,
 ) -> Result<String, Error> {
-    let options = ReadOptions { allow_repeats, ..window(since, until) };
+    let options = ReadOptions { allow_gaps, ..window(since, until) };
     let by_offset = letters_of(client.reader(PATH, options.clone()).await).await;
     let by_number = client.reader(PATH, ReadOptions { number_order: true, ..options.clone() }).await;
     assert_eq!(letters_of(by_number).await, by_offset, "by number");
     let splits = client.splits_between(PATH, Some(since), Some(until), 1).await.unwrap();
-    assert_eq!(read_splits(client, splits, allow_repeats).await, by_offset, "by splits");
+    assert_eq!(read_splits(client, splits, allow_gaps).await, by_offset, "by splits");
     let splits = client.splits_by_number(PATH, options.from, options.to, 1).await.unwrap();
-    assert_eq!(read_splits(client, splits, allow_repeats).await, by_offset, "by splits of numbers");
+    assert_eq!(read_splits(client, splits, allow_gaps).await, by_offset, "by splits of numbers");
     by_offset
 }
 

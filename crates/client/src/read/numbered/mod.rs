@@ -25,6 +25,7 @@ use self::runs::Tolerance;
 use self::scan::NumberedScanner;
 use super::cursor::Origin;
 use super::dedup::{DedupReader, RecordBatch};
+use super::gaps::{Gap, Gaps};
 use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::{Place, Position};
@@ -93,11 +94,11 @@ impl SourceFile {
     pub async fn numbered_reader(self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
         let asked = options.clone();
         let (cursor, loss) = self.resolve_numbers(path, &mut options).await?;
-        if !options.allow_repeats && self.is_numbered_window_trimmed(&asked, cursor.known_trim).await? {
-            return Err(Error::WindowTrimmed);
+        if self.is_numbered_window_trimmed(&asked, cursor.known_trim).await? {
+            self.gaps.pass(Gap::TrimmedWindow)?;
         }
         if let Some(lost) = loss {
-            return Err(Error::Lost { from: lost.start, to: lost.end });
+            self.gaps.pass(Gap::Lost(lost))?;
         }
         Ok(Reader::new(self, cursor, Query::new(options, None, None)))
     }
@@ -112,8 +113,8 @@ impl SourceFile {
             || self.is_window_trimmed(&options.from, options.to.as_ref()).await?)
     }
 
-    /// Turns the read's stop into a number, and returns the cursor at its start. Unless repeats are allowed, it also
-    /// returns any loss that concerns a read by time or of the last records, though its leap may be outside the read's numbers.
+    /// Turns the read's stop into a number, and returns the cursor at its start. It also returns
+    /// any loss that concerns a read by time or of the last records, though its leap may be outside the read's numbers.
     async fn resolve_numbers(
         &self,
         path: &str,
@@ -168,7 +169,7 @@ impl SourceFile {
                 // The last records are those before the stop.
                 let end = if count > 0 { end.min(to.max(numbers.first)) } else { end };
                 let start = self.start_of_last(count, numbers.first..end).await?;
-                if start < end && !options.allow_repeats {
+                if start < end {
                     loss = Box::pin(self.loss_among_last(start..end, end < to)).await?;
                 }
                 self.cursor_at_number(start)
@@ -182,11 +183,9 @@ impl SourceFile {
                 }
                 unchecked.insert_all(&cut.undated);
                 unchecked.insert_all(&before_stop.without(&self.position_at(&cut).passed()));
-                if !options.allow_repeats {
-                    let stop = if is_window { before_stop.end() } else { Offset(u64::MAX) };
-                    let behind = Box::pin(self.loss_behind(&cut, number)).await?;
-                    loss = behind.map(|it| it.offsets).filter(|lost| lost.start < stop);
-                }
+                let stop = if is_window { before_stop.end() } else { Offset(u64::MAX) };
+                let behind = Box::pin(self.loss_behind(&cut, number)).await?;
+                loss = behind.map(|it| it.offsets).filter(|lost| lost.start < stop);
                 options.skip_trimmed_below = self.file_numbers().await?.trimmed_below;
                 Cursor { origin: is_window.then_some(Origin::at(Offset(0))), ..self.cursor_at_number(number) }
             }
@@ -197,7 +196,7 @@ impl SourceFile {
             cursor.known_trim =
                 Some(KnownTrim { below, start: self.locate(Default::default(), 1).await?.start });
         }
-        if loss.is_none() && !options.allow_repeats {
+        if loss.is_none() {
             loss = self.loss_among(&unchecked).await?;
         }
         Ok((cursor, loss))
@@ -259,7 +258,8 @@ impl SourceFile {
             skip_trimmed_below: RecordNumber(u64::MAX),
             ..ReadOptions::default()
         };
-        Reader::new(self.clone(), self.cursor_at_number(numbers.start), Query::new(options, None, None))
+        let source = Self { gaps: Gaps::ignored(), ..self.clone() };
+        Reader::new(source, self.cursor_at_number(numbers.start), Query::new(options, None, None))
     }
 
     /// The runs of these numbers that a reader returns. It unpacks nothing.
@@ -290,7 +290,7 @@ impl NumberedReader {
             trim: cursor
                 .known_trim
                 .unwrap_or(KnownTrim { below: options.skip_trimmed_below, ..Tolerance::ANY.trim }),
-            leaps: options.allow_repeats,
+            leaps: false,
         };
         let runs = RunScanner::new(source, from..options.to_number(), options.follow, tolerance);
         let scanner = NumberedScanner::new(source, runs, !(options.allow_repeats || options.at_least_once));

@@ -114,7 +114,7 @@ impl RunScanner {
 
     async fn step(&mut self) -> Result<Option<FrameBatch>, Error> {
         let next = match &mut self.runs {
-            Some(runs) => runs.next(self.wanted.start, self.tolerance)?,
+            Some(runs) => runs.next_past_gap(self.wanted.start, self.tolerance, &self.source.gaps)?,
             None => Next::AnotherPage,
         };
         match next {

@@ -7,6 +7,7 @@ use protocol::messages::numbers::{FileNumbers, Leap, LeapCause, LiveLease, Run, 
 use protocol::{Offset, RecordNumber};
 
 use crate::Error;
+use crate::read::gaps::{Gap, Gaps};
 
 /// Which of the numbers that name no stored record a reader may pass in silence.
 #[derive(Clone, Copy)]
@@ -64,6 +65,25 @@ impl Runs {
             None if number >= self.until => Ok(Next::AnotherPage),
             None => self.pass_gap(number, self.until, tolerance),
         }
+    }
+
+    /// Like [`next`](Self::next), but a read that allows gaps names the numbers that would have stopped it, and skips them.
+    pub fn next_past_gap(
+        &mut self,
+        number: RecordNumber,
+        tolerance: Tolerance,
+        gaps: &Gaps,
+    ) -> Result<Next, Error> {
+        let stop = match self.next(number, tolerance) {
+            Err(stop) if gaps.are_allowed() => stop,
+            next => return next,
+        };
+        let Next::SkipTo(to) = self.next(number, Tolerance::ANY)? else { return Err(stop) };
+        gaps.pass(match stop {
+            Error::Leapt { cause, .. } => Gap::Leap(number..to, cause),
+            _ => Gap::TrimmedNumbers(number..to),
+        })?;
+        Ok(Next::SkipTo(to))
     }
 
     /// The live lease has ended, so its other records must wait for the catalog.

@@ -59,6 +59,7 @@ impl FakeCluster {
             amended: Default::default(),
             cuts: Default::default(),
             provisional: Default::default(),
+            marks: Default::default(),
             version: Version(1),
             start: Offset(0),
             trimmed_to: Offset(0),

@@ -274,6 +274,7 @@ impl WideFile {
             amended: Default::default(),
             cuts: Default::default(),
             provisional: Default::default(),
+            marks: Default::default(),
             version: self.version,
             start,
             trimmed_to: start,

@@ -37,7 +37,7 @@ async fn assert_stops_at(cluster: &WideCluster, mut reader: Reader, offset: Offs
     assert_eq!(next(&mut reader).await.unwrap(), "v0");
     assert_eq!(next(&mut reader).await, Err(Error::MayRepeat { offset }));
     assert_eq!(next(&mut cluster.reader(saved(&reader)).await).await, Err(Error::MayRepeat { offset }));
-    let options = ReadOptions { from: saved(&reader), allow_repeats: true, ..Default::default() };
+    let options = ReadOptions { from: saved(&reader), allow_gaps: true, ..Default::default() };
     assert_eq!(given(&mut cluster.open(options).await.unwrap()).await, "x1 x2");
 }
 

@@ -160,7 +160,7 @@ fn the_read_that_a_lost_leases_alarm_advises_gives_a_record_that_was_in_flight()
         let flags = Vec::from_iter(alarm.split('`').nth(1).unwrap().split(' '));
         let options = ReadOptions {
             from: client::Start::Offset(protocol::Offset(flags[1].parse().unwrap())),
-            allow_repeats: flags.contains(&"--allow-repeats"),
+            allow_gaps: flags.contains(&"--allow-gaps"),
             ..ReadOptions::default()
         };
         let reading = cluster

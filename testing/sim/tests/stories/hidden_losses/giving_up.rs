@@ -167,7 +167,7 @@ fn a_cursor_between_two_frames_that_one_void_has_replaced_stops_there_or_goes_on
             read_with(&client, resumed.clone()).await,
             (String::new(), Some(Error::Lost { from, to }))
         );
-        let past_losses = ReadOptions { allow_repeats: true, ..resumed };
+        let past_losses = ReadOptions { allow_gaps: true, ..resumed };
         assert_eq!(read_with(&client, past_losses).await, (ALPHABET[4..].to_owned(), None));
     });
 }

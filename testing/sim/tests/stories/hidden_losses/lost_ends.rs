@@ -30,7 +30,7 @@ async fn expect_losses(client: &Client, starts: &[[Start; 2]], left: &str) {
     for from in starts.as_flattened() {
         let outcome = read_from(client, from.clone()).await;
         assert!(matches!(outcome, (_, Some(Error::Lost { .. }))), "{from:?} passes the loss: {outcome:?}");
-        let options = ReadOptions { from: from.clone(), allow_repeats: true, ..ReadOptions::default() };
+        let options = ReadOptions { from: from.clone(), allow_gaps: true, ..ReadOptions::default() };
         let mut reader = client.reader(PATH, options).await.unwrap();
         let mut letters = String::new();
         while let Some(record) = reader.next().await.unwrap() {

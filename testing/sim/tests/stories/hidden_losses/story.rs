@@ -202,7 +202,7 @@ pub async fn checked_seek(client: &Client, path: &str, from: protocol::Offset) -
 }
 
 pub async fn read_past_losses(client: &Client) -> (String, Option<client::Error>) {
-    read_with(client, ReadOptions { allow_repeats: true, ..ReadOptions::default() }).await
+    read_with(client, ReadOptions { allow_gaps: true, ..ReadOptions::default() }).await
 }
 
 /// Like [`append_unreported`], and also gives images of the first replica's disks from when they had only "ab".

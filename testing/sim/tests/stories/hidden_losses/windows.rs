@@ -31,14 +31,10 @@ async fn letters_of(mut reader: Reader) -> Result<String, Error> {
     Ok(letters)
 }
 
-async fn letters_of_splits(
-    client: &Client,
-    splits: Vec<Split>,
-    allow_repeats: bool,
-) -> Result<String, Error> {
+async fn letters_of_splits(client: &Client, splits: Vec<Split>, allow_gaps: bool) -> Result<String, Error> {
     let mut letters = String::new();
     for mut split in splits {
-        split.allow_repeats = allow_repeats;
+        split.allow_gaps = allow_gaps;
         letters += &letters_of(client.read_split(&split).await?).await?;
     }
     Ok(letters)
@@ -46,16 +42,16 @@ async fn letters_of_splits(
 
 /// Reads a window by offset and by number, with a reader and with splits. Each gives `left` if it allows repeats.
 async fn expect_window(client: &Client, since: SystemTime, until: SystemTime, left: &str, is_whole: bool) {
-    for (number_order, allow_repeats) in [(false, false), (true, false), (false, true), (true, true)] {
+    for (number_order, allow_gaps) in [(false, false), (true, false), (false, true), (true, true)] {
         let (from, to) = (Start::Time(since), Some(Stop::Time(until)));
         let splits = match number_order {
             true => client.splits_by_number(PATH, from.clone(), to.clone(), 1).await,
             false => client.splits_between(PATH, Some(since), Some(until), 1).await,
         };
-        let options = ReadOptions { from, to, number_order, allow_repeats, ..ReadOptions::default() };
+        let options = ReadOptions { from, to, number_order, allow_gaps, ..ReadOptions::default() };
         let read = async { letters_of(client.reader(PATH, options).await?).await }.await;
-        for outcome in [read, letters_of_splits(client, splits.unwrap(), allow_repeats).await] {
-            if is_whole || allow_repeats {
+        for outcome in [read, letters_of_splits(client, splits.unwrap(), allow_gaps).await] {
+            if is_whole || allow_gaps {
                 assert_eq!(outcome.unwrap(), left);
             } else {
                 assert!(
@@ -138,7 +134,7 @@ async fn expect_a_loss_by_number(client: &Client, from: Start, left: &str) {
     ] {
         assert!(matches!(outcome, Err(Error::Lost { .. } | Error::Leapt { .. })), "{outcome:?}");
     }
-    assert_eq!(read(ReadOptions { allow_repeats: true, ..options }).await.unwrap(), left);
+    assert_eq!(read(ReadOptions { allow_gaps: true, ..options }).await.unwrap(), left);
 }
 
 async fn expect_no_loss_by_number(client: &Client, from: Start, letters: &str) {
@@ -300,7 +296,7 @@ fn readers_that_start_within_a_lost_end_or_at_the_last_records_are_told_of_it() 
                 let read = async |options| letters_of(client.reader(PATH, options).await?).await;
                 let outcome = read(options.clone()).await;
                 assert!(matches!(outcome, Err(Error::Lost { .. })), "{from:?}: {outcome:?}");
-                assert_eq!(read(ReadOptions { allow_repeats: true, ..options }).await.unwrap(), letters);
+                assert_eq!(read(ReadOptions { allow_gaps: true, ..options }).await.unwrap(), letters);
             }
         }
     });
@@ -430,7 +426,7 @@ fn windows_of_one_record_meet_around_a_chunk_that_has_lost_its_end() {
             let mut letters = String::new();
             for (nth, since) in times.iter().enumerate() {
                 let to = times.get(nth + 1).copied().map(Stop::Time);
-                let options = ReadOptions { to, allow_repeats: true, ..window(*since, *since) };
+                let options = ReadOptions { to, allow_gaps: true, ..window(*since, *since) };
                 letters += &read_with(&client, options).await.0;
             }
             assert_eq!(letters, ALPHABET.replace(lost, ""));
@@ -464,8 +460,7 @@ fn windows_meet_though_a_chunk_has_lost_its_last_record_and_its_pad() {
         lose_frames(cluster, &client, &lease, 1, &[3, 4]).await;
         let mut letters = String::new();
         for until in [ended + SECOND / 10, ended + 10 * SECOND, runtime::wall_time()] {
-            letters +=
-                &read_with(&client, ReadOptions { allow_repeats: true, ..window(since, until) }).await.0;
+            letters += &read_with(&client, ReadOptions { allow_gaps: true, ..window(since, until) }).await.0;
             since = until;
         }
         assert_eq!(letters, ALPHABET.replace('h', ""));
