@@ -104,7 +104,7 @@ pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use tallies::{DecidedOrder, Numbering};
 pub use uptime::Uptime;
-pub use verdicts::Judgment;
+pub use verdicts::{ChunkStanding, Judgment, SearchContext, StoredChunk};
 pub use width::Succession;
 pub use witness_panel::{PanelMember, WitnessPanel, WitnessPanels, WitnessState};
 

@@ -37,7 +37,6 @@ pub enum Refusal {
     NotEmpty(FilePath),
     #[error("the file has been removed or replaced")]
     Removed,
-    /// No node sends this, since a reader sees a trim in its layout. It keeps its position on the wire.
     #[error("that part of the file has been trimmed; it now starts at offset {start}")]
     Trimmed { start: Offset },
     #[error("the cluster is out of space; add servers, or empty the trash of what is no longer needed")]

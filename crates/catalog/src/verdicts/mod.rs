@@ -1,6 +1,7 @@
 //! The verdicts on files' marked frames (V3). A chunk is judged from its start, and keeps its verdicts for as long as its row.
 
 mod queries;
+mod stored;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use protocol::verdict::Verdict;
 use protocol::{ChunkIndex, FileId, LeaseId, Offset};
 use serde::{Deserialize, Serialize};
 
+pub use self::stored::{ChunkStanding, SearchContext, StoredChunk};
 use super::Catalog;
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
 use super::snapshot::VERDICT;
@@ -98,6 +100,14 @@ impl Catalog {
             judgment.verdict.runs.splice(..0, last.verdict.runs.iter().cloned());
         }
         self.verdicts.0.insert((file, judgment.verdict.offsets.start), Arc::new(judgment));
+    }
+
+    /// Forgets the verdicts on an unsealed lease's chunks below `until` that will never be recorded.
+    pub(super) fn forget_unrecorded_verdicts(&mut self, id: LeaseId, until: ChunkIndex) {
+        if let Some(chunks) = self.lease(id).map(|grant| grant.lease.unrecorded..grant.lease.limit.min(until))
+        {
+            self.forget_verdicts(id.file, chunks);
+        }
     }
 
     pub(super) fn forget_verdicts(&mut self, file: FileId, chunks: Range<ChunkIndex>) {

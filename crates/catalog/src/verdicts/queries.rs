@@ -1,7 +1,7 @@
 //! What readers and trims ask about verdicts. Each function takes a pin's id too.
 
 use protocol::messages::verdicts::AwaitVerdict;
-use protocol::verdict::{DeadTotals, Verdict, VerdictRun};
+use protocol::verdict::{DeadTotals, Outcome, Verdict, VerdictRun};
 use protocol::{ChunkIndex, FileId, Offset};
 
 use crate::{Catalog, Row};
@@ -32,7 +32,19 @@ impl Catalog {
                 break;
             }
         }
+        reply.runs.iter_mut().for_each(|run| self.fit_to_pin(file, run));
         Some(reply)
+    }
+
+    /// A pin never gained the records that a reopened seal put back (T13). They got later numbers than all of its own, so the
+    /// outcome by numbers is the one that leaves them out.
+    fn fit_to_pin(&self, file: FileId, run: &mut VerdictRun) {
+        let (Some(pin), Outcome::Dead { copy }) = (self.pins.get(file), run.by_offset) else { return };
+        if pin.file.start <= copy
+            && !pin.extent.covers(self.chunk_size().index_of(copy), self.chunk_size().position_of(copy))
+        {
+            run.by_offset = run.by_number;
+        }
     }
 
     /// Whether all of a recorded chunk has been judged.

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use crate::Config;
 use crate::batch_lists::BatchLists;
 use crate::credits::Credit;
+use crate::frame_lists::FrameLists;
 use crate::summaries::Summaries;
 
 pub(crate) type Shard = replication::Shard<AppendCall, BatchCall>;
@@ -44,6 +45,7 @@ pub(crate) struct Driver {
     pub store: Store,
     pub summaries: Summaries,
     pub batch_lists: BatchLists,
+    pub frame_lists: FrameLists,
     shard: Mutex<Shard>,
     has_work: Notify,
 }
@@ -60,6 +62,7 @@ impl Driver {
             store,
             summaries: Summaries::default(),
             batch_lists: BatchLists::default(),
+            frame_lists: FrameLists::default(),
             shard: Mutex::new(shard),
             has_work: Notify::new(),
         })

@@ -130,7 +130,7 @@ impl Leader {
         }
     }
 
-    async fn hasten_numbering(self: &Arc<Self>, file: FileId) {
+    pub(super) async fn hasten_numbering(self: &Arc<Self>, file: FileId) {
         let proposing = self.number_waiters.proposing.get(file);
         let _turn = proposing.lock().await;
         for command in self.read(|catalog| commands_for_waiter(catalog, file)) {
@@ -144,6 +144,7 @@ impl Leader {
         loop {
             runtime::sleep(self.config.heartbeat_interval).await;
             self.number_waiters.watchers.prune();
+            self.prune_judging();
             let wide_files = Vec::from_iter(self.number_waiters.orders.lock().keys().copied());
             wide_files.into_iter().for_each(|file| self.call_witnesses_of_order(file));
             if self.require_checked_history().is_err() || !self.read(|it| it.has(Feature::Numbers)) {

@@ -127,6 +127,7 @@ impl Leader {
         });
         alarms.add_short_seals(catalog);
         alarms.add_late_replicas(catalog, registry);
+        alarms.outages.extend(self.judging.alarms(catalog));
         alarms.add_quotas(catalog);
         alarms.warnings.extend(catalog.suspended().map(describe_suspended));
         alarms.add_chunks(replication);

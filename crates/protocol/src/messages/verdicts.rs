@@ -102,7 +102,7 @@ pub struct FramePlace {
 /// A holder that can't read the first header refuses. One that can't read a later one ends its list there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameList {
-    /// In order, and no more than [`Self::FRAMES_MAX`] of these and `voids` together.
+    /// In order, and no more than [`Self::FRAMES_MAX`].
     pub frames: Vec<FrameSummary>,
     pub voids: Vec<Range<Offset>>,
     /// Where to ask from next, unless that is the request's `length` or the chunk `is_padded`.

@@ -176,6 +176,11 @@ impl Search {
         self.candidates.iter().map(move |candidate| self.outcome(candidate, order))
     }
 
+    /// For each marked frame that is dead by offsets, how many records come before its earlier copy in that copy's chunk.
+    pub fn copy_ordinals(&self) -> impl Iterator<Item = Option<u32>> {
+        self.candidates.iter().map(|candidate| candidate.copy_by_offset.map(|(_, ordinal)| ordinal))
+    }
+
     /// The verdict on `offsets`, all of whose marked frames the search was given.
     pub fn finish(self, offsets: Range<Offset>) -> Verdict {
         let mut runs = Vec::<VerdictRun>::new();
