@@ -30,7 +30,7 @@ fn secured(settings: Settings) -> Story {
 }
 
 /// A connection with no certificate, in the simulator's stand-in for TLS.
-async fn connect(addr: &Addr) -> Stream {
+pub(super) async fn connect(addr: &Addr) -> Stream {
     let mut stream = runtime::net::connect(addr).await.unwrap();
     stream.writer.write_all(&[22, Role::ALL.len() as u8, 0, 0]).await.unwrap();
     stream.writer.write_all(&Hello { cluster: None }.encode()).await.unwrap();
@@ -39,7 +39,12 @@ async fn connect(addr: &Addr) -> Stream {
 }
 
 /// Sends all of a request but its payload.
-async fn begin<R: Request>(stream: &mut Stream, request: &R, by: Authorization, payload_bytes: usize) {
+pub(super) async fn begin<R: Request>(
+    stream: &mut Stream,
+    request: &R,
+    by: Authorization,
+    payload_bytes: usize,
+) {
     let mut bytes = BytesMut::new();
     Envelope::write(&mut bytes, R::METHOD.into(), R::METHOD, &(request, by), payload_bytes);
     stream.writer.write_all(&bytes).await.unwrap();

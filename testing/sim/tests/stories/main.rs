@@ -72,6 +72,7 @@ mod trimmed_first_copies;
 mod true_reports;
 mod unreadable_frames;
 mod upgrades;
+mod verdicts;
 mod witness_panel;
 mod witnesses;
 mod wrong_clocks;
