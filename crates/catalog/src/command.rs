@@ -194,6 +194,8 @@ pub enum Command {
     NoteProvisionalBatches(Added<2>, LeaseId, Version, super::LastBatches),
     /// Records the verdict on the next part of a chunk, unless that has one already (V3).
     RecordVerdict(Added<3>, super::Judgment),
+    /// Gives a token a block of ids for Kafka's producers (K1).
+    AddProducerIdBlock(Added<3>, TokenId),
 }
 
 impl Command {
@@ -254,6 +256,7 @@ pub enum Answer {
     ConsumerSteps(Added<1>, Vec<Result<Option<std::ops::Range<protocol::RecordNumber>>, Refusal>>),
     /// The outcome of each command of a group.
     Group(Added<1>, Vec<Result<(), Refusal>>),
+    ProducerIds(Added<3>, std::ops::Range<u64>),
 }
 
 /// What the leader has to look at again.
@@ -413,6 +416,7 @@ impl Catalog {
                 self.note_provisional_batches(lease, version, batches);
             }
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
+            Command::AddProducerIdBlock(_, token) => return Ok(self.add_producer_id_block(token)),
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,
             Command::SaveRoster(request) => self.save_roster(request)?,
             Command::RecordVerdict(_, judgment) => self.record_verdict(judgment),

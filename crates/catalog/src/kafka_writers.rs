@@ -40,7 +40,7 @@ pub struct Fold {
     /// Each chunk, with the version that it had. A fold of none only notes that the file has Kafka producers.
     pub chunks: Vec<(ChunkIndex, Version)>,
     pub list: BatchList,
-    /// A token that has begun to produce to the file.
+    /// A token that has begun to produce to the file. Only 0.3.0 logs one.
     pub token: Since<2, Option<TokenId>>,
     /// The token of each of the list's writers, as far as the leader remembers.
     pub owners: Since<2, BTreeMap<WriterId, TokenId>>,
@@ -49,7 +49,7 @@ pub struct Fold {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct KafkaFile {
     has_forgotten: bool,
-    /// The tokens that have produced to the file, the newest first.
+    /// The tokens that have produced to the file, the newest first. It is empty from level 3.
     tokens: Since<2, Vec<TokenId>>,
 }
 
@@ -107,6 +107,11 @@ impl KafkaWriters {
     /// The file has been purged, and so has no writers or chunks left.
     pub fn forget_file(&mut self, file: FileId) {
         self.files.remove(&file);
+    }
+
+    pub fn forget_tokens(&mut self) {
+        let listing = self.files.iter().filter(|(_, it)| !it.tokens.is_empty()).map(|(file, _)| *file);
+        Vec::from_iter(listing).iter().for_each(|file| self.files[file].tokens.clear());
     }
 
     fn insert(&mut self, key: WriterKey, writer: KafkaWriter) {
@@ -267,11 +272,6 @@ impl Catalog {
         let mut amendments = self.file(file).into_iter().flat_map(|it| it.amendments.iter());
         // A lost history may also have had an earlier file of this name.
         self.history_mark() > 0 || amendments.any(|it| !matches!(it.kind, AmendmentKind::Reopened { .. }))
-    }
-
-    /// A producer whose token has been replaced has its earlier batches under another of these (S8).
-    pub fn kafka_tokens(&self, file: FileId) -> &[TokenId] {
-        self.kafka_writers.files.get(&file).map_or(&[], |it| &it.tokens)
     }
 
     /// A writer's latest batches in the chunks that have been folded.

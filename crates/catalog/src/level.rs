@@ -18,6 +18,9 @@ impl Catalog {
         if self.has(Feature::Numbers) && !had_numbers {
             self.begin_numbering();
         }
+        if self.has(Feature::ProducerIdBlocks) {
+            self.kafka_writers.forget_tokens();
+        }
         if !had_rosters {
             self.begin_groups_of(protocol::FileId(0)..=self.head.last_file);
         }

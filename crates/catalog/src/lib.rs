@@ -25,6 +25,7 @@ mod housekeeping;
 mod kafka_beginnings;
 mod kafka_departures;
 mod kafka_offsets;
+mod kafka_producer_ids;
 mod kafka_rosters;
 mod kafka_writers;
 mod lease_index;
@@ -157,6 +158,7 @@ pub struct Catalog {
     producers: producers::Producers,
     kafka_offsets: kafka_offsets::KafkaOffsets,
     kafka_departures: kafka_departures::KafkaDepartures,
+    kafka_producer_ids: kafka_producer_ids::ProducerIdBlocks,
     kafka_rosters: kafka_rosters::KafkaRosters,
     kafka_beginnings: kafka_beginnings::KafkaBeginnings,
     kafka_writers: kafka_writers::KafkaWriters,

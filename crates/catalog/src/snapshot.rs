@@ -58,6 +58,7 @@ pub const FORMER_OFFSETS: u8 = 86;
 pub const KAFKA_ROSTER: u8 = 87;
 pub const KAFKA_BEGINNING: u8 = 88;
 pub const KAFKA_DEPARTURES: u8 = 89;
+pub const PRODUCER_ID_BLOCK: u8 = 130;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const VERDICT: u8 = 57;
@@ -109,6 +110,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.moves), &mut parts);
         Table::save(catalog.of(|it| &it.producers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_producer_ids), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_offsets), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_departures), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_rosters), &mut parts);
@@ -178,6 +180,7 @@ impl Catalog {
             }
             KAFKA_BEGINNING => self.kafka_beginnings.restore(id, bytes)?,
             KAFKA_DEPARTURES => self.kafka_departures.restore(id, bytes)?,
+            PRODUCER_ID_BLOCK => self.kafka_producer_ids.restore(id, bytes)?,
             KAFKA_ROSTER => self.kafka_rosters.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
             LEASE => self.leases.restore(id, bytes)?,

@@ -54,6 +54,10 @@ impl Tokens {
         self.writer_key.get_or_insert(key);
     }
 
+    pub fn is_listed(&self, id: TokenId) -> bool {
+        self.issued.contains_key(&id)
+    }
+
     fn remove_expired(&mut self, now: SystemTime) {
         let retention =
             if self.issued.len() >= MAX_TOKENS { Duration::ZERO } else { EXPIRED_TOKEN_RETENTION };

@@ -50,7 +50,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             client_id: StrBytes::new(),
             is_librdkafka: false,
             feeds: Arc::default(),
-            has_failed_batch: Arc::default(),
+            failures: Arc::default(),
             has_timed_out_in_lapse: Arc::default(),
             has_excused_heartbeat: Arc::default(),
         },

@@ -123,8 +123,8 @@ pub struct Context {
     is_librdkafka: bool,
     /// The reads that its connection keeps open.
     feeds: Arc<fetch::Feeds>,
-    /// A batch on its connection has failed, which may be why a later one leaves a gap.
-    has_failed_batch: Arc<AtomicBool>,
+    /// The batches that have failed on its connection.
+    failures: Arc<produce::Failures>,
     /// A batch on its connection has timed out while the gateway was out of touch with the leader.
     has_timed_out_in_lapse: Arc<AtomicBool>,
     /// Its connection's last heartbeat during a lapse was accepted.

@@ -37,6 +37,7 @@ pub struct Session {
     pub client: Client,
     pub topics: Arc<Topics>,
     pub token: Option<TokenId>,
+    pub secret: Option<Fingerprint>,
     pub feed_places: FeedPlaces,
     pub unpackers: Unpackers,
     /// Some of the files that the token has been found to have the right to append to.
@@ -92,6 +93,7 @@ impl Session {
         Self {
             topics: Arc::new(Topics::new(client.clone(), options.config.root.clone())),
             token: token.map(|it| it.key.id),
+            secret: token.map(|it| it.key.secret.fingerprint()),
             feed_places: FeedPlaces::new(client.clone(), move || {
                 client_for(kept_token.as_ref(), &kept_options)
             }),

@@ -26,6 +26,7 @@ pub(crate) struct History {
     pub buckets: BTreeMap<WriterId, Bucket>,
     pub consumers: BTreeMap<ConsumerKey, ConsumerHistory>,
     pub kafka: BTreeMap<FileId, crate::promises::kafka_once::KafkaHistory>,
+    pub kafka_producer_ids: std::collections::BTreeSet<i64>,
     pub partitions: BTreeMap<FileId, crate::promises::kafka_topics::PartitionHistory>,
     /// By group and partition, in the order of their sending.
     pub kafka_commits: BTreeMap<(String, FileId), Vec<crate::promises::kafka_commits::Commit>>,

@@ -8,8 +8,8 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    DeleteGroupsRequest, FetchRequest, ListOffsetsRequest, ProduceRequest, RequestHeader, ResponseHeader,
-    SaslAuthenticateRequest, SaslHandshakeRequest, TopicName,
+    DeleteGroupsRequest, FetchRequest, InitProducerIdRequest, ListOffsetsRequest, ProduceRequest,
+    RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest, TopicName,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use kafka_protocol::records::{
@@ -188,6 +188,11 @@ impl KafkaConnection {
         ResponseHeader::decode(&mut frame, R::Response::header_version(version::<R>()))
             .expect("gateways send sound headers");
         Ok(R::Response::decode(&mut frame, version::<R>()).expect("gateways send sound responses"))
+    }
+
+    pub async fn new_producer_id(&mut self) -> io::Result<Result<i64, ResponseError>> {
+        let response = self.call(&InitProducerIdRequest::default().with_transactional_id(None)).await?;
+        Ok(ResponseError::try_from_code(response.error_code).map_or(Ok(response.producer_id.0), Err))
     }
 
     pub fn produce_request(&self, batch: Bytes) -> ProduceRequest {

@@ -12,8 +12,8 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
 use protocol::messages::kafka_batches::{
-    BatchList, FOUND_BATCHES_MAX, FindBatches, FoundBatches, LATEST_BATCHES, ListBatches, StoredBatch,
-    keep_latest,
+    BatchList, FOUND_BATCHES_MAX, FindBatches, FoundBatches, KafkaProducer, LATEST_BATCHES, ListBatches,
+    StoredBatch, keep_latest,
 };
 use protocol::{
     ChunkIndex, ChunkSize, FileId, Handle, Holder, Lease, LeaseId, Offset, Refusal, ReplicaSlot, Sequence,
@@ -21,11 +21,10 @@ use protocol::{
 };
 
 use super::Leader;
-use super::kafka_sessions::Admission;
-use crate::catalog::{Catalog, Command, Fold, LastBatches, Row, Stage};
+use crate::catalog::{Catalog, Command, Fold, LastBatches, Row};
 
 /// A file is folded once it has this many unfolded chunks, or has had one for `FOLD_DELAY`.
-pub(super) const FOLD_CHUNKS: usize = 16;
+const FOLD_CHUNKS: usize = 16;
 const FOLD_DELAY: Duration = Duration::from_secs(60);
 const FILES_FOLDED_AT_ONCE: usize = 16;
 /// A trim waits this long for its chunks to be folded. It then goes ahead, since it may be what gets rid of an unreadable one.
@@ -44,35 +43,23 @@ pub(super) struct Prefix {
     holders: Vec<Holder>,
 }
 
-/// A producer's latest batches, under all its tokens.
-struct Searched {
-    batches: Vec<StoredBatch>,
-    may_have_forgotten: bool,
-    /// One list for each other token that has stored any.
-    of_aliases: Vec<Vec<StoredBatch>>,
-}
-
 impl Leader {
     pub async fn find_batches(
         self: Arc<Self>,
-        FindBatches { lease, writer, from, .. }: FindBatches,
+        FindBatches { lease, writer, from, producer, .. }: FindBatches,
         token: Option<TokenId>,
     ) -> Result<Option<FoundBatches>, Refusal> {
         let file = lease.file;
         self.read(|catalog| catalog.require(Feature::Numbers).and(serving(catalog, lease)))?;
-        if self.read(|catalog| catalog.is_of_earlier_name(lease)) {
-            self.end_sessions_on(lease).await;
-            return Ok(None);
+        if let Some(KafkaProducer::Idempotent(id)) = *producer
+            && self.read(|catalog| catalog.owner_of_producer_id(id)).is_some_and(|owner| Some(owner) != token)
+        {
+            return Ok(Some(FoundBatches { is_foreign: true.into(), ..FoundBatches::default() }));
         }
-        let tokens = self.read(|catalog| catalog.kafka_tokens(file).to_vec());
-        let new_token =
-            token.filter(|it| !tokens.contains(it) && self.read(|catalog| catalog.has(Feature::KafkaTokens)));
-        if new_token.is_some() || !self.read(|catalog| catalog.has_kafka_writers(file)) {
-            let fold = Fold { file, token: new_token.into(), ..Fold::default() };
-            self.propose(Command::FoldKafkaBatches(Added, fold)).await?;
+        if !self.read(|catalog| catalog.has_kafka_writers(file)) {
+            self.propose(Command::FoldKafkaBatches(Added, Fold { file, ..Fold::default() })).await?;
         }
         let stored = self.stored_writer(file, writer, token);
-        let Some(aliases) = self.admit_session(lease, writer, token).await? else { return Ok(None) };
         let if_settled = |catalog: &Catalog| {
             serving(catalog, lease)?;
             Ok(catalog.are_predecessors_settled(lease).then_some(()))
@@ -84,91 +71,35 @@ impl Leader {
         let mark = self.ask_commit_mark(lease, runtime::now() + LONG_POLL).await;
         let mark =
             mark.ok_or_else(|| Refusal::Unavailable("the file's primary doesn't answer".to_owned()))?;
-        let Searched { mut batches, mut may_have_forgotten, mut of_aliases } =
-            self.search(lease, mark, stored, &aliases, from).await?;
+        let (mut batches, mut may_have_forgotten) = self.search(lease, mark, stored, from).await?;
         may_have_forgotten |= self.read(|catalog| catalog.may_have_lost_batches(file));
-        if of_aliases.is_empty() {
-            self.kafka_sessions.lock().handle_alone(file, stored);
-        }
-        if batches.is_empty()
-            && of_aliases.is_empty()
-            && self.read(|it| it.has_too_many_kafka_writers(token, self.clock.uptime()))
-        {
+        if batches.is_empty() && self.read(|it| it.has_too_many_kafka_writers(token, self.clock.uptime())) {
             let reason = "too many Kafka producers have written lately; try again, and reuse producers";
             return Err(Refusal::Unavailable(reason.to_owned()));
         }
+        if let Some(token) = token {
+            self.kafka_producers.lock().handle_session(file, stored, token);
+        }
         let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
-        // A producer numbers its batches for each partition by itself, so those for another are no copies.
-        let is_elsewhere =
-            |batch: &StoredBatch| self.read(|it| it.was_produced_elsewhere(file, batch.place.chunk));
-        let is_of_other_name = batches.last().is_some_and(is_elsewhere).into();
-        batches.retain(|batch| from < batch.next_sequence() && !is_elsewhere(batch));
-        of_aliases.retain(|listed| !listed.last().is_some_and(is_elsewhere));
-        of_aliases.iter_mut().for_each(|listed| listed.retain(|batch| from <= batch.next_sequence()));
-        let number_all = |catalog: &Catalog| {
-            let lists = of_aliases.iter().map(|listed| catalog.number_batches(file, listed));
-            let numbered =
-                catalog.number_batches(file, &batches)?.zip(lists.collect::<Result<Option<Vec<_>>, _>>()?);
-            Ok(numbered.map(|(batches, others)| FoundBatches {
-                next,
-                batches,
-                may_have_forgotten,
-                of_other_tokens: others.into(),
-                is_of_other_name,
-            }))
-        };
-        self.await_numbers(file, number_all).await
+        batches.retain(|batch| from < batch.next_sequence());
+        let numbered = self.await_numbers(file, |catalog| catalog.number_batches(file, &batches)).await?;
+        Ok(numbered.map(|batches| FoundBatches {
+            next,
+            batches,
+            may_have_forgotten,
+            ..FoundBatches::default()
+        }))
     }
 
-    /// K2: gives the ids under which other tokens may have stored the producer's batches, or `None` if it needs another lease.
-    async fn admit_session(
-        self: &Arc<Self>,
-        lease: LeaseId,
-        writer: WriterId,
-        token: Option<TokenId>,
-    ) -> Result<Option<Vec<WriterId>>, Refusal> {
-        let Some((key, token)) = self.read(Catalog::writer_key).zip(token) else {
-            return Ok(Some(Vec::new()));
-        };
-        let under = |token: &TokenId| writer.bind(&key, *token, lease.file);
-        // The catalog stays locked, so that no token can be listed and admitted in between.
-        let (admission, aliases) = self.read(|catalog| {
-            serving(catalog, lease)?;
-            let aliases =
-                Vec::from_iter(catalog.kafka_tokens(lease.file).iter().filter(|it| **it != token).map(under));
-            let admission =
-                self.kafka_sessions.lock().admit(lease, token, under(&token), &aliases, runtime::now());
-            Ok::<_, Refusal>((admission, aliases))
-        })?;
-        match admission {
-            Admission::Alone => Ok(Some(Vec::new())),
-            Admission::SearchAliases => Ok(Some(aliases)),
-            Admission::Wait => Ok(None),
-            Admission::EndLease => {
-                self.end_sessions_on(lease).await;
-                Ok(None)
-            }
-        }
-    }
-
-    pub(super) async fn end_sessions_on(self: &Arc<Self>, lease: LeaseId) {
-        if self.read(|catalog| catalog.lease(lease).is_some_and(|it| it.stage == Stage::Active)) {
-            // If this fails, the gateway's next try proposes it again.
-            _ = self.propose(Command::hand_over(lease)).await;
-        }
-    }
-
-    /// Finds a producer's latest batches below `mark`. Its offsets rise (W2), so the search goes backwards, and ends at a batch
-    /// of `writer` that begins at or before `from`.
+    /// Finds a writer's latest batches below `mark`, and says whether any may have been forgotten. Its offsets rise (W2), so the
+    /// search goes backwards, and ends at a batch that begins at or before `from`.
     async fn search(
         &self,
         lease: LeaseId,
         mark: Offset,
         writer: WriterId,
-        aliases: &[WriterId],
         from: Sequence,
-    ) -> Result<Searched, Refusal> {
-        let ids = [&[writer], aliases].concat();
+    ) -> Result<(Vec<StoredBatch>, bool), Refusal> {
         // One state of the catalog must say both what is folded and what is not.
         let (prefixes, folded, mut may_have_forgotten) = self.read(|catalog| {
             let lease = serving(catalog, lease)?;
@@ -176,46 +107,26 @@ impl Leader {
             let mut prefixes = self.unfolded_prefixes(catalog, file);
             prefixes.retain(|prefix| prefix.handle.index < lease.unrecorded);
             prefixes.extend(committed_prefixes(&lease, mark, catalog.chunk_size()));
-            let folded =
-                Vec::from_iter(ids.iter().map(|id| (*id, catalog.folded_batches(file, *id).to_vec())));
+            let folded = catalog.folded_batches(file, writer).to_vec();
             Ok::<_, Refusal>((prefixes, folded, catalog.has_forgotten_kafka_writers(file)))
         })?;
         let mut batches = Vec::<StoredBatch>::new();
-        let mut by_alias = BTreeMap::<_, Vec<StoredBatch>>::new();
         // A busy producer's last batch is nearly always in one of the last two chunks.
         let (older, newest) = prefixes.split_at(prefixes.len().saturating_sub(2));
         for wave in std::iter::once(newest).chain(older.rchunks(FOLD_CHUNKS)) {
-            let mut listings = Vec::new();
-            for prefix in wave {
-                listings.extend(ids.iter().map(|id| self.list_batches(prefix, Some(*id))));
-            }
-            for list in try_join_all(listings).await? {
+            for list in
+                try_join_all(wave.iter().map(|prefix| self.list_batches(prefix, Some(writer)))).await?
+            {
                 may_have_forgotten |= list.is_partial;
-                for (id, listed) in list.writers {
-                    if id == writer {
-                        batches.extend(listed)
-                    } else {
-                        by_alias.entry(id).or_default().extend(listed)
-                    }
-                }
+                batches.extend(list.writers.into_iter().flat_map(|(_, listed)| listed));
             }
             if batches.iter().any(|batch| batch.sequence <= from) || batches.len() >= FOUND_BATCHES_MAX {
                 break;
             }
         }
-        for (id, listed) in folded {
-            if id == writer { batches.extend(listed) } else { by_alias.entry(id).or_default().extend(listed) }
-        }
+        batches.extend(folded);
         keep_latest(&mut batches, FOUND_BATCHES_MAX);
-        let mut of_aliases = Vec::from_iter(by_alias.into_values().filter(|listed| !listed.is_empty()));
-        for listed in &mut of_aliases {
-            // The producer can't have stored a later batch ahead of its own last one.
-            listed.retain(|it| {
-                batches.last().is_none_or(|own| it.sequence < own.sequence || own.place < it.place)
-            });
-            keep_latest(listed, FOUND_BATCHES_MAX);
-        }
-        Ok(Searched { batches, may_have_forgotten, of_aliases })
+        Ok((batches, may_have_forgotten))
     }
 
     fn unfolded_prefixes(&self, catalog: &Catalog, file: FileId) -> Vec<Prefix> {
@@ -301,9 +212,6 @@ impl Leader {
     pub(super) async fn keep_folding(self: Arc<Self>) {
         loop {
             runtime::sleep(self.config.heartbeat_interval).await;
-            self.read(|catalog| {
-                self.kafka_sessions.lock().prune(runtime::now(), |it| catalog.lease(it).is_some())
-            });
             if self.require_checked_history().is_ok() {
                 let due =
                     self.read(|catalog| catalog.files_to_fold(FOLD_CHUNKS, FOLD_DELAY, self.clock.uptime()));
@@ -330,12 +238,12 @@ impl Leader {
             let lists = join_all(wave.iter().map(|prefix| self.list_batches(prefix, None))).await;
             for mut fold in folds_of(file, wave, lists) {
                 if self.read(|catalog| catalog.has(Feature::KafkaTokens)) {
-                    let sessions = self.kafka_sessions.lock();
+                    let producers = self.kafka_producers.lock();
                     let owners = fold
                         .list
                         .writers
                         .iter()
-                        .filter_map(|(id, _)| Some((*id, sessions.token_of(file, *id)?)));
+                        .filter_map(|(id, _)| Some((*id, producers.token_of(file, *id)?)));
                     fold.owners = BTreeMap::from_iter(owners).into();
                 }
                 runtime::cover("Kafka's batches are folded into the catalog");

@@ -4,7 +4,7 @@
 //! [`sequences`] decides for that task whether a batch is new, stored already or out of order.
 
 mod batch;
-mod earlier;
+mod failures;
 mod producer;
 mod sequences;
 
@@ -22,15 +22,18 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
 };
 use parking_lot::Mutex;
-use protocol::TokenId;
-use protocol::level::{Feature, not_finalized};
+use protocol::Fingerprint;
+use protocol::level::{Added, Feature, not_finalized};
+use protocol::messages::kafka_batches::NewProducerId;
 use rpc::MemoryBudget;
 use tokio::sync::{mpsc, oneshot};
 
 pub use self::batch::Batch;
 use self::batch::ProducerId;
+pub use self::failures::Failures;
 use self::producer::{Producer, Submission};
 use crate::api::{Call, Hangup, Reply};
+use crate::session::Session;
 use crate::topics::Binding;
 use crate::{Context, errors};
 
@@ -78,7 +81,8 @@ pub struct Producers {
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct TaskKey {
-    token: Option<TokenId>,
+    /// A task shows the secret that it began with, which may be retired while its token has another.
+    secret: Option<Fingerprint>,
     binding: Binding,
     source: Source,
 }
@@ -107,7 +111,7 @@ impl Producers {
     ) -> Result<(), Failure> {
         let id = submission.batch.producer.map(|(id, _)| id);
         let source = id.map_or(Source::Connection(context.connection), Source::Producer);
-        let key = TaskKey { token: context.session.token, binding, source };
+        let key = TaskKey { secret: context.session.secret, binding, source };
         let mut tasks = self.tasks.lock();
         let task = match tasks.entry(key.clone()) {
             Entry::Occupied(running) => running.into_mut(),
@@ -196,7 +200,8 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                     batch,
                     deadline,
                     answer,
-                    follows_failure: context.has_failed_batch.clone(),
+                    failures: context.failures.clone(),
+                    arrived_after: context.failures.mark(),
                     _memory: memory.clone(),
                 };
                 context
@@ -205,7 +210,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                     .submit(&context, file, binding, submission)
                     .map(|()| (outcome, records))
             };
-            let submitted = submitting.await.inspect_err(|_| context.has_failed_batch.store(true, Relaxed));
+            let submitted = submitting.await.inspect_err(|_| context.failures.note());
             outcomes.push((partition.index, submitted));
         }
         topics.push((name, outcomes));
@@ -269,11 +274,7 @@ async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) ->
                 .with_log_start_offset(0);
             match outcome.await {
                 Ok(offset) => partition.base_offset = offset,
-                Err(Failure { mut error, message }) => {
-                    // The other error is fatal to librdkafka. But on this one, kafka-python begins again in the same epoch.
-                    if error == ResponseError::UnknownProducerId && !context.is_librdkafka {
-                        error = ResponseError::OutOfOrderSequenceNumber;
-                    }
+                Err(Failure { error, message }) => {
                     if error == ResponseError::UnknownTopicOrPartition {
                         context.session.topics.forget(&topic.name);
                     }
@@ -292,12 +293,24 @@ async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) ->
     response
 }
 
-/// Ids are random, as native writers' are, so gateways needn't agree on them. As in Kafka, a producer without transactions
-/// that asks for a new epoch gets a new id.
-pub async fn init_producer_id(_: Context, request: InitProducerIdRequest) -> InitProducerIdResponse {
+/// As in Kafka, a producer without transactions that asks for a new epoch gets a new id.
+pub async fn init_producer_id(context: Context, request: InitProducerIdRequest) -> InitProducerIdResponse {
+    let id = match request.transactional_id.filter(|id| !id.is_empty()) {
+        Some(_) => Err(no_transactions().error),
+        // Every client retries this error.
+        None => new_id(&context.session).await.or(Err(ResponseError::CoordinatorLoadInProgress)),
+    };
     let response = InitProducerIdResponse::default();
-    if request.transactional_id.is_some_and(|id| !id.is_empty()) {
-        return response.with_error_code(no_transactions().error.code()).with_producer_epoch(-1);
+    match id {
+        Ok(id) => response.with_producer_id(id.cast_signed().into()),
+        Err(error) => response.with_error_code(error.code()).with_producer_epoch(-1),
     }
-    response.with_producer_id((runtime::random() >> 1).cast_signed().into())
+}
+
+/// K1: the leader gives out a token's ids. Any other is random, as a native writer's is.
+async fn new_id(session: &Session) -> Result<u64, client::Error> {
+    if session.token.is_some() && session.topics.look_up_feature(Feature::ProducerIdBlocks).await? {
+        return session.client.call(&NewProducerId(Added)).await;
+    }
+    Ok(runtime::random() >> 1)
 }

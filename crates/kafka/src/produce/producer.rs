@@ -7,21 +7,19 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter, ReadOptions, Start};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
-use protocol::level::{Added, Feature};
-use protocol::messages::kafka_batches::{FindBatches, FindEarlierBatches, LATEST_BATCHES, NumberedBatch};
+use protocol::level::Added;
+use protocol::messages::kafka_batches::{FindBatches, KafkaProducer, LATEST_BATCHES, NumberedBatch};
 use protocol::{RecordNumber, Sequence, WriterId};
 use runtime::{Backoff, Instant};
 use tokio::sync::{mpsc, oneshot};
 
 use super::batch::{Batch, Claim, ProducerId};
-use super::earlier::EarlierFiles;
+use super::failures::{FailureMark, Failures};
 use super::sequences::{Sequences, Verdict};
 use super::{Failure, Outcome};
 use crate::api::RequestMemory;
@@ -38,8 +36,10 @@ pub struct Submission {
     pub batch: Batch,
     pub deadline: Instant,
     pub answer: oneshot::Sender<Outcome>,
-    /// Its connection's [`has_failed_batch`](crate::Context::has_failed_batch).
-    pub follows_failure: Arc<AtomicBool>,
+    /// Those of its connection.
+    pub failures: Arc<Failures>,
+    /// The same, as they were when it arrived.
+    pub arrived_after: FailureMark,
     /// The batch may be appended even if its connection closes, and takes memory until then.
     pub _memory: RequestMemory,
 }
@@ -53,14 +53,14 @@ struct Unanswered {
     was_compared: bool,
     /// It has gone to a primary, and so may be stored.
     was_sent: bool,
-    /// It was deferred, and has come again with no earlier batch ahead of it. Clients resend from the oldest that they await.
+    /// It was deferred, and has come again with no earlier batch or failure ahead of it. Clients resend from the oldest that they await.
     is_oldest: bool,
 }
 
 impl Unanswered {
     /// Whether its client may still await an earlier batch that isn't stored.
     fn may_follow_failure(&self) -> bool {
-        !self.is_oldest && self.submission.follows_failure.load(Relaxed)
+        !self.is_oldest && self.submission.failures.mark().has_any()
     }
 }
 
@@ -79,16 +79,14 @@ pub struct Producer {
     topics: Arc<Topics>,
     file: Opened,
     binding: Binding,
+    id: Option<ProducerId>,
     writer: WriterId,
     /// For a client that isn't idempotent, the gateway is the producer, and this is its next batch's claim.
     own_claim: Option<Claim>,
     sequences: Sequences,
-    earlier: EarlierFiles,
-    /// Nothing is ever added to `earlier`, so it is looked up only once.
-    needs_earlier: bool,
     unanswered: VecDeque<Unanswered>,
     /// The latest batches that were sent back for leaving a gap, each until it or an earlier one comes.
-    deferred: VecDeque<Claim>,
+    deferred: VecDeque<(Claim, FailureMark)>,
     session: Option<Session>,
     /// How many sessions have been attempted since a batch was last answered.
     attempts: u32,
@@ -103,8 +101,7 @@ impl Producer {
         id: Option<ProducerId>,
     ) -> Self {
         Self {
-            earlier: EarlierFiles::default(),
-            needs_earlier: id.is_some() && binding.base > 0,
+            id,
             client,
             topics,
             file,
@@ -147,8 +144,11 @@ impl Producer {
         let claim =
             producer.map(|(_, claim)| claim).or(self.own_claim).expect("a task has one kind of client");
         self.own_claim = self.own_claim.map(|claim| claim.after(pack.records));
-        let is_oldest = self.deferred.contains(&claim);
-        self.deferred.retain(|it| self.sequences.extend(*it) < self.sequences.extend(claim));
+        let is_oldest = self
+            .deferred
+            .iter()
+            .any(|(its, mark)| *its == claim && !submission.arrived_after.has_any_since(*mark));
+        self.deferred.retain(|(it, _)| self.sequences.extend(*it) < self.sequences.extend(claim));
         self.unanswered.push_back(Unanswered {
             submission,
             claim,
@@ -167,22 +167,9 @@ impl Producer {
             let Submission { batch, deadline, answer, .. } = &next.submission;
             let sequence = self.sequences.extend(next.claim);
             let is_abandoned = self.own_claim.is_none() && answer.is_closed();
-            let verdict = self.sequences.judge(sequence, batch.pack.records, batch.checksum);
-            let copy = self.earlier.find(next.claim, batch);
-            if !matches!(verdict, Verdict::Stored(_))
-                && self.earlier.with_numbers(next.claim, batch.pack.records).next().is_some()
-                && (copy.is_some() || !next.was_looked_up || self.earlier.has_numbers_of(next.claim, batch))
-            {
-                match copy {
-                    _ if !session.in_flight.is_empty() => return,
-                    None if !next.was_looked_up => return self.session = None,
-                    _ => self.send_oldest_answer(copy.ok_or_else(other_records_stored)),
-                }
-                continue;
-            }
-            match verdict {
-                // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted, or
-                // under another token. If not, that client will send it again.
+            match self.sequences.judge(sequence, batch.pack.records, batch.checksum) {
+                // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted. If
+                // not, that client will send it again.
                 Verdict::Next | Verdict::NewEpoch | Verdict::AfterUnknown
                     if is_abandoned && self.sequences.may_miss_copies() =>
                 {
@@ -202,14 +189,14 @@ impl Producer {
                 }
                 _ if !next.was_looked_up => return self.session = None,
                 Verdict::AfterUnknown if next.is_oldest || self.own_claim.is_some() => session.writer = None,
-                Verdict::AfterOtherToken if !next.may_follow_failure() => session.writer = None,
-                Verdict::AfterUnknown | Verdict::AfterOtherToken => {
+                Verdict::AfterUnknown => {
                     self.defer_oldest();
                     continue;
                 }
                 Verdict::Differs(_) if !next.was_compared => return self.session = None,
                 Verdict::Differs(_) => {
-                    self.answer_oldest(Err(other_records_stored()));
+                    let message = "other records are stored under the batch's sequence numbers";
+                    self.answer_oldest(Err(Failure::new(ResponseError::OutOfOrderSequenceNumber, message)));
                     continue;
                 }
                 Verdict::Refused(error) => {
@@ -273,14 +260,19 @@ impl Producer {
             runtime::sleep(Backoff::new(BACKOFF_MIN, BACKOFF_MAX).delay(failures)).await;
         }
         self.attempts = self.attempts.saturating_add(1);
-        if self.needs_earlier {
-            self.earlier = self.find_earlier().await?;
-        }
         let bucket = Bucket::of(&self.writer.0.to_le_bytes());
         let Some(lease) = self.client.pin_lease(&self.file, bucket).await? else { return Ok(None) };
         let from = self.unanswered.iter().map(|it| self.sequences.extend(it.claim)).min().unwrap_or_default();
-        let request = FindBatches { added: Added, lease: lease.id(), writer: self.writer, from };
+        let producer =
+            Some(self.id.map_or(KafkaProducer::Gateway, |id| KafkaProducer::Idempotent(id.0))).into();
+        let request = FindBatches { added: Added, lease: lease.id(), writer: self.writer, from, producer };
         let Some(mut found) = self.client.call(&request).await? else { return Ok(None) };
+        if *found.is_foreign {
+            let message =
+                "the producer began under another token; restart it, and in future use `tallyfs token renew`";
+            self.give_up(&Failure::new(ResponseError::ClusterAuthorizationFailed, message));
+            return Ok(None);
+        }
         // K5: a rename that this doesn't show will end the lease before it returns.
         let binding = self.topics.rebind(&self.binding).await?;
         if binding.as_ref() != Some(&self.binding) {
@@ -292,7 +284,6 @@ impl Producer {
             self.give_up(&Failure::new(error, "the topic's file has been moved"));
             return Ok(None);
         }
-        self.needs_earlier = false;
         // The producer's earlier batches may be in an earlier file of this name.
         found.may_have_forgotten |= self.binding.base > 0;
         self.sequences.handle_found(found);
@@ -301,80 +292,52 @@ impl Producer {
         Ok(Some(Session { lease, writer: None, in_flight: VecDeque::new() }))
     }
 
-    async fn find_earlier(&mut self) -> Result<EarlierFiles, Error> {
-        if !self.topics.look_up_feature(Feature::EarlierOffsets).await? {
-            return Ok(EarlierFiles::default());
-        }
-        let request = FindEarlierBatches { added: Added, file: self.file.file, writer: self.writer };
-        let reason = "a file that had the topic's name has a lease that hasn't settled; see `tallyfs status`";
-        self.client
-            .call(&request)
-            .await?
-            .map(EarlierFiles)
-            .ok_or_else(|| Error::Unavailable(reason.to_owned()))
-    }
-
     /// Some clients build a batch afresh for each try, with new timestamps. Such a retry takes the stored batch's checksum.
     async fn recognise_rebuilt_batches(&mut self) -> Result<(), Error> {
         for Unanswered { submission: Submission { batch, .. }, claim, was_compared, .. } in
             &mut self.unanswered
         {
-            let (sequence, records) = (self.sequences.extend(*claim), batch.pack.records);
-            let verdict = self.sequences.judge(sequence, records, batch.checksum);
+            let verdict =
+                self.sequences.judge(self.sequences.extend(*claim), batch.pack.records, batch.checksum);
             *was_compared = matches!(verdict, Verdict::Differs(_));
-            if matches!(verdict, Verdict::Stored(_)) {
+            let Verdict::Differs(NumberedBatch { number: Some(number), checksum, .. }) = verdict else {
                 continue;
-            }
-            let mut candidates =
-                Vec::from_iter(self.sequences.with_numbers(sequence, records).map(|it| (&self.file, it)));
-            candidates.extend(self.earlier.with_numbers(*claim, records).map(|(of, it)| (&of.file, it)));
-            for (file, stored) in candidates {
-                let NumberedBatch { number: Some(number), checksum, .. } = stored else { continue };
-                let reading = async {
-                    let options = ReadOptions {
-                        from: Start::Number(number),
-                        allow_gaps: true,
-                        on_gap: client::OnGap::new(|_| ()),
-                        ..ReadOptions::default()
-                    };
-                    self.client
-                        .reader_of(file.clone(), &self.binding.topic, options)
-                        .await?
-                        .next_frames()
-                        .await
+            };
+            let reading = async {
+                let options = ReadOptions {
+                    from: Start::Number(number),
+                    allow_gaps: true,
+                    on_gap: client::OnGap::new(|_| ()),
+                    ..ReadOptions::default()
                 };
-                let frames = match reading.await {
-                    Err(error) if error.is_transient() => return Err(error),
-                    frames => frames.ok().flatten().unwrap_or_default(),
-                };
-                if frames.into_iter().next().is_some_and(|it| it.number == number && batch.has_records_of(it))
-                {
-                    batch.checksum = checksum.unwrap_or(batch.checksum);
-                    break;
-                }
+                self.client
+                    .reader_of(self.file.clone(), &self.binding.topic, options)
+                    .await?
+                    .next_frames()
+                    .await
+            };
+            let frames = match reading.await {
+                Err(error) if error.is_transient() => return Err(error),
+                frames => frames.ok().flatten().unwrap_or_default(),
+            };
+            if frames.into_iter().next().is_some_and(|it| it.number == number && batch.has_records_of(it)) {
+                batch.checksum = checksum.unwrap_or(batch.checksum);
             }
         }
         Ok(())
     }
 
     fn answer_oldest(&mut self, outcome: Result<Option<RecordNumber>, Failure>) {
-        let base = self.binding.base;
-        self.send_oldest_answer(outcome.map(|number| number.map(|it| base.saturating_add(it.0))));
-    }
-
-    fn send_oldest_answer(&mut self, outcome: Outcome) {
         self.attempts = 0;
         let oldest = self.unanswered.pop_front().expect("a batch is unanswered");
-        _ = oldest.submission.answer.send(outcome);
+        let offset_of = |number: RecordNumber| self.binding.base.saturating_add(number.0);
+        _ = oldest.submission.answer.send(outcome.map(|number| number.map(offset_of)));
     }
 
     /// Sends back a batch that leaves a gap. If its client still awaits an earlier one, it will resend that first.
     fn defer_oldest(&mut self) {
-        // Another token's batch could otherwise let the next one overtake this.
-        if self.sequences.has_other_tokens() {
-            self.unanswered[0].submission.follows_failure.store(true, Relaxed);
-        }
-        self.deferred.push_front(self.unanswered[0].claim);
+        let oldest = &self.unanswered[0];
+        self.deferred.push_front((oldest.claim, oldest.submission.arrived_after));
         self.deferred.truncate(LATEST_BATCHES);
         let message = "the batch doesn't follow any that is known; send the oldest unanswered one again";
         self.answer_oldest(Err(Failure::new(ResponseError::RequestTimedOut, message)));
@@ -382,7 +345,6 @@ impl Producer {
 
     fn refuse_oldest(&mut self, error: ResponseError) {
         let may_be_filled = self.unanswered[0].may_follow_failure();
-        self.sequences.handle_refused(error);
         runtime::cover("a Kafka batch is refused for its sequence number");
         let (error, message) = match error {
             // Its client knows nothing of sequence numbers, and needs only to hear that the batch is stored.
@@ -411,7 +373,7 @@ impl Producer {
     /// Fails every unanswered batch, so that none is stored after a gap.
     fn give_up(&mut self, failure: &Failure) {
         runtime::cover("a gateway gives up on a Kafka batch");
-        self.unanswered.iter().for_each(|it| it.submission.follows_failure.store(true, Relaxed));
+        self.unanswered.iter().for_each(|it| it.submission.failures.note());
         while !self.unanswered.is_empty() {
             self.answer_oldest(Err(failure.clone()));
         }
@@ -425,11 +387,6 @@ impl Producer {
             );
         }
     }
-}
-
-fn other_records_stored() -> Failure {
-    let message = "other records are stored under the batch's sequence numbers";
-    Failure::new(ResponseError::OutOfOrderSequenceNumber, message)
 }
 
 impl Session {

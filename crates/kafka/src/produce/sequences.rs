@@ -15,11 +15,6 @@ const WRAP: u64 = 1 << 31;
 const RECORDS_PER_EPOCH: u64 = 1 << 41;
 
 impl Claim {
-    /// Whether this stored sequence number wraps to the claim's.
-    pub fn stands_for(self, stored: Sequence) -> bool {
-        epoch_of(stored) == u64::from(self.epoch) && stored.0 % WRAP == u64::from(self.sequence)
-    }
-
     /// The claim of the batch that follows one of this many records.
     pub fn after(self, records: u32) -> Self {
         Self { sequence: ((u64::from(self.sequence) + u64::from(records)) % WRAP) as u32, ..self }
@@ -32,10 +27,8 @@ pub enum Verdict {
     Next,
     /// It begins a newer epoch, and so follows nothing.
     NewEpoch,
-    /// It directly follows the last batch of another token. This holds only when `Refused` would.
-    AfterOtherToken,
-    /// It leaves a gap, where batches may have been forgotten or lost, or another token has gone past it with no copy of it.
-    /// So it is next only if its client awaits it, and none before it. This holds only when `Refused` would.
+    /// It leaves a gap, and its producer is unknown or may have had batches that were forgotten or lost. So it is next only if
+    /// its client awaits it, and none before it. This holds only when `Refused` would.
     AfterUnknown,
     /// It is committed already.
     Stored(Option<RecordNumber>),
@@ -55,83 +48,40 @@ pub struct Sequences {
     /// The latest committed batches, in order.
     batches: VecDeque<NumberedBatch>,
     may_have_forgotten: bool,
-    /// The numbers below `sent` were used for another partition, whose name the file had then.
-    is_of_other_name: bool,
-    /// A batch has been refused for that, and no later one of its epoch may overtake it.
-    has_refused_epoch: bool,
-    /// Another token has stored batches under this producer's id, so only a batch's own bytes show that it is stored.
-    has_other_tokens: bool,
-    /// Each such token's batches, in order. Nothing tells the producer's other token from a stranger who knows its id.
-    of_other_tokens: Vec<Vec<NumberedBatch>>,
 }
 
 impl Sequences {
     /// The stored sequence number for a claim. Of those that wrap to the claim's, it is the nearest to the next that is expected.
-    pub fn extend(&self, claim @ Claim { epoch, sequence }: Claim) -> Sequence {
+    pub fn extend(&self, Claim { epoch, sequence }: Claim) -> Sequence {
         let first = u64::from(epoch) * RECORDS_PER_EPOCH + u64::from(sequence);
-        if u64::from(epoch) != epoch_of(self.sent) || self.sent == Sequence(0) {
-            let edges =
-                self.of_other_tokens.iter().flatten().flat_map(|it| [it.sequence, it.next_sequence()]);
-            let wraps_to_claim = |it: &Sequence| claim.stands_for(*it);
-            return edges.filter(wraps_to_claim).min().filter(|_| sequence > 0).unwrap_or(Sequence(first));
+        if u64::from(epoch) != epoch_of(self.sent) {
+            return Sequence(first);
         }
         Sequence(first + (self.sent.0 + WRAP / 2).saturating_sub(first) / WRAP * WRAP)
     }
 
-    /// Other tokens' batches can show that this one is stored, or fill a gap before it. They never get one refused that follows
-    /// the last batch of any token.
     pub fn judge(&self, sequence: Sequence, records: u32, checksum: u32) -> Verdict {
-        let mut same_numbers = self.with_numbers(sequence, records);
-        if let Some(copy) = same_numbers.find(|it| it.checksum.is_none_or(|stored| stored == checksum)) {
-            return Verdict::Stored(copy.number);
-        }
-        let ends =
-            || self.of_other_tokens.iter().filter_map(|it| it.last()).map(NumberedBatch::next_sequence);
-        let is_passed = ends().any(|end| sequence < end);
-        let out_of_order = Verdict::Refused(ResponseError::OutOfOrderSequenceNumber);
-        let alone = self.judge_new(sequence, records);
-        let leaves_gap = self.sent < sequence && [Verdict::AfterUnknown, out_of_order].contains(&alone);
-        let verdict =
-            if leaves_gap && ends().any(|end| end == sequence) { Verdict::AfterOtherToken } else { alone };
-        match verdict {
-            Verdict::Next | Verdict::NewEpoch | Verdict::AfterOtherToken if is_passed => {
-                Verdict::AfterUnknown
-            }
-            Verdict::AfterUnknown if is_passed => out_of_order,
-            _ => verdict,
-        }
-    }
-
-    /// The committed batches that have exactly these sequence numbers, with this token's first.
-    pub fn with_numbers(&self, sequence: Sequence, records: u32) -> impl Iterator<Item = NumberedBatch> {
-        let all = self.batches.iter().chain(self.of_other_tokens.iter().flatten());
-        all.filter(move |it| (it.sequence, it.records) == (sequence, records)).copied()
-    }
-
-    /// Judges a batch of which no copy is known, by this token's batches alone.
-    fn judge_new(&self, sequence: Sequence, records: u32) -> Verdict {
         let end = sequence + records.into();
         let overlaps =
             |known: &&NumberedBatch| known.sequence < end && sequence < known.sequence + known.records.into();
         let error = match self.batches.iter().rfind(overlaps) {
             Some(known) if (known.sequence, known.records) == (sequence, records) => {
-                return Verdict::Differs(*known);
+                let is_copy = known.checksum.is_none_or(|stored| stored == checksum);
+                return if is_copy { Verdict::Stored(known.number) } else { Verdict::Differs(*known) };
             }
-            // These ask the client for a new epoch.
-            _ if self.is_of_other_name && sequence < self.sent => ResponseError::UnknownProducerId,
-            _ if self.has_refused_epoch && epoch_of(sequence) == epoch_of(self.sent) => {
-                ResponseError::UnknownProducerId
-            }
+            // This asks the client for a new epoch.
             _ if epoch_of(end) > epoch_of(sequence) => ResponseError::UnknownProducerId,
             _ if epoch_of(sequence) < epoch_of(self.sent) => ResponseError::InvalidProducerEpoch,
             _ if sequence == self.sent => return Verdict::Next,
             _ if sequence > self.sent && sequence.0.is_multiple_of(RECORDS_PER_EPOCH) => {
                 return Verdict::NewEpoch;
             }
-            None if end <= self.committed && !self.may_have_skipped() && !self.has_other_tokens => {
+            None if end <= self.committed && !self.may_have_skipped() => {
                 ResponseError::DuplicateSequenceNumber
             }
-            None if sequence > self.sent && self.may_have_forgotten => return Verdict::AfterUnknown,
+            None if sequence > self.sent && (self.may_have_forgotten || self.sent == Sequence(0)) => {
+                return Verdict::AfterUnknown;
+            }
             _ => ResponseError::OutOfOrderSequenceNumber,
         };
         Verdict::Refused(error)
@@ -142,28 +92,17 @@ impl Sequences {
         let mut neighbours = self.batches.iter().zip(self.batches.iter().skip(1));
         let has_gap =
             neighbours.any(|(earlier, later)| earlier.sequence + earlier.records.into() < later.sequence);
-        self.may_have_forgotten && (has_gap || self.batches.len() < LATEST_BATCHES)
+        has_gap || self.batches.len() < LATEST_BATCHES
     }
 
-    /// Whether a batch that seems new may be stored, in a chunk that the leader has missed (K4) or under another token.
+    /// Whether a batch that seems new may be stored, in a chunk that the leader has missed (K4).
     pub fn may_miss_copies(&self) -> bool {
-        self.may_have_forgotten || self.has_other_tokens
-    }
-
-    pub fn has_other_tokens(&self) -> bool {
-        self.has_other_tokens
-    }
-
-    pub fn handle_refused(&mut self, error: ResponseError) {
-        self.has_refused_epoch |= self.is_of_other_name && error == ResponseError::UnknownProducerId;
+        self.may_have_forgotten
     }
 
     pub fn handle_sent(&mut self, sequence: Sequence, records: u32) {
         assert!(self.sent <= sequence, "K3: a batch is appended only if it repeats nothing");
         self.sent = sequence + records.into();
-        (self.is_of_other_name, self.has_refused_epoch) = (false, false);
-        // The producer had yet to store this batch, so no later one is its own.
-        self.of_other_tokens.iter_mut().for_each(|listed| listed.retain(|it| it.next_sequence() <= sequence));
     }
 
     pub fn handle_committed(&mut self, batch: NumberedBatch) {
@@ -174,18 +113,14 @@ impl Sequences {
     }
 
     /// Begins a session with what the leader has found (K2). Whatever was in flight and wasn't found is no longer in flight.
-    pub fn handle_found(&mut self, mut found: FoundBatches) {
+    pub fn handle_found(&mut self, found: FoundBatches) {
         // The leader may have forgotten what this gateway saw committed. If it can't have, a seal has lost those batches.
         if found.next >= self.committed || !found.may_have_forgotten {
             self.committed = found.next;
             self.batches = found.batches.into();
         }
         self.sent = self.committed;
-        self.is_of_other_name = *found.is_of_other_name;
-        self.has_refused_epoch &= self.is_of_other_name;
         self.may_have_forgotten = found.may_have_forgotten;
-        self.has_other_tokens |= !found.of_other_tokens.is_empty();
-        self.of_other_tokens = std::mem::take(&mut found.of_other_tokens);
     }
 }
 
@@ -202,17 +137,19 @@ mod tests {
 
     use super::*;
 
-    /// A producer whose last batch had ten records, from this count of this epoch on, and got the number 77.
+    /// A producer whose last batch had ten records, from this count of this epoch on, and got the number 77. Four came before it.
     fn after_batch(epoch: u64, count: u64) -> Sequences {
-        let sequence = Sequence(epoch * RECORDS_PER_EPOCH + count);
-        let batches = vec![NumberedBatch {
+        let last = Sequence(epoch * RECORDS_PER_EPOCH + count);
+        let batch = |sequence| NumberedBatch {
             sequence,
             records: 10,
             number: Some(RecordNumber(77)),
             checksum: Some(0).into(),
-        }];
+        };
+        let earlier = [40, 30, 20, 10].into_iter().filter(|back| *back <= count);
+        let batches = earlier.chain([0]).map(|back| batch(Sequence(last.0 - back))).collect();
         let mut sequences = Sequences::default();
-        sequences.handle_found(FoundBatches { next: sequence + 10, batches, ..FoundBatches::default() });
+        sequences.handle_found(FoundBatches { next: last + 10, batches, ..FoundBatches::default() });
         sequences
     }
 
@@ -225,7 +162,7 @@ mod tests {
         for (epoch, sequence, records, verdict) in [
             (3, 110, 1, Next),
             (3, 100, 10, Stored(Some(RecordNumber(77)))),
-            (3, 90, 10, Refused(DuplicateSequenceNumber)),
+            (3, 50, 10, Refused(DuplicateSequenceNumber)),
             (3, 0, 1, Refused(DuplicateSequenceNumber)),
             (3, 100, 9, Refused(OutOfOrderSequenceNumber)),
             (3, 105, 10, Refused(OutOfOrderSequenceNumber)),
@@ -253,33 +190,30 @@ mod tests {
     }
 
     #[test]
-    fn a_new_token_goes_on_from_the_old_ones_last_batch_even_past_a_wrap() {
-        for epoch in [0, 1] {
-            let of_other_tokens = vec![after_batch(epoch.into(), 3 * WRAP + 100).batches.into()].into();
-            let mut sequences = Sequences::default();
-            sequences.handle_found(FoundBatches { of_other_tokens, ..FoundBatches::default() });
-            assert_eq!(judge(&sequences, epoch, 100, 10), Stored(Some(RecordNumber(77))));
-            assert_eq!(judge(&sequences, epoch, 110, 1), Verdict::AfterOtherToken);
-            for (sequence, records) in [(90, 10), (100, 9), (111, 1)] {
-                assert_eq!(judge(&sequences, epoch, sequence, records), Refused(OutOfOrderSequenceNumber));
-            }
-        }
+    fn a_batch_that_an_unknown_producer_may_have_skipped_is_not_called_stored() {
+        let mut sequences = Sequences::default();
+        sequences.handle_sent(Sequence(10), 1);
+        sequences.handle_committed(NumberedBatch {
+            sequence: Sequence(10),
+            records: 1,
+            number: None,
+            checksum: None.into(),
+        });
+        assert_eq!(judge(&sequences, 0, 9, 1), Refused(OutOfOrderSequenceNumber));
     }
 
     #[test]
-    fn an_unknown_producer_starts_at_zero_unless_it_may_have_been_forgotten() {
-        for (may_have_forgotten, verdict) in
-            [(false, Refused(OutOfOrderSequenceNumber)), (true, Verdict::AfterUnknown)]
-        {
+    fn an_unknown_producer_may_start_anywhere_and_a_gateway_remembers_what_the_leader_forgets() {
+        for may_have_forgotten in [false, true] {
             let nothing = FoundBatches { may_have_forgotten, ..FoundBatches::default() };
             let (mut new, mut known_here) = (Sequences::default(), after_batch(0, 0));
             new.handle_found(nothing.clone());
             known_here.handle_found(nothing);
             assert_eq!(judge(&new, 0, 0, 1), Next);
-            assert_eq!(judge(&new, 0, 10, 1), verdict);
+            assert_eq!(judge(&new, 0, 10, 1), Verdict::AfterUnknown);
             let [retry, later] = match may_have_forgotten {
                 true => [Stored(Some(RecordNumber(77))), Next],
-                false => [Next, Refused(OutOfOrderSequenceNumber)],
+                false => [Next, Verdict::AfterUnknown],
             };
             assert_eq!([judge(&known_here, 0, 0, 10), judge(&known_here, 0, 10, 1)], [retry, later]);
         }

@@ -5,12 +5,13 @@ use serde::{Deserialize, Serialize};
 use super::LONG_POLL;
 use super::namespace::Opened;
 use super::numbers::ChunkOrdinal;
-use crate::level::{Added, Hint};
+use crate::level::{Added, Hint, Since};
 use crate::{DiskId, FileId, Handle, LeaseId, RecordNumber, Rights, Sequence, Version, WriterId};
 
 requests! {
     290: FindBatches => Option<FoundBatches>, |it| File(Rights::APPEND, it.lease.file), waits FIND_WAIT, reads 0;
     880: FindEarlierBatches => Option<Vec<EarlierBatches>>, |it| File(Rights::APPEND, it.file), waits FIND_WAIT, reads 0;
+    291: NewProducerId => u64, |_| Somewhere(Rights::ANY), repeatable "an id that nobody uses does no harm";
     330: ListBatches => BatchList, |_| Coordinator, reads 0;
 }
 
@@ -28,8 +29,7 @@ pub const FOUND_BATCHES_MAX: usize = 512;
 
 /// A gateway asks the leader what a writer has stored in `lease`, up to a fresh commit mark, and in the leases that precede it.
 ///
-/// Answers once those earlier leases are settled, and with `None` when the long poll times out, or if the writer needs another lease because its token
-/// has changed. Says `NoLease` if `lease` has ended.
+/// Answers once those earlier leases are settled, and with `None` when the long poll times out. Says `NoLease` if `lease` has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindBatches {
     pub added: Added<1>,
@@ -38,7 +38,20 @@ pub struct FindBatches {
     pub writer: WriterId,
     /// Batches that end before this aren't wanted.
     pub from: Sequence,
+    pub producer: Hint<3, Option<KafkaProducer>>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KafkaProducer {
+    /// A client that has this producer id, and may retry a batch at any later time.
+    Idempotent(u64),
+    /// A gateway, on behalf of a client that isn't idempotent. It gives up on a batch within a minute.
+    Gateway,
+}
+
+/// Asks for a producer id that belongs to the caller's token (K1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewProducerId(pub Added<3>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundBatches {
@@ -48,30 +61,26 @@ pub struct FoundBatches {
     pub batches: Vec<NumberedBatch>,
     /// Some of the file's batches may have been forgotten or lost (K4).
     pub may_have_forgotten: bool,
-    /// For each other token that has batches under the writer's id, those that were wanted or end at `from`, in order.
+    /// This and the next field are only for level 2's layout.
     pub of_other_tokens: Hint<2, Vec<Vec<NumberedBatch>>>,
-    /// The writer's last batch was produced to another partition, whose name the file had then. No batch is listed.
     pub is_of_other_name: Hint<2, bool>,
+    /// The producer's id belongs to another token, so nothing has been searched, and no session may begin.
+    pub is_foreign: Since<3, bool>,
 }
 
-/// A gateway asks the leader for a writer's latest batches in the files that had the name under which `file` is served.
-///
-/// Answers once no batch can be added to those under that name, and with `None` when the long poll times out.
+/// Gateways of 0.3.0 ask this before a producer's first session in a topic that has had other files. The answer is empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindEarlierBatches {
     pub added: Added<2>,
     pub file: FileId,
-    /// As in [`FindBatches`].
     pub writer: WriterId,
 }
 
-/// What one token has stored under a writer's id in one file.
+/// It is only for level 2's layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlierBatches {
     pub file: Opened,
-    /// The offset that the file's record 0 had.
     pub base: u64,
-    /// The token is the caller's.
     pub is_own: bool,
     pub batches: Vec<NumberedBatch>,
 }

@@ -11,7 +11,7 @@
 //! | [`snapshots`] | client | coordinator | 234… |
 //! | [`consumers`] | client | coordinator | 250… |
 //! | [`kafka_rosters`] | gateway | coordinator | 280… |
-//! | [`kafka_batches`] | gateway, and then the leader | leader, and then chunkserver | 290, 330, 880 |
+//! | [`kafka_batches`] | gateway, and then the leader | leader, and then chunkserver | 290…, 330, 880 |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |

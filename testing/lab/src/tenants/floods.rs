@@ -23,7 +23,7 @@ use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, ListTrashFiles, LocateInTrash, MeasureTrashFromAbove,
     PreviewDrop, Retention, TrimTo, Undelete,
 };
-use protocol::messages::kafka_batches::{FindBatches, FindEarlierBatches};
+use protocol::messages::kafka_batches::{FindBatches, FindEarlierBatches, NewProducerId};
 use protocol::messages::kafka_rosters::{GetRoster, PAGE_BYTES, SaveRoster};
 use protocol::messages::layout::{
     AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, DeclareRetryTime, FindResendHorizon, ListLeases,
@@ -172,8 +172,9 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         FindBatches => {
             let (lease, writer) = (lease(it).id, protocol::WriterId(runtime::random()));
-            it.call(FindBatches { added: Default::default(), lease, writer, from: Default::default() }).await
+            it.call(FindBatches { added: Default::default(), lease, writer, from: Default::default(), producer: None.into() }).await
         };
+        NewProducerId => it.call(NewProducerId(Added)).await;
         FindEarlierBatches => {
             it.call(FindEarlierBatches { added: Added, file: data_file(it), writer: protocol::WriterId(runtime::random()) }).await
         };

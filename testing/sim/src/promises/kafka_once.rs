@@ -84,6 +84,11 @@ pub(crate) fn on_append(cluster: &Cluster, file: FileId, token: Option<TokenId>,
     }
 }
 
+pub(crate) fn on_producer_id(cluster: &Cluster, id: i64) {
+    let is_new = cluster.history.borrow_mut().kafka_producer_ids.insert(id);
+    require!(is_new && id >= 0, "the producer id {id} is negative, or has been given out twice");
+}
+
 pub(crate) fn on_acknowledgement(cluster: &Cluster, file: FileId, name: Name, number: Option<RecordNumber>) {
     runtime::cover("a Kafka producer is acknowledged");
     number.inspect(|number| super::kafka_topics::on_acknowledgement(cluster, file, name, *number));

@@ -24,6 +24,8 @@ struct Producer<'a> {
     /// Each batch, with the indices of its records.
     unacknowledged: VecDeque<(Range<u32>, Bytes)>,
     connection: Option<KafkaConnection>,
+    /// The id that a gateway has given it, or -1.
+    id: i64,
 }
 
 pub(super) async fn run(cluster: Rc<Cluster>) {
@@ -39,6 +41,7 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
                 next,
                 unacknowledged: VecDeque::new(),
                 connection: None,
+                id: KafkaClaim::NONE.id,
             };
             producer
                 .write_bursts(random.spread(1..=if cluster.settings.has_kafka_groups { 20 } else { 100 }))
@@ -51,6 +54,12 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
 impl Producer<'_> {
     async fn write_bursts(mut self, bursts: usize) {
         let (cluster, random) = (self.cluster, self.cluster.random());
+        if self.next.is_idempotent {
+            let asking = async { cluster.connect_to_any_gateway(&self.file).await?.new_producer_id().await };
+            let Ok(Ok(Ok(id))) = runtime::timeout(Duration::from_secs(30), asking).await else { return };
+            kafka_once::on_producer_id(cluster, id);
+            self.id = id;
+        }
         for _ in (0..bursts).take_while(|_| !cluster.is_liveness_phase.get()) {
             let rest = cluster.settings.burst_interval.mul_f64(random.below(200) as f64 / 100.0);
             _ = runtime::timeout(rest, cluster.append_now.notified()).await;
@@ -71,8 +80,8 @@ impl Producer<'_> {
             random.spread(1..=self.cluster.settings.record_bytes).min(room / records - OVERHEAD_BYTES);
         let indices = self.next.index..self.next.index + records as u32;
         let claim = match self.next {
-            Name { is_idempotent: true, producer, index } => {
-                KafkaClaim { id: producer.cast_signed(), epoch: 0, sequence: index.cast_signed() }
+            Name { is_idempotent: true, index, .. } => {
+                KafkaClaim { id: self.id, epoch: 0, sequence: index.cast_signed() }
             }
             _ => KafkaClaim::NONE,
         };

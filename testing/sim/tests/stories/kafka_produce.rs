@@ -84,7 +84,7 @@ pub async fn expect_stored(client: &Client, letters: &str) {
 #[test]
 fn a_retry_through_any_gateway_gets_its_old_number_and_a_gap_is_refused() {
     tell(async |_, client, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("c")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(one.produce(batch("c")).await, Err(RequestTimedOut));
         assert_eq!(one.produce(batch("ab")).await, at(0));
         assert_eq!(other.produce(letters(KafkaClaim::NONE, "X")).await, at(2));
         assert_eq!(other.produce(batch("ab")).await, at(0));
@@ -97,6 +97,20 @@ fn a_retry_through_any_gateway_gets_its_old_number_and_a_gap_is_refused() {
         assert_eq!(one.produce(batch("f")).await, at(6));
         assert_eq!(one.produce(batch("ab")).await, at(0));
         expect_stored(&client, "abXcdef").await;
+    });
+}
+
+#[test]
+fn an_unknown_producer_goes_on_in_mid_sequence_and_what_it_skipped_is_never_called_stored() {
+    tell(async |_, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("c")).await, Err(RequestTimedOut));
+        assert_eq!(one.produce(batch("c")).await, at(0));
+        assert_eq!(other.produce(batch("d")).await, at(1));
+        for gateway in [&mut one, &mut other] {
+            assert_eq!(gateway.produce(batch("b")).await, Err(OutOfOrderSequenceNumber));
+            assert_eq!(gateway.produce(batch("f")).await, Err(OutOfOrderSequenceNumber));
+        }
+        expect_stored(&client, "cd").await;
     });
 }
 
@@ -238,7 +252,11 @@ fn a_retry_with_a_new_time_that_arrives_together_with_its_first_try_is_still_a_r
 }
 
 pub fn with_later_time(text: &str) -> Bytes {
-    let mut later = batch(text).to_vec();
+    restamped(&batch(text))
+}
+
+pub fn restamped(batch: &[u8]) -> Bytes {
+    let mut later = batch.to_vec();
     later[34] += 1;
     let checksum = crc(&later[21..]);
     later[17..21].copy_from_slice(&checksum.to_be_bytes());

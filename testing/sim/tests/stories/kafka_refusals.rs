@@ -146,18 +146,24 @@ fn other_records_under_a_stored_batchs_sequence_number_are_refused() {
 }
 
 #[test]
-fn a_gap_behind_a_batch_that_failed_at_the_look_up_is_refused_only_if_its_client_insists() {
+fn no_batch_overtakes_one_that_keeps_failing_at_the_look_up_unless_its_client_drops_that() {
     tell(async |_, client, [mut gateway, _]| {
-        let mut send = async |text| {
+        let mut send = async |topic: &'static str, text| {
             let mut request = gateway.0.produce_request(batch(text));
-            request.topic_data[0].name.0 = "late".into();
+            request.topic_data[0].name.0 = topic.into();
             gateway.0.send(&request).await.unwrap();
             gateway.answer().await
         };
-        assert_eq!(send("a").await, Err(UnknownTopicOrPartition));
-        client.appender("/queues/late").await.unwrap();
-        assert_eq!(send("b").await, Err(RequestTimedOut));
-        assert_eq!(send("b").await, Err(OutOfOrderSequenceNumber));
+        // The wrong name stands in for any failure that the producer's task doesn't see.
+        for _ in 0..3 {
+            assert_eq!(send("missing", "a").await, Err(UnknownTopicOrPartition));
+            assert_eq!(send("0", "b").await, Err(RequestTimedOut));
+        }
+        assert_eq!(send("0", "b").await, at(0));
+        assert_eq!(send("missing", "c").await, Err(UnknownTopicOrPartition));
+        assert_eq!(send("0", "d").await, Err(RequestTimedOut));
+        assert_eq!(send("0", "d").await, Err(OutOfOrderSequenceNumber));
+        expect_stored(&client, "b").await;
     });
 }
 
