@@ -196,6 +196,8 @@ pub enum Command {
     RecordVerdict(Added<3>, super::Judgment),
     /// Gives a token a block of ids for Kafka's producers (K1).
     AddProducerIdBlock(Added<3>, TokenId),
+    RenewToken(protocol::messages::tokens::RenewToken),
+    RetireSecrets(protocol::messages::tokens::RetireSecrets),
 }
 
 impl Command {
@@ -361,6 +363,8 @@ impl Catalog {
             Command::SetSigningKey(key) => self.set_signing_key(key),
             Command::CreateToken(request) => self.create_token(request)?,
             Command::RevokeToken(id) => self.revoke_token(id)?,
+            Command::RenewToken(request) => self.renew_token(&request)?,
+            Command::RetireSecrets(request) => self.retire_secrets(&request)?,
             Command::AcceptLoss(newest_seen) => self.accept_loss(newest_seen)?,
             Command::AcceptLossOf(_, newest) => self.accept_loss_of(newest)?,
             Command::NoteLostHistory(_, shown) => self.note_lost_history(shown)?,

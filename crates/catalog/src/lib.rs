@@ -56,6 +56,7 @@ mod snapshot;
 mod suspensions;
 pub mod tallies;
 mod times;
+mod token_secrets;
 mod tokens;
 mod topics;
 mod uptime;

@@ -59,6 +59,7 @@ pub const KAFKA_ROSTER: u8 = 87;
 pub const KAFKA_BEGINNING: u8 = 88;
 pub const KAFKA_DEPARTURES: u8 = 89;
 pub const PRODUCER_ID_BLOCK: u8 = 130;
+pub const RETIREMENT: u8 = 131;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const VERDICT: u8 = 57;
@@ -164,7 +165,7 @@ impl Catalog {
             TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
             VERDICT => self.verdicts.restore(id, bytes)?,
             CONSUMER => self.consumers.restore(id, bytes)?,
-            TOKEN | WRITER_KEY => self.tokens.restore(id, bytes)?,
+            TOKEN | WRITER_KEY | RETIREMENT => self.tokens.restore(id, bytes)?,
             BYTE_SETTINGS => self.byte_settings = bytes.decode()?,
             BYTE_RULE => self.byte_rules.restore(id, bytes)?,
             QUOTAS | NAME_OWNER | LEASE_OWNER => self.ledgers.restore(id, bytes)?,

@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
 use protocol::frame::FrameKey;
-use protocol::messages::tokens::{CreateToken, TokenInfo};
+use protocol::level::{Hint, Since};
+use protocol::messages::tokens::{CreateToken, RenewToken, RetireSecrets, TokenInfo};
 use protocol::{
     Access, FileId, FilePath, FileToken, FileTokenRules, Fingerprint, Refusal, Rights, Secret, TokenId,
     TokenKey,
@@ -15,22 +16,25 @@ use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
-use super::snapshot::{TOKEN, WRITER_KEY};
+use super::snapshot::{RETIREMENT, TOKEN, WRITER_KEY};
+use super::token_secrets::TokenSecret;
 
 /// These three limits let the list of all tokens fit in one message.
 const MAX_TOKENS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 100;
 const MAX_SCOPE_BYTES: usize = 1024;
-const LIFETIME_MAX: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+pub(super) const LIFETIME_MAX: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 /// How long an expired or revoked token stays in the list.
 const EXPIRED_TOKEN_RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
-/// How long chunkservers are told of a revocation. It outlasts any file token, with room for coordinators' clocks to differ.
+/// How long chunkservers are told of a revocation or a retirement. It outlasts any file token, with room for coordinators' clocks to differ.
 const REVOCATION_RETENTION: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct IssuedToken {
-    info: TokenInfo,
-    secret: Fingerprint,
+    pub info: TokenInfo,
+    /// The newest.
+    pub secret: Fingerprint,
+    pub older_secrets: Since<3, Vec<TokenSecret>>,
 }
 
 /// The signing key and the recent revocations, which go into every heartbeat reply.
@@ -46,6 +50,8 @@ pub(super) struct Tokens {
     issued: OrdMap<TokenId, Arc<IssuedToken>>,
     /// Binds writer ids to tokens (S8), and gives the key to frames' tags (S10).
     writer_key: Option<Secret>,
+    /// The count of retired secrets, and the time, of each token that has lately retired some.
+    retirements: OrdMap<TokenId, (u32, SystemTime)>,
 }
 
 impl Tokens {
@@ -58,6 +64,11 @@ impl Tokens {
         self.issued.contains_key(&id)
     }
 
+    fn get_mut(&mut self, id: TokenId) -> Result<&mut IssuedToken, Refusal> {
+        let unknown = || Refusal::Invalid(format!("there is no token {id}; see `tallyfs token list`"));
+        self.issued.get_mut(&id).map(Arc::make_mut).ok_or_else(unknown)
+    }
+
     fn remove_expired(&mut self, now: SystemTime) {
         let retention =
             if self.issued.len() >= MAX_TOKENS { Duration::ZERO } else { EXPIRED_TOKEN_RETENTION };
@@ -65,6 +76,7 @@ impl Tokens {
         let due = self.issued.values().map(|issued| &issued.info).filter(is_due);
         for id in due.map(|info| info.id).collect::<Vec<_>>() {
             self.issued.remove(&id);
+            self.retirements.remove(&id);
         }
     }
 }
@@ -72,12 +84,14 @@ impl Tokens {
 impl Table for Tokens {
     fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
         parts.add_map(TOKEN, table.of(|it| &it.issued));
+        parts.add_map(RETIREMENT, table.of(|it| &it.retirements));
         parts.add_value(WRITER_KEY, table.of(|it| &it.writer_key));
     }
 
     fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
         match id.0 {
             TOKEN => restore_entry(&mut self.issued, id, bytes),
+            RETIREMENT => restore_entry(&mut self.retirements, id, bytes),
             _ => bytes.decode().map(|key| self.writer_key = key),
         }
     }
@@ -89,12 +103,16 @@ impl Catalog {
     }
 
     pub fn authorise(&self, key: &TokenKey, access: Access, now: SystemTime) -> Result<(), Refusal> {
-        self.allows(self.authenticate(key, now)?, access)
+        self.allows(self.authenticate(key, now)?.0, access)
     }
 
     /// Like [`authorise`](Self::authorise), for a token whose secret has been checked already.
     pub fn authorise_id(&self, id: TokenId, access: Access, now: SystemTime) -> Result<(), Refusal> {
         self.allows(check_valid(id, self.tokens.issued.get(&id), now)?, access)
+    }
+
+    pub fn retired_secrets_of(&self, id: TokenId) -> u32 {
+        self.tokens.issued.get(&id).map_or(0, |it| it.info.renewals.retired)
     }
 
     pub fn scope_of(&self, id: TokenId, now: SystemTime) -> Result<FilePath, Refusal> {
@@ -130,7 +148,7 @@ impl Catalog {
         is_allowed.then_some(()).ok_or_else(forbidden)
     }
 
-    /// A file token with all the token's rights, which ends no later than the token does.
+    /// A file token with all the token's rights, which ends no later than the token or its secret does.
     pub fn file_token(
         &self,
         key: &TokenKey,
@@ -139,17 +157,17 @@ impl Catalog {
         lifetime: Duration,
     ) -> Result<FileToken, Refusal> {
         self.authorise(key, Access::File(Rights::ANY, file), now)?;
-        let token = self.authenticate(key, now)?;
+        let (token, secret) = self.authenticate(key, now)?;
         // Whoever may bring a file back from the trash may also check its chunks there.
         let may_undelete = token.rights.cover_one_of(Rights::ADMIN) && self.unpurged_file(file).is_ok();
         // A snapshot's chunks are read under the id of their source, which may have been removed (T13).
         if !self.pins.is_source(file) && !may_undelete {
             self.readable_file(file)?;
         }
-        let until = token.expires.map_or(now + lifetime, |expires| expires.min(now + lifetime));
+        let until = token.expires.into_iter().chain(secret.expires).fold(now + lifetime, SystemTime::min);
         let signing_key =
             self.head.file_tokens.key.as_ref().expect("a leader with credentials begins by making one");
-        Ok(FileToken::new(signing_key, token.id, file, token.rights, since_epoch(until)))
+        Ok(FileToken::new(signing_key, token.id, secret.number, file, token.rights, since_epoch(until)))
     }
 
     /// `None` if no leader has ever had credentials.
@@ -157,7 +175,9 @@ impl Catalog {
         let FileTokens { key, revocations } = &self.head.file_tokens;
         let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_RETENTION);
         let revoked = recent.map(|(id, _)| *id).collect();
+        let retirements = self.tokens.retirements.iter().filter(|(_, (_, at))| now < *at + REVOCATION_RETENTION);
         Some(FileTokenRules {
+            retired: Hint(retirements.map(|(id, (count, _))| (*id, *count)).collect()),
             key: (*key)?,
             now: since_epoch(now),
             revoked,
@@ -175,10 +195,14 @@ impl Catalog {
     }
 
     /// Only someone who knows a token's secret is told what became of it.
-    fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<&TokenInfo, Refusal> {
-        let issued =
-            self.tokens.issued.get(&key.id).filter(|issued| issued.secret == key.secret.fingerprint());
-        check_valid(key.id, issued, now)
+    fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<(&TokenInfo, TokenSecret), Refusal> {
+        let issued = self.tokens.issued.get(&key.id);
+        let secret = issued.and_then(|issued| issued.find_secret(key.secret.fingerprint()));
+        let token = check_valid(key.id, issued.filter(|_| secret.is_some()), now)?;
+        let secret = secret.expect("an unknown secret has been refused");
+        secret.problem(token, now).map_or(Ok((token, secret)), |problem| {
+            Err(Refusal::Unauthenticated(format!("this secret of token {} {problem}; use its newest", key.id)))
+        })
     }
 
     /// A removed file goes by the path that it had, so that its users are told of the removal.
@@ -201,7 +225,7 @@ impl Catalog {
         let CreateToken { id, secret, name, rights, scope, lifetime } = request;
         let invalid = |reason: &str| Err(Refusal::Invalid(reason.to_owned()));
         if let Some(earlier) = self.tokens.issued.get(&id) {
-            return if earlier.secret == secret { Ok(()) } else { invalid("that id is taken; try again") };
+            return if earlier.find_secret(secret).is_some() { Ok(()) } else { invalid("that id is taken; try again") };
         }
         if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
             return invalid("a token's name is at most 100 bytes, with no control characters");
@@ -221,15 +245,34 @@ impl Catalog {
             );
         }
         let (created, expires) = (self.now(), lifetime.map(|lifetime| self.now() + lifetime));
-        let info = TokenInfo { id, name, rights, scope, created, expires, revoked: None };
-        self.tokens.issued.insert(id, Arc::new(IssuedToken { info, secret }));
+        let info = TokenInfo { id, name, rights, scope, created, expires, revoked: None, renewals: Hint::default() };
+        self.tokens.issued.insert(id, Arc::new(IssuedToken { info, secret, older_secrets: Since::default() }));
+        Ok(())
+    }
+
+    pub(super) fn renew_token(&mut self, request: &RenewToken) -> Result<(), Refusal> {
+        let now = self.now();
+        self.tokens.get_mut(request.id)?.renew(request, now)
+    }
+
+    pub(super) fn retire_secrets(&mut self, &RetireSecrets { id, below, .. }: &RetireSecrets) -> Result<(), Refusal> {
+        let now = self.now();
+        let renewals = &mut self.tokens.get_mut(id)?.info.renewals;
+        if below > renewals.count {
+            return Err(Refusal::Invalid("a token's newest secret can't be retired; revoke the token".to_owned()));
+        }
+        if below > renewals.retired {
+            renewals.retired = below;
+            let earlier = self.tokens.retirements.iter().filter(|(_, (_, at))| now < *at + REVOCATION_RETENTION);
+            self.tokens.retirements = earlier.map(|(id, it)| (*id, *it)).collect();
+            self.tokens.retirements.insert(id, (below, now));
+        }
         Ok(())
     }
 
     pub(super) fn revoke_token(&mut self, id: TokenId) -> Result<(), Refusal> {
         let now = self.now();
-        let unknown = || Refusal::Invalid(format!("there is no token {id}; see `tallyfs token list`"));
-        let info = &mut Arc::make_mut(self.tokens.issued.get_mut(&id).ok_or_else(unknown)?).info;
+        let info = &mut self.tokens.get_mut(id)?.info;
         if info.revoked.is_none() {
             info.revoked = Some(now);
             let revocations = &mut self.head.file_tokens.revocations;

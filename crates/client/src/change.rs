@@ -14,7 +14,7 @@ use protocol::messages::namespace::{Creation, MakeDirectory, Remove, Rename};
 use protocol::messages::places::SetTimeBack;
 use protocol::messages::quotas::{SetByteQuota, SetQuota};
 use protocol::messages::recovery::{AcceptLoss, ForgetUnknown, Resume};
-use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
+use protocol::messages::tokens::{CreateToken, RenewToken, RetireSecrets, RevokeToken, RotateSigningKey};
 use protocol::messages::topics::{AddPartitions, CreateTopic, ForgetGroup};
 use protocol::messages::upgrade::Finalize;
 use protocol::messages::width::SetWidth;
@@ -78,6 +78,7 @@ macro_rules! sent_over_members {
 sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
 sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, Finalize, SetTimeBack);
 sent_as_they_are!(CreateTopic, AddPartitions, ForgetGroup);
+sent_as_they_are!(RenewToken, RetireSecrets);
 sent_over_members!(AddMember, RemoveMember);
 
 sent_once! {

@@ -56,7 +56,9 @@ impl Observer {
         request: R,
     ) -> Result<R::Reply, CallError> {
         match token.map(Principal::Token) {
-            Some(principal) => self.ask(Relayed { hop: Hop::ToLeader { principal }, request }).await,
+            Some(principal) => {
+                self.ask(Relayed { hop: Hop::ToLeader { principal, retired: None.into() }, request }).await
+            }
             None => self.ask(request).await,
         }
     }

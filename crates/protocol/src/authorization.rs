@@ -7,6 +7,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
+use crate::level::{Hint, Since};
 use crate::{FileId, Refusal, Rights, TokenId, WriterId};
 
 /// The credential that follows a request on the wire.
@@ -179,13 +180,24 @@ pub struct FileToken {
     /// When it expires, by the coordinator's clock, since the Unix epoch.
     pub until: Duration,
     mac: Secret,
+    /// Which of the token's secrets it was granted to.
+    pub secret_number: Since<3, u32>,
 }
 
 impl FileToken {
-    pub fn new(key: &Secret, token: TokenId, file: FileId, rights: Rights, until: Duration) -> Self {
-        let words = [token.0, file.0, rights.0.into(), until.as_secs(), until.subsec_nanos().into()];
+    pub fn new(
+        key: &Secret,
+        token: TokenId,
+        secret_number: u32,
+        file: FileId,
+        rights: Rights,
+        until: Duration,
+    ) -> Self {
+        // A token that has never been renewed keeps level 2's signature.
+        let rights_and_secret = u64::from(rights.0) | u64::from(secret_number) << 32;
+        let words = [token.0, file.0, rights_and_secret, until.as_secs(), until.subsec_nanos().into()];
         let mac = Secret(blake3::keyed_hash(&key.0, words.map(u64::to_le_bytes).as_flattened()).into());
-        Self { token, file, rights, until, mac }
+        Self { token, file, rights, until, mac, secret_number: secret_number.into() }
     }
 }
 
@@ -210,6 +222,8 @@ pub struct FileTokenRules {
     pub revoked: Vec<TokenId>,
     /// The key for [`WriterId::bind`].
     pub writer_key: Secret,
+    /// The tokens whose retired secrets may still have unexpired file tokens, sorted, each with the count of those secrets.
+    pub retired: Hint<3, Vec<(TokenId, u32)>>,
 }
 
 impl FileTokenRules {
@@ -221,12 +235,22 @@ impl FileTokenRules {
         file: FileId,
         age: Duration,
     ) -> Result<(), Refusal> {
-        let genuine =
-            FileToken::new(&self.key, file_token.token, file_token.file, file_token.rights, file_token.until);
+        let &FileToken { token, secret_number: Since(secret_number), .. } = file_token;
+        let genuine = FileToken::new(
+            &self.key,
+            token,
+            secret_number,
+            file_token.file,
+            file_token.rights,
+            file_token.until,
+        );
+        let retirement = self.retired.binary_search_by_key(&token, |(token, _)| *token);
         if file_token.mac != genuine.mac || file_token.until <= self.now.saturating_add(age) {
             Err(Refusal::BadFileToken(file))
         } else if self.revoked.binary_search(&file_token.token).is_ok() {
             Err(Refusal::Unauthenticated(format!("token {} has been revoked", file_token.token)))
+        } else if retirement.is_ok_and(|nth| secret_number < self.retired[nth].1) {
+            Err(Refusal::Unauthenticated(format!("this secret of token {token} has been retired")))
         } else if file_token.file != file || !file_token.rights.cover_one_of(needed) {
             Err(Refusal::Forbidden(format!("token {} may not do that to this file", file_token.token)))
         } else {

@@ -326,6 +326,10 @@ pub enum Feature {
     /// A Kafka producer's id belongs to one token, and its batches to one range of offsets.
     #[error("Kafka producers that belong to a token")]
     ProducerIdBlocks,
+
+    /// A token can have several secrets, and retire the older ones.
+    #[error("renewing tokens")]
+    TokenRenewals,
 }
 
 impl Feature {
@@ -393,6 +397,7 @@ impl Feature {
             | Self::LossRanges
             | Self::OrderlyTrims
             | Self::EndedTopics
+            | Self::TokenRenewals
             | Self::ProducerIdBlocks => Level(3),
         }
     }

@@ -91,6 +91,7 @@ impl Relay {
         leader: &Addr,
         request: R,
         principal: Principal,
+        retired: Option<u32>,
         not_leader: impl Fn() -> Refusal,
     ) -> Result<R::Reply, Refusal> {
         let follows = || matches!(not_leader(), Refusal::NotLeader { leader: Some(it), .. } if it == *leader);
@@ -98,7 +99,7 @@ impl Relay {
             return Err(not_leader());
         }
         runtime::cover("a follower relays a call");
-        let relayed = Relayed { hop: Hop::ToLeader { principal }, request };
+        let relayed = Relayed { hop: Hop::ToLeader { principal, retired: retired.into() }, request };
         let deposed = async {
             while follows() {
                 runtime::sleep(LEADER_CHECK_INTERVAL).await;

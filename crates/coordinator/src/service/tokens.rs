@@ -5,8 +5,8 @@ use std::sync::Arc;
 use protocol::messages::changes::Once;
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
-    CreateToken, GetFileToken, GetReadScope, GetWriterId, GrantedFileToken, ListTokens, RevokeToken,
-    RotateSigningKey, TokenInfo,
+    CreateToken, GetFileToken, GetReadScope, GetWriterId, GrantedFileToken, ListTokens, RenewToken,
+    RetireSecrets, RevokeToken, RotateSigningKey, TokenInfo,
 };
 use protocol::{Access, FilePath, Refusal, Secret, TokenId, WriterId};
 
@@ -33,6 +33,19 @@ impl Leader {
 
     pub async fn revoke_token(self: Arc<Self>, RevokeToken { id }: RevokeToken) -> Result<(), Refusal> {
         self.propose_change(Command::RevokeToken(id)).await.map(drop)
+    }
+
+    pub async fn renew_token(self: Arc<Self>, request: RenewToken) -> Result<(), Refusal> {
+        let has_end =
+            |catalog: &Catalog| catalog.tokens().any(|it| it.id == request.id && it.expires.is_some());
+        if request.lifetime.is_some() || self.read(has_end) {
+            self.clock.require_known_time()?;
+        }
+        self.propose_change(Command::RenewToken(request)).await.map(drop)
+    }
+
+    pub async fn retire_secrets(self: Arc<Self>, request: RetireSecrets) -> Result<(), Refusal> {
+        self.propose_change(Command::RetireSecrets(request)).await.map(drop)
     }
 
     pub async fn rotate_signing_key(

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::level::Hint;
 use crate::{Access, Addr, Principal, Request};
 
 /// A request on its way to the leader through another member. Its reply is the request's own.
@@ -18,7 +19,11 @@ pub enum Hop {
     /// Refused with `NotLeader` unless the member follows that leader.
     ToFollower { leader: Addr },
     /// The follower has checked the caller's credentials. If they were a token, the leader checks its rights again.
-    ToLeader { principal: Principal },
+    ToLeader {
+        principal: Principal,
+        /// How many of the token's secrets the follower knew to be retired. The leader can't check the secret itself.
+        retired: Hint<3, Option<u32>>,
+    },
 }
 
 /// Whether a follower may relay the request.
@@ -59,7 +64,7 @@ impl<R: Request> Request for Relayed<R> {
     fn relayed_for(&self) -> Option<Principal> {
         match self.hop {
             Hop::ToFollower { .. } => None,
-            Hop::ToLeader { principal } => Some(principal),
+            Hop::ToLeader { principal, .. } => Some(principal),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::changes::Once;
-use crate::level::Added;
+use crate::level::{Added, Hint};
 use crate::{FileId, FilePath, FileToken, Fingerprint, Rights, TokenId, TokenKey, WriterId};
 
 requests! {
@@ -14,6 +14,8 @@ requests! {
     762: ListTokens => Vec<TokenInfo>, |_| Admin, reads super::REPORT_BYTES;
     763: GetFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file), reads 0;
     764: Once<RotateSigningKey> => (), |_| Admin, once nonce;
+    765: RenewToken => (), |_| Admin, repeatable "each number of a secret is taken once";
+    766: RetireSecrets => (), |_| Admin, repeatable "nothing undoes a retirement";
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file), reads 0;
     775: GetReadScope => FilePath, |_| Somewhere(Rights::READ), reads 0;
 }
@@ -36,6 +38,26 @@ pub struct RevokeToken {
     pub id: TokenId,
 }
 
+/// Gives a token another secret and a new expiry. Its older secrets last as long as they would have, or until it expires.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewToken {
+    pub added: Added<3>,
+    pub id: TokenId,
+    /// One more than [`Renewals::count`].
+    pub number: u32,
+    pub secret: Fingerprint,
+    /// `None` is the lifetime that the token was last given.
+    pub lifetime: Option<Duration>,
+}
+
+/// Ends a token's secrets whose numbers are below this one, which is at most [`Renewals::count`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetireSecrets {
+    pub added: Added<3>,
+    pub id: TokenId,
+    pub below: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListTokens;
 
@@ -53,6 +75,16 @@ pub struct TokenInfo {
     pub created: SystemTime,
     pub expires: Option<SystemTime>,
     pub revoked: Option<SystemTime>,
+    pub renewals: Hint<3, Renewals>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewals {
+    /// It is also the number of the newest secret.
+    pub count: u32,
+    /// The secrets with lower numbers have been retired.
+    pub retired: u32,
+    pub last: Option<SystemTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -177,7 +177,10 @@ fn a_flood_of_ready_requests_is_overtaken_by_other_principals() {
         runtime::spawn(serve(listener, Identity::default(), router));
         let relay = |principal| {
             follower.send(
-                &Relayed { hop: Hop::ToLeader { principal }, request: Stat { path: FilePath::root() } },
+                &Relayed {
+                    hop: Hop::ToLeader { principal, retired: None.into() },
+                    request: Stat { path: FilePath::root() },
+                },
                 &[],
             )
         };

@@ -1,8 +1,13 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use protocol::messages::tokens::{CreateToken, ListTokens, RevokeToken, RotateSigningKey, TokenInfo};
-use protocol::{FilePath, Rights, Secret, TokenId, TokenKey};
+use client::Client;
+use protocol::level::{Added, Feature};
+use protocol::messages::tokens::{
+    CreateToken, ListTokens, RenewToken, RetireSecrets, RevokeToken, RotateSigningKey, TokenInfo,
+};
+use protocol::messages::upgrade::GetLevel;
+use protocol::{FilePath, Fingerprint, Rights, Secret, TokenId, TokenKey};
 use serde_json::{Value, json};
 
 use crate::exit::Exit;
@@ -28,6 +33,20 @@ pub enum Token {
         #[arg(long, default_value = "")]
         name: String,
     },
+    /// Print a new secret for a token, which keeps its id and rights, so that its clients can change over while they run
+    ///
+    /// Give the clients the new secret, and then run this again with --retire. Until then, the older secrets last as long as they
+    /// would have.
+    Renew {
+        /// As shown by `token list`
+        id: String,
+        /// How long it lasts from now [default: as long as it was last given]
+        #[arg(long, value_name = "TIME", value_parser = units::duration)]
+        expires: Option<Duration>,
+        /// Make no secret, but end all except the newest, as quickly as `token revoke` would
+        #[arg(long, conflicts_with = "expires")]
+        retire: bool,
+    },
     /// End a token at once at the coordinator, and within a heartbeat at every chunkserver
     Revoke {
         /// As shown by `token list`
@@ -46,9 +65,7 @@ impl Token {
         let client = global.cluster.connect().await?;
         match self {
             Self::Create { rights, path, expires, name } => {
-                let open =
-                    || Exit::Failed.because("the cluster runs without credentials, so it has no tokens");
-                let authority = global.cluster.login.authority().ok_or_else(open)?;
+                let authority = authority_of(global)?;
                 let key @ TokenKey { id, secret } =
                     TokenKey { id: TokenId(runtime::random()), secret: Secret::draw(runtime::random) };
                 let secret = secret.fingerprint();
@@ -56,12 +73,28 @@ impl Token {
                     .change(&CreateToken { id, secret, name, rights, scope: path.clone(), lifetime: expires })
                     .await?;
                 say!("Token {id} has {rights} on {path}");
-                let token = protocol::Token { key, authority }.reveal();
-                if global.json {
-                    output::json(&json!({ "id": id.to_string(), "token": token }))
-                } else {
-                    show!("{token}")
+                reveal(protocol::Token { key, authority }, global.json)
+            }
+            Self::Renew { id, expires, retire: false } => {
+                let authority = authority_of(global)?;
+                let TokenInfo { id, renewals, .. } = find_renewable(&client, &id).await?;
+                let key = TokenKey { id, secret: Secret::draw(runtime::random) };
+                let (number, secret) = (renewals.count.saturating_add(1), key.secret.fingerprint());
+                client.change(&RenewToken { added: Added, id, number, secret, lifetime: expires }).await?;
+                say!(
+                    "Token {id} has a new secret. Once its clients have that, run `tallyfs token renew {id} --retire`"
+                );
+                reveal(protocol::Token { key, authority }, global.json)
+            }
+            Self::Renew { id, retire: true, .. } => {
+                let TokenInfo { id, renewals, .. } = find_renewable(&client, &id).await?;
+                if renewals.count == 0 {
+                    return Err(Exit::Failed
+                        .because(format!("token {id} has only one secret; renew it first, or revoke it")));
                 }
+                client.change(&RetireSecrets { added: Added, id, below: renewals.count }).await?;
+                say!("Only the newest secret of token {id} works now");
+                Ok(())
             }
             Self::Revoke { id } => Ok(client.change(&RevokeToken { id: parse_id(&id)? }).await?),
             Self::List => list(client.call(&ListTokens).await?, global.json),
@@ -72,6 +105,26 @@ impl Token {
             }
         }
     }
+}
+
+fn authority_of(global: &Global) -> Result<Fingerprint> {
+    let open = || Exit::Failed.because("the cluster runs without credentials, so it has no tokens");
+    global.cluster.login.authority().ok_or_else(open)
+}
+
+fn reveal(token: protocol::Token, as_json: bool) -> Result<()> {
+    if as_json {
+        output::json(&json!({ "id": token.key.id.to_string(), "token": token.reveal() }))
+    } else {
+        show!("{}", token.reveal())
+    }
+}
+
+async fn find_renewable(client: &Client, id: &str) -> Result<TokenInfo> {
+    let id = parse_id(id)?;
+    let found = client.call(&ListTokens).await?.into_iter().find(|it| it.id == id);
+    client.call(&GetLevel).await?.require(Feature::TokenRenewals).map_err(client::Error::from)?;
+    found.ok_or_else(|| Exit::Failed.because(format!("there is no token {id}; see `tallyfs token list`")))
 }
 
 pub fn parse_id(text: &str) -> Result<TokenId> {
@@ -85,6 +138,7 @@ fn list(mut tokens: Vec<TokenInfo>, as_json: bool) -> Result<()> {
     let state = |token: &TokenInfo| match token {
         TokenInfo { revoked: Some(_), .. } => "revoked",
         TokenInfo { expires: Some(expires), .. } if *expires <= SystemTime::now() => "expired",
+        TokenInfo { renewals, .. } if renewals.retired < renewals.count => "renewed",
         _ => "good",
     };
     if as_json {

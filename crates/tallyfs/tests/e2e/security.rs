@@ -247,6 +247,7 @@ fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_
     let forged = FileToken::new(
         &Secret::draw(runtime::random),
         file_token.token,
+        0,
         file,
         Rights::ADMIN,
         file_token.until,

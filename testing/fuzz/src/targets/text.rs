@@ -88,8 +88,9 @@ pub fn run(input: &[u8]) {
                 now,
                 revoked: vec![TokenId(1)],
                 writer_key: Secret::draw(|| 8),
+                retired: vec![(TokenId(2), 1)].into(),
             };
-            let issued = FileToken::new(&rules.key, token, file, rights, until);
+            let issued = FileToken::new(&rules.key, token, 1, file, rights, until);
             let Ok(shown) = postcard::from_bytes::<FileToken>(&edited_bytes(encode(&issued), &edits)) else {
                 return;
             };

@@ -91,7 +91,7 @@ fn a_reader_that_can_reach_neither_the_primary_nor_the_leader_follows_the_file_a
 fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
     usual().run(async |cluster| {
         let client = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
-        let as_follower = Hop::ToLeader { principal: Principal::Role(Role::Operator) };
+        let as_follower = Hop::ToLeader { principal: Principal::Role(Role::Operator), retired: None.into() };
         for hop in [Hop::ToFollower { leader: cluster.leader().addr.clone() }, as_follower] {
             let outcome = client.call(&Relayed { hop, request: Status }).await;
             assert!(matches!(outcome, Err(Error::Forbidden(_))), "{outcome:?}");

@@ -173,6 +173,30 @@ fn a_batch_that_a_late_disk_has_is_not_read_twice_though_its_retry_had_another_t
 }
 
 #[test]
+fn a_producer_goes_on_through_one_gateway_or_another_while_its_token_is_renewed_and_retired() {
+    tell(async |cluster, client, [old, _]| {
+        let mut before = log_in(cluster, 0, old).await;
+        let producer = Producer::begin(&mut before).await;
+        assert_eq!(before.produce(producer.batch("a")).await, at(0));
+        let new = cluster.renew_token(old.id, 1, None).await.unwrap();
+        let mut after = [log_in(cluster, 0, new).await, log_in(cluster, 1, new).await];
+        assert_eq!(after[1].produce(producer.batch("a")).await, at(0));
+        assert_eq!(after[0].produce(producer.batch("b")).await, at(1));
+        assert_eq!(before.produce(producer.batch("c")).await, at(2));
+        cluster.retire_secrets(old.id, 1).await.unwrap();
+        let closed = runtime::timeout(2 * SECOND, before.0.receive_produced()).await;
+        assert!(matches!(closed, Ok(Err(_))), "the old secret's connection is closed");
+        sleep(2 * SECOND).await;
+        for (number, text) in [(2, "c"), (3, "d")] {
+            for gateway in &mut after {
+                assert_eq!(gateway.produce(producer.batch(text)).await, at(number));
+            }
+        }
+        expect_stored(&client, "abcd").await;
+    });
+}
+
+#[test]
 fn a_batch_under_a_revoked_token_gets_an_error_that_clients_retry() {
     tell(async |cluster, client, [old, new]| {
         let mut gateway = log_in(cluster, 0, old).await;

@@ -65,6 +65,75 @@ fn a_revocation_stops_a_busy_writer_within_two_heartbeats() {
     });
 }
 
+async fn refusal_of(cluster: &Cluster, token: protocol::TokenKey) -> Option<String> {
+    cluster.client_of(token).stat("/").await.err().map(|error| error.to_string())
+}
+
+#[test]
+fn a_retirement_stops_a_busy_writer_within_two_heartbeats_and_leaves_the_new_secrets_alone() {
+    story(async |cluster| {
+        let old = cluster.create_token(Rights::APPEND, "/").await;
+        let first = cluster.client_of(old).appender(FILE).await.unwrap();
+        assert_eq!(append_for(&first, SECOND).await, None);
+        let new = cluster.renew_token(old.id, 1, None).await.unwrap();
+        let second = cluster.client_of(new).appender(FILE).await.unwrap();
+        assert_eq!([append_for(&first, 90 * SECOND).await, append_for(&second, SECOND).await], [None, None]);
+
+        cluster.retire_secrets(old.id, 1).await.unwrap();
+        assert!(refusal_of(&cluster, old).await.unwrap().contains("has been retired"));
+        let refusal = append_for(&first, 2 * cluster.settings.coordinator.heartbeat_interval).await;
+        assert!(matches!(refusal, Some(AppendError::Refused(Error::Unauthenticated(_)))), "{refusal:?}");
+        assert_eq!(append_for(&second, 90 * SECOND).await, None);
+    });
+}
+
+#[test]
+fn each_secret_keeps_its_own_expiry_and_a_renewal_brings_none_back() {
+    story(async |cluster| {
+        let first = cluster.create_token(Rights::APPEND, "/").await;
+        let second = cluster.renew_token(first.id, 1, Some(100 * SECOND)).await.unwrap();
+        let appender = cluster.client_of(second).appender(FILE).await.unwrap();
+        assert_eq!(append_for(&appender, 50 * SECOND).await, None);
+        let third = cluster.renew_token(first.id, 2, None).await.unwrap();
+        assert_eq!(append_for(&appender, 45 * SECOND).await, None);
+        assert!(append_for(&appender, 7 * SECOND).await.is_some());
+        runtime::sleep(5 * SECOND).await;
+        for ended in [first, second] {
+            assert!(refusal_of(&cluster, ended).await.unwrap().contains("has expired"));
+        }
+        assert_eq!(refusal_of(&cluster, third).await, None);
+        runtime::sleep(50 * SECOND).await;
+        let fourth = cluster.renew_token(first.id, 3, None).await.unwrap();
+        assert!(refusal_of(&cluster, third).await.unwrap().contains("has expired"));
+        assert_eq!(refusal_of(&cluster, fourth).await, None);
+    });
+}
+
+#[test]
+fn a_renewal_is_refused_if_it_is_late_or_one_too_many_or_its_token_is_revoked() {
+    story(async |cluster| {
+        let first = cluster.create_token(Rights::APPEND, "/").await;
+        let refused_for = async |number, words| {
+            let error = cluster.renew_token(first.id, number, None).await.unwrap_err().to_string();
+            assert!(error.contains(words), "{error}");
+        };
+        for number in 1..4 {
+            cluster.renew_token(first.id, number, None).await.unwrap();
+        }
+        refused_for(3, "renewed meanwhile").await;
+        refused_for(4, "four secrets").await;
+        assert_eq!(refusal_of(&cluster, first).await, None);
+        cluster.retire_secrets(first.id, 4).await.unwrap_err();
+        cluster.retire_secrets(first.id, 3).await.unwrap();
+        cluster.retire_secrets(first.id, 1).await.unwrap();
+        assert_eq!(cluster.leaders_catalog().retired_secrets_of(first.id), 3);
+        let newest = cluster.renew_token(first.id, 4, None).await.unwrap();
+        cluster.operator_client().change(&RevokeToken { id: first.id }).await.unwrap();
+        assert!(refusal_of(&cluster, newest).await.unwrap().contains("has been revoked"));
+        refused_for(5, "has been revoked").await;
+    });
+}
+
 #[test]
 fn appends_need_no_coordinator_while_their_lease_and_their_file_token_last() {
     story(async |cluster| {

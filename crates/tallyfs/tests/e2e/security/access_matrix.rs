@@ -82,7 +82,7 @@ fn needs(method: u16) -> Needs {
         | 734
         | 750
         | 760..=762
-        | 764
+        | 764..=766
         | 780
         | 781
         | 783
@@ -199,7 +199,7 @@ impl Sweep<'_> {
 
         if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {
             if has_relay && !is_allowed {
-                self.expect_refusal(kind, relayed(Hop::ToLeader { principal }));
+                self.expect_refusal(kind, relayed(Hop::ToLeader { principal, retired: None.into() }));
             }
             return;
         }
@@ -213,7 +213,7 @@ impl Sweep<'_> {
             for principal in
                 [protocol::Principal::Role(Role::Operator), protocol::Principal::Token(self.root)]
             {
-                self.expect_refusal(kind, relayed(Hop::ToLeader { principal }));
+                self.expect_refusal(kind, relayed(Hop::ToLeader { principal, retired: None.into() }));
             }
         }
     }
