@@ -66,7 +66,8 @@ impl IssuedToken {
         }
         let replaced = self.newest_secret();
         let issued = last.unwrap_or(self.info.created);
-        let same_lifetime = replaced.expires.map(|expires| expires.duration_since(issued).unwrap_or_default());
+        let same_lifetime =
+            replaced.expires.map(|expires| expires.duration_since(issued).unwrap_or_default());
         // No later renewal brings back a secret that an earlier one has cut short.
         for older in self.older_secrets.iter_mut() {
             older.expires = older.expires.into_iter().chain(replaced.expires).min();

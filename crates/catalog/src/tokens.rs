@@ -175,7 +175,8 @@ impl Catalog {
         let FileTokens { key, revocations } = &self.head.file_tokens;
         let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_RETENTION);
         let revoked = recent.map(|(id, _)| *id).collect();
-        let retirements = self.tokens.retirements.iter().filter(|(_, (_, at))| now < *at + REVOCATION_RETENTION);
+        let retirements =
+            self.tokens.retirements.iter().filter(|(_, (_, at))| now < *at + REVOCATION_RETENTION);
         Some(FileTokenRules {
             retired: Hint(retirements.map(|(id, (count, _))| (*id, *count)).collect()),
             key: (*key)?,
@@ -201,7 +202,10 @@ impl Catalog {
         let token = check_valid(key.id, issued.filter(|_| secret.is_some()), now)?;
         let secret = secret.expect("an unknown secret has been refused");
         secret.problem(token, now).map_or(Ok((token, secret)), |problem| {
-            Err(Refusal::Unauthenticated(format!("this secret of token {} {problem}; use its newest", key.id)))
+            Err(Refusal::Unauthenticated(format!(
+                "this secret of token {} {problem}; use its newest",
+                key.id
+            )))
         })
     }
 
@@ -225,7 +229,11 @@ impl Catalog {
         let CreateToken { id, secret, name, rights, scope, lifetime } = request;
         let invalid = |reason: &str| Err(Refusal::Invalid(reason.to_owned()));
         if let Some(earlier) = self.tokens.issued.get(&id) {
-            return if earlier.find_secret(secret).is_some() { Ok(()) } else { invalid("that id is taken; try again") };
+            return if earlier.find_secret(secret).is_some() {
+                Ok(())
+            } else {
+                invalid("that id is taken; try again")
+            };
         }
         if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
             return invalid("a token's name is at most 100 bytes, with no control characters");
@@ -245,8 +253,11 @@ impl Catalog {
             );
         }
         let (created, expires) = (self.now(), lifetime.map(|lifetime| self.now() + lifetime));
-        let info = TokenInfo { id, name, rights, scope, created, expires, revoked: None, renewals: Hint::default() };
-        self.tokens.issued.insert(id, Arc::new(IssuedToken { info, secret, older_secrets: Since::default() }));
+        let info =
+            TokenInfo { id, name, rights, scope, created, expires, revoked: None, renewals: Hint::default() };
+        self.tokens
+            .issued
+            .insert(id, Arc::new(IssuedToken { info, secret, older_secrets: Since::default() }));
         Ok(())
     }
 
@@ -255,15 +266,21 @@ impl Catalog {
         self.tokens.get_mut(request.id)?.renew(request, now)
     }
 
-    pub(super) fn retire_secrets(&mut self, &RetireSecrets { id, below, .. }: &RetireSecrets) -> Result<(), Refusal> {
+    pub(super) fn retire_secrets(
+        &mut self,
+        &RetireSecrets { id, below, .. }: &RetireSecrets,
+    ) -> Result<(), Refusal> {
         let now = self.now();
         let renewals = &mut self.tokens.get_mut(id)?.info.renewals;
         if below > renewals.count {
-            return Err(Refusal::Invalid("a token's newest secret can't be retired; revoke the token".to_owned()));
+            return Err(Refusal::Invalid(
+                "a token's newest secret can't be retired; revoke the token".to_owned(),
+            ));
         }
         if below > renewals.retired {
             renewals.retired = below;
-            let earlier = self.tokens.retirements.iter().filter(|(_, (_, at))| now < *at + REVOCATION_RETENTION);
+            let earlier =
+                self.tokens.retirements.iter().filter(|(_, (_, at))| now < *at + REVOCATION_RETENTION);
             self.tokens.retirements = earlier.map(|(id, it)| (*id, *it)).collect();
             self.tokens.retirements.insert(id, (below, now));
         }

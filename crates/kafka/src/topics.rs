@@ -63,6 +63,7 @@ impl Partition {
             topic: TopicName(topic.to_owned().into()),
             index,
             base: self.offsets.base,
+            range: *self.offsets.log_index,
         }
     }
 }
@@ -74,6 +75,8 @@ pub struct Binding {
     pub topic: TopicName,
     pub index: i32,
     pub base: u64,
+    /// As in [`OffsetRange::log_index`].
+    pub range: protocol::LogIndex,
 }
 
 /// The topics, as one token sees them.
@@ -138,7 +141,7 @@ impl Topics {
             Err(Error::NotFound(_)) => None,
             topic => topic?.partitions.get(old.index as usize).cloned(),
         };
-        let new = partition.map(|it| Binding { file: it.opened.file, base: it.offsets.base, ..old.clone() });
+        let new = partition.map(|it| it.binding(&old.topic, old.index));
         if new.as_ref() != Some(old) {
             self.forget(&old.topic);
         }

@@ -76,7 +76,11 @@ impl<'a> GroupRef<'a> {
         let name = name.parse().map_err(|_| ResponseError::InvalidGroupId)?;
         let tenure = tenure_for(&context.broker, &name).ok_or(ResponseError::NotCoordinator)?;
         let this = Self { context, key: GroupKey { name, token: context.session.token }, tenure };
-        if this.update_existing(|_| Ok(())).is_err() {
+        let visit = |group: &mut Group| {
+            group.store.iter().for_each(|store| store.handle_request(&context.session));
+            Ok(())
+        };
+        if this.update_existing(visit).is_err() {
             let (store, roster) = Store::open(context, &this.key).await?;
             let inherited = Membership::from_roster(runtime::now(), &roster);
             let bytes = inherited.as_ref().map_or(0, Membership::bytes);

@@ -24,6 +24,8 @@ pub struct Store {
     unsaved: watch::Sender<Option<Bytes>>,
     /// It closes when the task that saves has been fenced, or has been dropped.
     saving: watch::Receiver<()>,
+    /// That of the latest request, since the secret of an earlier one may have been retired.
+    session: watch::Sender<Arc<Session>>,
     _task: Task,
 }
 
@@ -47,7 +49,8 @@ impl Store {
             session.client.clone(),
             key.clone(),
         ));
-        let saver = Saver { session, group, version, unsaved: unsaved.clone() };
+        let (session, latest) = watch::channel(session);
+        let saver = Saver { session: latest, group, version, unsaved: unsaved.clone() };
         let _task = Task::spawn(async move {
             if !has_rosters {
                 Box::pin(saver.hold_until_upgrade()).await;
@@ -56,7 +59,14 @@ impl Store {
             saver.run().await;
             drop(is_saving);
         });
-        Ok((Self { history_mark: has_rosters.then_some(history_mark), unsaved, saving, _task }, bytes))
+        Ok((
+            Self { history_mark: has_rosters.then_some(history_mark), unsaved, saving, session, _task },
+            bytes,
+        ))
+    }
+
+    pub fn handle_request(&self, session: &Arc<Session>) {
+        self.session.send_replace(session.clone());
     }
 
     pub fn save(&self, roster: Bytes) {
@@ -82,16 +92,20 @@ impl Store {
 }
 
 struct Saver {
-    session: Arc<Session>,
+    session: watch::Receiver<Arc<Session>>,
     group: Fingerprint,
     version: Option<Nonce>,
     unsaved: watch::Sender<Option<Bytes>>,
 }
 
 impl Saver {
+    fn session(&self) -> Arc<Session> {
+        self.session.borrow().clone()
+    }
+
     /// Below level 2 the catalog takes no roster. The newest is kept here, with nobody waiting for it, until the level rises.
     async fn hold_until_upgrade(&self) {
-        let (topics, mut changes) = (&self.session.topics, self.unsaved.subscribe());
+        let (topics, mut changes) = (self.session().topics.clone(), self.unsaved.subscribe());
         let mut held = None;
         loop {
             tokio::select! {
@@ -136,7 +150,7 @@ impl Saver {
                 is_first: start == 0,
                 page: roster.slice(start..roster.len().min(start + PAGE_BYTES)),
             };
-            while let Err(error) = self.session.client.call(&request).await {
+            while let Err(error) = self.session().client.call(&request).await {
                 if !error.is_transient() {
                     return Err(error);
                 }

@@ -3,9 +3,9 @@
 use bytes::{Buf, Bytes};
 use client::StoredFrame;
 use kafka_protocol::ResponseError;
-use protocol::ChunkSize;
 use protocol::frame::{Codec, MAX_PACK_RECORDS, Pack, crc};
 use protocol::pack::{self, BadPack, MAX_UNPACKED_BYTES, PackedRecord, Times};
+use protocol::{ChunkSize, Fingerprint, LogIndex, WriterId};
 
 use super::{Failure, no_transactions};
 
@@ -31,6 +31,15 @@ pub struct Batch {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ProducerId(pub u64);
+
+impl ProducerId {
+    /// K1: a producer numbers its batches from zero in each topic, and one file may be several topics in turn. A range from
+    /// before level 3 has no log index, and keeps the plain id.
+    pub fn as_writer_in(self, LogIndex(range): LogIndex) -> WriterId {
+        let hash = Fingerprint::of([self.0, range].map(u64::to_le_bytes).as_flattened());
+        WriterId(if range == 0 { self.0 } else { hash.as_bytes().get_u64_le() })
+    }
+}
 
 /// Where a producer says that a batch comes among its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -159,4 +168,12 @@ fn invalid(message: &str) -> Failure {
 
 fn too_large(message: String) -> Failure {
     Failure::new(ResponseError::MessageTooLarge, message)
+}
+
+#[test]
+fn the_writer_id_of_a_producer_is_part_of_the_stored_format() {
+    assert_eq!(
+        [0, 5].map(|range| ProducerId(7).as_writer_in(LogIndex(range)).0),
+        [7, 15_852_480_888_710_903_224]
+    );
 }

@@ -102,11 +102,11 @@ impl Producer {
     ) -> Self {
         Self {
             id,
+            writer: id.map_or_else(|| WriterId(runtime::random()), |id| id.as_writer_in(binding.range)),
             client,
             topics,
             file,
             binding,
-            writer: WriterId(id.map_or_else(runtime::random, |id| id.0)),
             own_claim: id.is_none().then(Claim::default),
             sequences: Sequences::default(),
             unanswered: VecDeque::new(),

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::Client;
-use kafka_protocol::ResponseError::*;
 use runtime::sleep;
 use tallyfs_sim::{Produced, Stop};
 

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use client::Client;
 use futures::future::join;
 use kafka_protocol::ResponseError::*;
-use kafka_protocol::messages::OffsetCommitRequest;
+use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
+use kafka_protocol::messages::{JoinGroupRequest, OffsetCommitRequest, SyncGroupRequest};
 use protocol::messages::tokens::RevokeToken;
 use protocol::{RecordNumber, Rights, TokenKey};
 use runtime::sleep;
@@ -193,6 +194,35 @@ fn a_producer_goes_on_through_one_gateway_or_another_while_its_token_is_renewed_
             }
         }
         expect_stored(&client, "abcd").await;
+    });
+}
+
+#[test]
+fn a_group_that_began_under_a_retired_secret_rebalances_with_no_error() {
+    tell(async |cluster, _, _| {
+        let old = cluster.create_token(Rights::READ, "/queues").await;
+        let protocols = vec![JoinGroupRequestProtocol::default().with_name("any".into())];
+        let mut join = JoinGroupRequest::default().with_group_id(group()).with_protocol_type("any".into());
+        join = join.with_session_timeout_ms(60_000).with_rebalance_timeout_ms(3000).with_protocols(protocols);
+        let mut nth = 0;
+        while join.member_id.is_empty() {
+            nth = 1 - nth;
+            join.member_id = log_in(cluster, nth, old).await.0.call(&join).await.unwrap().member_id;
+        }
+        let rebalance = async |token, generation| {
+            let Gateway(mut member) = log_in(cluster, nth, token).await;
+            let joined = member.call(&join).await.unwrap();
+            assert_eq!((outcome(joined.error_code), joined.generation_id), (Ok(()), generation));
+            let sync = SyncGroupRequest::default().with_group_id(group()).with_member_id(joined.member_id);
+            assert_eq!(
+                outcome(member.call(&sync.with_generation_id(generation)).await.unwrap().error_code),
+                Ok(())
+            );
+        };
+        rebalance(old, 1).await;
+        let new = cluster.renew_token(old.id, 1, None).await.unwrap();
+        cluster.retire_secrets(old.id, 1).await.unwrap();
+        rebalance(new, 2).await;
     });
 }
 
