@@ -174,7 +174,7 @@ def test_each_client_stops_at_a_pack_that_cant_be_decoded_until_it_is_moved_past
     assert output_of(java_tool("consumer.ConsoleConsumer", *flags, "--max-messages", 1)) == b"after\n"
 
 
-def test_a_consumer_with_an_offset_in_a_deleted_topic_gets_all_of_the_new_one(cluster):
+def test_a_consumer_with_an_offset_in_a_deleted_topic_gets_all_of_the_new_one_or_stops(cluster):
     cluster.run("append", "/queues/again", input=TEXT)
     kcat = ["kcat", "-q", "-b", cluster.kafka, "-t", "again", "-C", "-e", "-f", "%o\n", "-X", "auto.offset.reset=earliest", "-o"]
     assert tool(*kcat, "0", "-c", "2").split() == ["0", "1"]
@@ -182,8 +182,11 @@ def test_a_consumer_with_an_offset_in_a_deleted_topic_gets_all_of_the_new_one(cl
     cluster.run("append", "/queues/again", input=TEXT)
     with consumer(cluster.settings, "again") as reader:
         eventually("the gateway has the new file", lambda: reader.get_watermark_offsets(TopicPartition("again", 0), TIMEOUT)[0])
-    for offset in ["2", "0"]:
+    for offset in [str(len(LINES)), "0"]:
         assert tool(*kcat, offset).split() == [str(10**12 + number) for number in range(len(LINES))]
+    with consumer(cluster.settings, "again") as reader:
+        reader.assign([TopicPartition("again", 0, 2)])
+        assert reader.poll(TIMEOUT).error().code() == KafkaError.INVALID_RECORD
 
 
 def test_an_idempotent_producer_follows_its_topic_through_a_rotation(cluster):
@@ -191,11 +194,31 @@ def test_an_idempotent_producer_follows_its_topic_through_a_rotation(cluster):
     cluster.run("append", "/next", input=b"first")
     producer.produce("rotated", b"old")
     assert producer.flush(TIMEOUT) == 0
-    cluster.run("mv", "/queues/rotated", "/previous")
+    cluster.run("mv", "--yes", "/queues/rotated", "/previous", check=False)
+    assert cluster.lines("/queues/rotated") == [b"old"]
+    cluster.run("mv", "--end-topic", "/queues/rotated", "/previous")
     cluster.run("mv", "/next", "/queues/rotated")
     producer.produce("rotated", b"new")
     assert producer.flush(TIMEOUT) == 0
     assert [cluster.lines(path) for path in ["/previous", "/queues/rotated"]] == [[b"old"], [b"first", b"new"]]
+
+
+def test_one_partition_of_several_is_removed_only_when_asked_twice(cluster):
+    create_topic(cluster.settings, "halved", 4)
+    for flags, count in [([], 4), (["--end-topic"], 3)]:
+        cluster.run("rm", *flags, "/queues/halved/1", check=False)
+        assert len(cluster.run("ls", "/queues/halved").splitlines()) == count
+
+
+def test_python_ends_a_topic_only_when_asked_to(cluster):
+    fs = tallyfs.connect(cluster.addrs)
+    create_topic(cluster.settings, "ended", 2)
+    produce(cluster.settings, "ended", [{"value": b"x", "partition": 0}])
+    for change in [lambda **asked: fs.rm("/queues/ended/1", **asked), lambda **asked: fs.mv("/queues/ended", "/ended", **asked)]:
+        with pytest.raises(tallyfs.Invalid, match="end_topic=True"):
+            change()
+        change(end_topic=True)
+    assert [entry.name for entry in fs.ls("/ended")] == ["0"]
 
 
 def test_transactions_and_compaction_are_refused(cluster):

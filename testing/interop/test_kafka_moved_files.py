@@ -14,7 +14,7 @@ def test_equal_records_are_stored_again_under_the_new_name(doomed):
             assert producer.flush(TIMEOUT) == 0
 
     send("staged", [b"on", b"off", b"on"])
-    doomed.run("mv", "/queues/staged", "/queues/live")
+    doomed.run("mv", "--end-topic", "/queues/staged", "/queues/live")
     send("live", [b"on", b"off"])
     assert errors == [None] * 5
     assert doomed.lines("/queues/live") == [b"on", b"off", b"on", b"on", b"off"]

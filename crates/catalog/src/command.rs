@@ -299,6 +299,7 @@ impl Catalog {
         self.note_time_of_day();
         self.follow_changed_files();
         self.number_changed_files();
+        self.note_settled_ends();
         self.count_stale_sizes();
         self.leases.finish_entry();
         let own_changes = std::mem::replace(&mut self.changes, earlier_changes);

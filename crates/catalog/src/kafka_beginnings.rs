@@ -2,9 +2,11 @@
 //!
 //! A group's offsets go with their files, so this is kept under the topic's name, and outlasts them.
 
-use protocol::level::Feature;
+use std::collections::BTreeMap;
+
+use protocol::level::{Feature, Since};
 use protocol::messages::consumers::ConsumerName;
-use protocol::messages::topics::{ForgetGroup, IsNewToGroup};
+use protocol::messages::topics::{ForgetGroup, GetOffsetLeft, IsNewToGroup};
 use protocol::{Access, FileId, FilePath, Refusal, Rights};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,15 @@ pub(super) struct Beginning {
     topic: FilePath,
     /// Where the group has no offset in one of these, it follows its own `auto.offset.reset`.
     partitions: Vec<FileId>,
+    /// The group's offset in each partition whose file has been moved away, until it has one there again.
+    offsets_left: Since<3, BTreeMap<Name, u64>>,
+}
+
+/// A group's offset in a file that is leaving its name.
+pub(super) struct OffsetLeft {
+    note: Name,
+    partition: Name,
+    offset: u64,
 }
 
 impl Evictable for Beginning {
@@ -28,7 +39,9 @@ impl Evictable for Beginning {
     const TABLE_BYTES_MAX: u64 = 64 << 20;
 
     fn heap_bytes(&self) -> usize {
-        self.topic.as_str().len() + size_of_val(&*self.partitions)
+        self.topic.as_str().len()
+            + size_of_val(&*self.partitions)
+            + self.offsets_left.len() * size_of::<(Name, u64)>()
     }
 }
 
@@ -42,12 +55,61 @@ impl Catalog {
         beginning.is_some_and(|it| !it.value.partitions.contains(partition))
     }
 
+    pub fn offset_left(&self, GetOffsetLeft { group, topic, index, .. }: &GetOffsetLeft) -> Option<u64> {
+        let beginning = &self.kafka_beginnings.entries().get(&name_of(group, topic))?.value;
+        beginning.offsets_left.get(&Name::of(topic, *index as usize)).copied()
+    }
+
+    pub(super) fn offsets_left_in(&self, file: FileId) -> Vec<OffsetLeft> {
+        let Some((partition, range)) = self.served_range(file) else { return Vec::new() };
+        let topics = self.possible_topics_of(file);
+        let mut all = Vec::new();
+        for (group, place) in self.places_in(file) {
+            let offset = range.base.saturating_add(place.0);
+            all.extend(topics.iter().map(|(topic, _)| OffsetLeft {
+                note: name_of(group, topic),
+                partition,
+                offset,
+            }));
+        }
+        all
+    }
+
+    pub(super) fn note_offsets_left(&mut self, offsets: Vec<OffsetLeft>) {
+        for OffsetLeft { note, partition, offset } in offsets {
+            if let Some(mut entry) = self.kafka_beginnings.remove(note) {
+                entry.value.offsets_left.insert(partition, offset);
+                self.kafka_beginnings.insert(note, entry);
+            }
+        }
+    }
+
+    /// Whether a Kafka group of this name has had an offset under the file's name, and not just a native consumer.
+    pub(super) fn has_group_run(&self, group: &ConsumerName, file: FileId) -> bool {
+        let has_run = |(topic, _): &(FilePath, _)| {
+            let entry = self.kafka_beginnings.entries().get(&name_of(group, topic));
+            entry.is_some_and(|it| it.saved != Uptime::default())
+        };
+        self.possible_topics_of(file).iter().any(has_run)
+    }
+
+    fn new_beginning(&self, topic: FilePath, node: FileId) -> Beginning {
+        Beginning { topic, partitions: self.partitions_of(node), offsets_left: Since::default() }
+    }
+
+    fn forget_offset_left(&self, beginning: &mut Beginning, file: FileId) {
+        if let Some((partition, _)) = self.served_range(file) {
+            beginning.offsets_left.remove(&partition);
+        }
+    }
+
     /// Notes that a group has an offset in a file.
     pub(super) fn begin_group(&mut self, group: &ConsumerName, file: FileId, owner: Owner) {
         for (topic, node) in self.possible_topics_of(file) {
             let name = name_of(group, &topic);
             let earlier = self.kafka_beginnings.remove(name).map(|it| it.value);
-            let value = earlier.unwrap_or_else(|| Beginning { topic, partitions: self.partitions_of(node) });
+            let mut value = earlier.unwrap_or_else(|| self.new_beginning(topic, node));
+            self.forget_offset_left(&mut value, file);
             self.kafka_beginnings.insert(name, Entry { owner, saved: self.uptime(), value });
         }
     }
@@ -62,7 +124,7 @@ impl Catalog {
         for (topic, node) in topics {
             let name = name_of(group, &topic);
             if !self.kafka_beginnings.entries().contains_key(&name) {
-                let value = Beginning { topic, partitions: self.partitions_of(node) };
+                let value = self.new_beginning(topic, node);
                 self.kafka_beginnings.insert(name, Entry { owner, saved: Uptime::default(), value });
             }
         }
@@ -77,6 +139,7 @@ impl Catalog {
             if partitions.iter().any(|it| self.has_offset(group, *it)) {
                 partitions.retain(|it| *it == file || entry.value.partitions.contains(it));
                 entry.value.partitions = partitions;
+                self.forget_offset_left(&mut entry.value, file);
                 self.kafka_beginnings.insert(name, entry);
             }
         }
@@ -105,6 +168,7 @@ impl Catalog {
             if partitions.iter().any(|it| !is_noted(it) || self.has_offset(group, *it)) {
                 partitions.retain(is_noted);
                 entry.value.partitions = partitions;
+                self.forget_offset_left(&mut entry.value, file);
                 self.kafka_beginnings.insert(name, entry);
             }
         }

@@ -6,14 +6,15 @@
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::level::Feature;
-use protocol::messages::topics::OffsetRange;
+use protocol::messages::topics::{EarlierOffsets, OffsetRange};
 use protocol::{FileId, FilePath, Fingerprint, LogIndex, RecordNumber, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 use super::kafka_departures::{Tenure, tenures_before};
+use super::kafka_ends::Arrival;
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
-use super::snapshot::{FORMER_OFFSETS, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
+use super::snapshot::{FORMER_OFFSETS, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED, TOPIC_DIRECTORY};
 
 const STRIDE: u64 = OffsetRange::STRIDE;
 /// Kafka's offsets are signed. A name that has got this far, after four million replacements, begins again at 0.
@@ -31,7 +32,7 @@ pub(super) struct Name(u64, u64);
 
 impl Name {
     /// Partition 0 has its topic's name, so it keeps its offsets when a topic that is one file gets more partitions.
-    fn of(topic: &FilePath, partition: usize) -> Self {
+    pub fn of(topic: &FilePath, partition: usize) -> Self {
         Self::hashed(format!("{topic}/{partition}").trim_end_matches("/0").trim_start_matches('/').as_bytes())
     }
 
@@ -73,6 +74,8 @@ pub(super) struct KafkaOffsets {
     used: OrdMap<Name, u64>,
     /// No name that `used` has forgotten got past this.
     floor: u64,
+    /// The directories that have been looked up as topics. Any other with files named 0 and 1 may be a gateway's root.
+    directories: OrdMap<FileId, ()>,
 }
 
 /// A file that is served under a name.
@@ -84,25 +87,54 @@ struct Partition {
     next: RecordNumber,
     /// A lost history may have used the name's offsets below this.
     base_min: u64,
+    /// A lost history may have used this many of them beyond those that are known to be used.
+    allowance: u64,
     /// What a new range is marked with.
     log_index: LogIndex,
 }
 
 impl KafkaOffsets {
+    /// The range that a file has under a name, unless the name has had another since.
+    fn held(&self, name: Name, file: FileId) -> Option<OffsetRange> {
+        let &(its, range) = self.ranges.get(&file)?;
+        (its == name && self.used.get(&name).is_none_or(|end| *end == range.end)).then_some(range)
+    }
+
     /// The range that a partition should have.
-    fn due(&self, Partition { name, file, next, base_min, log_index }: Partition) -> OffsetRange {
-        let used = self.used.get(&name).copied();
-        let held = self
-            .ranges
-            .get(&file)
-            .filter(|(its, range)| *its == name && used.is_none_or(|end| end == range.end));
-        let unused =
-            Some(used.unwrap_or(self.floor).max(base_min)).filter(|base| *base <= BASE_MAX).unwrap_or(0);
-        let base = held.map_or(unused, |(_, range)| range.base);
-        // Gateways look a topic up every second, so half a stride is ample room for what is appended meanwhile.
-        let end = base.saturating_add((next.0 + STRIDE / 2).next_multiple_of(STRIDE));
+    fn due(&self, Partition { name, file, next, base_min, allowance, log_index }: Partition) -> OffsetRange {
+        let used = self.used.get(&name).copied().unwrap_or(self.floor);
+        let base =
+            Some(used.saturating_add(allowance).max(base_min)).filter(|it| *it <= BASE_MAX).unwrap_or(0);
         let new = OffsetRange { base, log_index: log_index.into(), ..OffsetRange::default() };
-        OffsetRange { end, ..held.map_or(new, |(_, range)| *range) }
+        let range = self.held(name, file).unwrap_or(new);
+        // Gateways look a topic up every second, so half a stride is ample room for what is appended meanwhile.
+        OffsetRange {
+            end: range.base.saturating_add((next.0 + STRIDE / 2).next_multiple_of(STRIDE)),
+            ..range
+        }
+    }
+
+    /// The file's name and range, if no later range of that name is known, or can have been forgotten.
+    pub fn latest_range_of(&self, file: FileId) -> Option<(Name, OffsetRange)> {
+        self.ranges.get(&file).copied().filter(|(name, range)| self.used.get(name) == Some(&range.end))
+    }
+
+    /// The file that has the name's highest range, of those that have had no other name since.
+    fn last_file_of(&self, name: Name) -> Option<FileId> {
+        self.tenures.range(tenures_before(name, u64::MAX)).next_back().map(|(_, _, file)| *file)
+    }
+
+    fn may_have_had_its_name_before(&self, file: FileId) -> bool {
+        self.ranges[&file].1.earlier.is_some()
+            || self.former.get(&file).is_some_and(|names| names.len() >= FORMER_NAMES_MAX)
+    }
+
+    pub fn served_files(&self) -> impl ExactSizeIterator<Item = FileId> {
+        self.ranges.keys().copied()
+    }
+
+    pub fn is_topic_directory(&self, directory: FileId) -> bool {
+        self.directories.contains_key(&directory)
     }
 
     /// Notes the range that a file has just left. If it has come back to a name, its consumers may still be in its old range there.
@@ -119,8 +151,14 @@ impl KafkaOffsets {
         former.truncate(FORMER_NAMES_MAX);
     }
 
-    fn assign(&mut self, partition @ Partition { name, file, .. }: Partition, names_max: usize) {
+    /// Gives the name that it forgets to make room, if any.
+    fn assign(
+        &mut self,
+        partition @ Partition { name, file, .. }: Partition,
+        names_max: usize,
+    ) -> Option<Name> {
         let range = self.due(partition);
+        let mut evicted = None;
         self.set_range(file, Some((name, range)));
         if !self.used.contains_key(&name)
             && self.used.len() >= names_max
@@ -129,8 +167,10 @@ impl KafkaOffsets {
         {
             self.used.remove(&forgotten);
             self.floor = self.floor.max(end);
+            evicted = Some(forgotten);
         }
         self.used.insert(name, range.end);
+        evicted
     }
 
     fn set_range(&mut self, file: FileId, range: Option<(Name, OffsetRange)>) {
@@ -152,7 +192,8 @@ impl KafkaOffsets {
         self.tenures.range(tenures_before(name, base)).next_back().copied()
     }
 
-    pub fn forget_file(&mut self, file: FileId) {
+    fn forget_file(&mut self, file: FileId) {
+        self.directories.remove(&file);
         self.set_range(file, None);
         self.former.remove(&file);
     }
@@ -163,6 +204,7 @@ impl Table for KafkaOffsets {
         parts.add_map(OFFSET_RANGE, table.of(|it| &it.ranges));
         parts.add_map(FORMER_OFFSETS, table.of(|it| &it.former));
         parts.add_map(OFFSETS_USED, table.of(|it| &it.used));
+        parts.add_map(TOPIC_DIRECTORY, table.of(|it| &it.directories));
         parts.add_value(OFFSET_FLOOR, table.of(|it| &it.floor));
     }
 
@@ -173,6 +215,7 @@ impl Table for KafkaOffsets {
                 Ok(())
             }
             FORMER_OFFSETS => restore_entry(&mut self.former, id, bytes),
+            TOPIC_DIRECTORY => restore_entry(&mut self.directories, id, bytes),
             OFFSETS_USED => restore_entry(&mut self.used, id, bytes),
             _ => bytes.decode().map(|floor| self.floor = floor),
         }
@@ -181,12 +224,35 @@ impl Table for KafkaOffsets {
 
 impl Catalog {
     /// The files of the topic at `path`, each with its offsets. `None` if offsets must be assigned first.
-    pub fn offsets_of_topic(&self, path: &FilePath, node: FileId) -> Option<Vec<(FileId, OffsetRange)>> {
+    pub fn offsets_of_topic(
+        &self,
+        path: &FilePath,
+        node: FileId,
+    ) -> Option<Vec<(FileId, OffsetRange, EarlierOffsets)>> {
         let assigned = |partition @ Partition { name, file, .. }| {
             let range = self.kafka_offsets.due(partition);
-            (self.kafka_offsets.ranges.get(&file) == Some(&(name, range))).then_some((file, range))
+            let is_assigned = self.kafka_offsets.ranges.get(&file) == Some(&(name, range));
+            is_assigned.then(|| (file, range, self.kafka_ends.earlier_offsets(name)))
         };
-        self.named_partitions(path, node).into_iter().map(assigned).collect()
+        let partitions = self.named_partitions(path, node).into_iter().map(assigned).collect();
+        if self.is_unmarked_topic_directory(node) { None } else { partitions }
+    }
+
+    fn is_unmarked_topic_directory(&self, node: FileId) -> bool {
+        self.has(Feature::EndedTopics)
+            && !self.kafka_offsets.is_topic_directory(node)
+            && self.partitions_of(node).len() > 1
+    }
+
+    /// Whether Kafka's clients know the file by the path that it has, or by the one that it had when it was removed.
+    pub(super) fn is_serving_name(&self, file: FileId) -> bool {
+        self.served_range(file).is_some()
+    }
+
+    pub(super) fn served_range(&self, file: FileId) -> Option<(Name, OffsetRange)> {
+        let &(name, _) = self.kafka_offsets.ranges.get(&file)?;
+        let is_there = Name::of(&self.path_of(file).parse().ok()?, 0) == name;
+        self.kafka_offsets.held(name, file).filter(|_| is_there).map(|range| (name, range))
     }
 
     /// Whether Kafka's clients may know the file by a name.
@@ -195,40 +261,93 @@ impl Catalog {
     }
 
     pub(super) fn assign_offsets(&mut self, path: &FilePath) -> Result<(), Refusal> {
-        for partition @ Partition { file, .. } in self.named_partitions(path, self.resolve(path)?) {
-            let left = self.kafka_offsets.ranges.get(&file).copied();
-            let tenure = self.kafka_offsets.tenure_of(file);
-            self.kafka_offsets.assign(partition, NAMES_MAX);
-            if self.kafka_offsets.tenure_of(file) != tenure {
-                for ended in tenure.into_iter().chain(self.kafka_offsets.tenure_before(file)) {
-                    self.note_kafka_departure(ended);
-                }
-            }
-            if let Some(left) = left.filter(|_| self.has(Feature::EarlierOffsets)) {
-                self.kafka_offsets.handle_left(file, left);
-            }
-            // A file brings its groups' offsets to its new name.
-            if left.is_none_or(|(name, _)| name != partition.name) {
-                self.begin_groups_of(file..=file);
-            }
+        let node = self.resolve(path)?;
+        if self.is_unmarked_topic_directory(node) {
+            self.kafka_offsets.directories.insert(node, ());
         }
+        self.named_partitions(path, node).into_iter().for_each(|it| self.assign_partition(it, false));
         Ok(())
     }
 
+    /// Gives a name to the file that a rename has put there. A later look-up would take the old file for a removed one.
+    pub(super) fn replace_partition(&mut self, path: &FilePath, file: FileId) {
+        self.assign_partition(self.named_partition(Name::of(path, 0), file), true);
+    }
+
+    fn assign_partition(&mut self, partition @ Partition { name, file, .. }: Partition, is_moved_in: bool) {
+        let is_arriving = self.has(Feature::EndedTopics) && self.kafka_offsets.held(name, file).is_none();
+        if is_arriving {
+            self.end_tenure(file, false);
+            if let Some(old) = self.kafka_offsets.last_file_of(name).filter(|old| *old != file) {
+                self.end_tenure(old, !is_moved_in && self.was_removed_as_partition(old));
+            }
+        }
+        let left = self.kafka_offsets.ranges.get(&file).copied();
+        let tenure = self.kafka_offsets.tenure_of(file);
+        if let Some(forgotten) = self.kafka_offsets.assign(partition, NAMES_MAX) {
+            self.kafka_ends.forget(forgotten);
+        }
+        if self.kafka_offsets.tenure_of(file) != tenure {
+            for ended in tenure.into_iter().chain(self.kafka_offsets.tenure_before(file)) {
+                self.note_kafka_departure(ended);
+            }
+        }
+        if let Some(left) = left.filter(|_| self.has(Feature::EarlierOffsets)) {
+            self.kafka_offsets.handle_left(file, left);
+        }
+        // A file brings its groups' offsets to its new name.
+        if left.is_none_or(|(name, _)| name != partition.name) {
+            self.begin_groups_of(file..=file);
+        }
+        if is_arriving && self.kafka_offsets.ranges[&file].1.base > 0 {
+            self.note_arrival(partition);
+        }
+    }
+
+    fn note_arrival(&mut self, Partition { name, file, allowance, .. }: Partition) {
+        let numbers = self.file_numbers(file);
+        let arrival = Arrival {
+            start: numbers.first.max(numbers.trimmed_below),
+            lost_entries: self.entries_skipped_before(FileId(u64::MAX)),
+            is_ambiguous: allowance > 0 || self.kafka_offsets.may_have_had_its_name_before(file),
+        };
+        self.kafka_ends.handle_arrival(name, arrival);
+    }
+
+    fn was_removed_as_partition(&self, file: FileId) -> bool {
+        self.live_file(file).is_err() && self.is_serving_name(file)
+    }
+
+    /// The node is about to be purged.
+    pub(super) fn forget_offsets_of(&mut self, node: FileId) {
+        if self.has(Feature::EndedTopics) {
+            self.end_tenure(node, self.was_removed_as_partition(node));
+            self.give_up_ends_of(node);
+        }
+        self.kafka_offsets.forget_file(node);
+    }
+
     fn named_partitions(&self, path: &FilePath, node: FileId) -> Vec<Partition> {
-        let partition = |(index, file)| {
+        let files = self.partitions_of(node).into_iter().enumerate();
+        files.map(|(index, file)| self.named_partition(Name::of(path, index), file)).collect()
+    }
+
+    fn named_partition(&self, name: Name, file: FileId) -> Partition {
+        let offsets_for = |entries: u64| (entries / LOST_ENTRIES_PER_RANGE).saturating_mul(STRIDE);
+        let next = self.file_numbers(file).next;
+        let mut partition = Partition { name, file, next, base_min: 0, allowance: 0, log_index: LogIndex(0) };
+        if self.has(Feature::EndedTopics) {
+            let lost = self.entries_skipped_before(FileId(u64::MAX));
+            partition.allowance = offsets_for(lost.saturating_sub(self.kafka_ends.lost_entries_before(name)));
+            partition.log_index = self.head.applied;
+        } else if self.has(Feature::EarlierOffsets) {
             // A lost history may have served an older file from 0, but only under the name that it had then.
             let has_moved =
                 |id| self.node(id).is_some_and(|it| it.moved > self.head.lost_history.abandoned_through);
             let as_new_as = if self.ancestors(file).any(has_moved) { FileId(u64::MAX) } else { file };
-            let skipped =
-                if self.has(Feature::EarlierOffsets) { self.entries_skipped_before(as_new_as) } else { 0 };
-            let base_min = (skipped / LOST_ENTRIES_PER_RANGE).saturating_mul(STRIDE);
-            let log_index = if self.has(Feature::EndedTopics) { self.head.applied } else { LogIndex(0) };
-            let next = self.file_numbers(file).next;
-            Partition { name: Name::of(path, index), file, next, base_min, log_index }
-        };
-        self.partitions_of(node).into_iter().enumerate().map(partition).collect()
+            partition.base_min = offsets_for(self.entries_skipped_before(as_new_as));
+        }
+        partition
     }
 }
 
@@ -242,6 +361,7 @@ mod tests {
             file: FileId(file),
             next: RecordNumber(next),
             base_min: 0,
+            allowance: 0,
             log_index: LogIndex(1),
         };
         offsets.assign(partition, 2);

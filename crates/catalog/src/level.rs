@@ -21,6 +21,9 @@ impl Catalog {
         if self.has(Feature::ProducerIdBlocks) {
             self.kafka_writers.forget_tokens();
         }
+        if self.has(Feature::EndedTopics) {
+            self.kafka_departures = Default::default();
+        }
         if !had_rosters {
             self.begin_groups_of(protocol::FileId(0)..=self.head.last_file);
         }

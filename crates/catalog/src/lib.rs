@@ -24,6 +24,7 @@ mod grants;
 mod housekeeping;
 mod kafka_beginnings;
 mod kafka_departures;
+mod kafka_ends;
 mod kafka_offsets;
 mod kafka_producer_ids;
 mod kafka_rosters;
@@ -58,6 +59,7 @@ pub mod tallies;
 mod times;
 mod token_secrets;
 mod tokens;
+mod topic_moves;
 mod topics;
 mod uptime;
 mod verdicts;
@@ -92,7 +94,6 @@ pub use housekeeping::{
     AdoptReceipt, CodingGoal, Form, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy,
     PieceChange, ReplicaState, Reseal,
 };
-pub use kafka_departures::KafkaDeparture;
 pub use kafka_writers::Fold;
 pub use lease_index::LeaseCounts;
 pub use leases::{Grant, Stage};
@@ -160,6 +161,7 @@ pub struct Catalog {
     kafka_offsets: kafka_offsets::KafkaOffsets,
     kafka_departures: kafka_departures::KafkaDepartures,
     kafka_producer_ids: kafka_producer_ids::ProducerIdBlocks,
+    kafka_ends: kafka_ends::KafkaEnds,
     kafka_rosters: kafka_rosters::KafkaRosters,
     kafka_beginnings: kafka_beginnings::KafkaBeginnings,
     kafka_writers: kafka_writers::KafkaWriters,

@@ -60,6 +60,8 @@ pub const KAFKA_BEGINNING: u8 = 88;
 pub const KAFKA_DEPARTURES: u8 = 89;
 pub const PRODUCER_ID_BLOCK: u8 = 130;
 pub const RETIREMENT: u8 = 131;
+pub const KAFKA_END: u8 = 76;
+pub const TOPIC_DIRECTORY: u8 = 77;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const VERDICT: u8 = 57;
@@ -114,6 +116,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.kafka_producer_ids), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_offsets), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_departures), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_ends), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_rosters), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_beginnings), &mut parts);
         parts.add_map(EPOCH, catalog.of(|it| &it.epochs));
@@ -176,12 +179,13 @@ impl Catalog {
             TRASH_ORIGIN => self.trash_origins.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
             KAFKA_FILE | KAFKA_WRITER | UNFOLDED_CHUNK => self.kafka_writers.restore(id, bytes)?,
-            OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR | FORMER_OFFSETS => {
+            OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR | FORMER_OFFSETS | TOPIC_DIRECTORY => {
                 self.kafka_offsets.restore(id, bytes)?
             }
             KAFKA_BEGINNING => self.kafka_beginnings.restore(id, bytes)?,
             KAFKA_DEPARTURES => self.kafka_departures.restore(id, bytes)?,
             PRODUCER_ID_BLOCK => self.kafka_producer_ids.restore(id, bytes)?,
+            KAFKA_END => self.kafka_ends.restore(id, bytes)?,
             KAFKA_ROSTER => self.kafka_rosters.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
             LEASE => self.leases.restore(id, bytes)?,

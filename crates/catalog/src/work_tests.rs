@@ -83,6 +83,7 @@ impl Catalog {
             path: path(name),
             node,
             recursive: true,
+            ends_topics: false.into(),
         }));
     }
 
@@ -95,6 +96,7 @@ impl Catalog {
             node,
             to: path(to),
             replace,
+            ends_topics: false.into(),
         };
         self.commit(Command::Rename(rename));
     }

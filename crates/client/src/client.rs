@@ -27,6 +27,7 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     /// The name of the snapshots in which it looks files up.
     pub(crate) snapshot: Option<Arc<str>>,
+    pub(crate) ends_topics: bool,
 }
 
 /// The state that all clones of a [`Client`] share.
@@ -143,7 +144,7 @@ impl Client {
             primary_checks: WeakMap::default(),
             replica_selector: ReplicaSelector::default(),
         };
-        Self { shared: Arc::new(shared), snapshot: None }
+        Self { shared: Arc::new(shared), snapshot: None, ends_topics: false }
     }
 
     /// The limits and timeouts that this client was made with.
@@ -211,12 +212,21 @@ impl Client {
         self.create(&path, None, |creation| async move { self.change(&make(creation)).await }).await
     }
 
+    /// A client that shares this one's connections, and whose renames and removals may end Kafka's topics.
+    ///
+    /// A consumer that hasn't read all of such a topic then stops with an error, and a producer's retry is stored again in
+    /// the name's next file.
+    pub fn ending_topics(&self) -> Self {
+        Self { ends_topics: true, ..self.clone() }
+    }
+
     /// Moves a file or directory atomically. Appenders and readers follow a file to its new name. With `replace`, a
     /// file that is already at `to` is removed.
     ///
     /// # Errors
     ///
-    /// [`Error::Invalid`] if `from` is a file and `to` ends with a slash,
+    /// [`Error::Invalid`] if `from` is a file and `to` ends with a slash, or if it would take the file of a Kafka topic
+    /// that has producers or groups, or only some of a topic's partitions (see [`ending_topics`](Self::ending_topics)),
     /// [`Error::Exists`] if `to` is taken and `replace` is false, [`Error::Replaced`] if something else takes either
     /// path during the call, and [`Error::Unknown`] if the rename may or may not have happened.
     pub async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Error> {
@@ -233,7 +243,15 @@ impl Client {
         }
         let replace = if replace { self.look_up(to).await? } else { None };
         let nonce = Nonce(runtime::random());
-        Ok(Rename { nonce, seen, from: from.parse()?, node, to: to.parse()?, replace })
+        Ok(Rename {
+            nonce,
+            seen,
+            from: from.parse()?,
+            node,
+            to: to.parse()?,
+            replace,
+            ends_topics: self.ends_topics.into(),
+        })
     }
 
     /// Removes a file or an empty directory, or with `recursive` a directory and all that is in it. Once this has
@@ -241,6 +259,7 @@ impl Client {
     ///
     /// # Errors
     ///
+    /// [`Error::Invalid`] for one of a Kafka topic's several partitions (see [`ending_topics`](Self::ending_topics)),
     /// [`Error::NotEmpty`] for a directory with entries unless `recursive` is set, [`Error::Replaced`] if something
     /// else takes the path during the call, and [`Error::Unknown`] if the removal may or may not have happened.
     pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
@@ -252,6 +271,7 @@ impl Client {
             path,
             node,
             recursive,
+            ends_topics: self.ends_topics.into(),
         })
         .await
     }
@@ -266,7 +286,15 @@ impl Client {
     ) -> Result<(), Error> {
         let path = path.parse()?;
         let seen = self.revision(Some(&path)).await?.position.index;
-        self.send_removal(Remove { nonce: Nonce(runtime::random()), seen, path, node, recursive }).await
+        self.send_removal(Remove {
+            nonce: Nonce(runtime::random()),
+            seen,
+            path,
+            node,
+            recursive,
+            ends_topics: self.ends_topics.into(),
+        })
+        .await
     }
 
     async fn send_removal(&self, request: Remove) -> Result<(), Error> {

@@ -85,7 +85,7 @@ impl Client {
     /// For each path it uses the nearest such snapshot, of that path or of a directory above it. A snapshot's cursors are its own,
     /// but any client can read its splits.
     pub fn at_snapshot<'a>(&self, name: impl Into<Option<&'a str>>) -> Self {
-        Self { shared: self.shared.clone(), snapshot: name.into().map(Into::into) }
+        Self { snapshot: name.into().map(Into::into), ..self.clone() }
     }
 
     pub(crate) fn refuse_in_snapshot(&self, participle: &str) -> Result<(), Error> {

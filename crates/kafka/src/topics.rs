@@ -12,7 +12,9 @@ use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature, Level};
 use protocol::messages::tokens::GetReadScope;
-use protocol::messages::topics::{CreateTopic, OffsetRange, OpenTopic, OpenedTopic, PARTITIONS_MAX};
+use protocol::messages::topics::{
+    CreateTopic, EarlierOffsets, OffsetRange, OpenTopic, OpenedTopic, PARTITIONS_MAX,
+};
 use protocol::messages::upgrade::GetLevel;
 use protocol::{FileId, FilePath};
 use runtime::{Instant, Task};
@@ -54,9 +56,15 @@ pub struct Partition {
     pub path: FilePath,
     pub opened: Opened,
     pub offsets: OffsetRange,
+    pub earlier: EarlierOffsets,
 }
 
 impl Partition {
+    /// Whether what the offset stands for depends on the end of an earlier file, which has yet to settle.
+    pub fn awaits_end_for(&self, offset: i64) -> bool {
+        u64::try_from(offset).is_ok_and(|it| it < self.offsets.base && self.earlier.lets_pass(it).is_none())
+    }
+
     pub fn binding(&self, topic: &str, index: i32) -> Binding {
         Binding {
             file: self.opened.file,
@@ -128,7 +136,9 @@ impl Topics {
         offset: i64,
     ) -> Result<Partition, ResponseError> {
         let partition = self.partition(name, index).await?;
-        if u64::try_from(offset).is_ok_and(|offset| offset >= partition.offsets.end) {
+        if u64::try_from(offset).is_ok_and(|it| it >= partition.offsets.end)
+            || partition.awaits_end_for(offset)
+        {
             self.forget(name);
             return self.partition(name, index).await;
         }
@@ -295,11 +305,11 @@ async fn level_of_cluster(client: &Client, wanted: Feature) -> Result<Level, Err
 }
 
 async fn look_up(client: Client, path: FilePath) -> Result<Arc<Topic>, Error> {
-    let OpenedTopic { node, partitions } =
+    let OpenedTopic { node, partitions, earlier } =
         client.call(&OpenTopic { added: Added, path: path.clone() }).await?;
     let partition = |(index, (opened, offsets)): (usize, (Opened, _))| {
         let path = if opened.file == node { path.clone() } else { path.join(&index.to_string())? };
-        Ok(Partition { path, opened, offsets })
+        Ok(Partition { path, opened, offsets, earlier: earlier.get(index).copied().unwrap_or_default() })
     };
     let partitions = partitions.into_iter().enumerate().map(partition).collect::<Result<_, Error>>()?;
     Ok(Arc::new(Topic { path, node, partitions }))

@@ -36,6 +36,7 @@ pub struct Session {
     token: Option<Token>,
     client: Arc<Mutex<Option<ProcessLocal<Client>>>>,
     snapshot: Option<String>,
+    ends_topics: bool,
 }
 
 impl Session {
@@ -59,7 +60,8 @@ impl Session {
             *cached = Some(ProcessLocal::new(runtime, client.clone()));
             client
         });
-        client.at_snapshot(self.snapshot.as_deref())
+        let client = client.at_snapshot(self.snapshot.as_deref());
+        if self.ends_topics { client.ending_topics() } else { client }
     }
 
     pub fn run<T>(&self, py: Python<'_>, work: impl AsyncFnOnce(Client) -> Result<T, Error>) -> PyResult<T> {
@@ -86,6 +88,7 @@ impl Session {
             timeout: timeout.map(seconds).transpose()?,
             client: Arc::default(),
             snapshot: None,
+            ends_topics: false,
         })
     }
 
@@ -265,6 +268,10 @@ impl Session {
 
     fn make_directory(&self, py: Python<'_>, path: &str) -> PyResult<()> {
         self.run(py, async |client| client.make_directory(path).await)
+    }
+
+    fn ending_topics(&self) -> Self {
+        Self { ends_topics: true, ..self.clone() }
     }
 
     fn rename(&self, py: Python<'_>, path: &str, to: &str, replace: bool, allow_drop: bool) -> PyResult<()> {

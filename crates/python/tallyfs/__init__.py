@@ -312,19 +312,24 @@ class FileSystem:
         """Makes a directory and those above it, unless they are there already."""
         self._session.make_directory(path)
 
-    def mv(self, path: str, to: str, *, replace: bool = False, allow_drop: bool = False) -> None:
+    def mv(self, path: str, to: str, *, replace: bool = False, allow_drop: bool = False, end_topic: bool = False) -> None:
         """Moves a file or directory in one step. Appenders and readers follow it.
 
         If a retention rule at `to` would drop some of its records, this raises `Invalid` unless `allow_drop` is set.
+        So it does, unless `end_topic` is set, if it would take the file of a Kafka topic that has producers or groups, or one
+        of a topic's several partitions.
         """
-        self._session.rename(path, to, replace, allow_drop)
+        session = self._session.ending_topics() if end_topic else self._session
+        session.rename(path, to, replace, allow_drop)
 
-    def rm(self, path: str, *, recursive: bool = False, id: int | None = None) -> None:
+    def rm(self, path: str, *, recursive: bool = False, id: int | None = None, end_topic: bool = False) -> None:
         """Once this has returned, no further append to a removed file is acknowledged.
 
         With the `id` that `stat` or `ls` gave, it raises `NotFound` rather than remove what has taken the path since.
+        It raises `Invalid` for one of a Kafka topic's several partitions, unless `end_topic` is set.
         """
-        self._session.remove(path, recursive, id)
+        session = self._session.ending_topics() if end_topic else self._session
+        session.remove(path, recursive, id)
 
 
 def _numbers(from_number: int | None, to_number: int | None) -> dict[str, int]:

@@ -143,7 +143,7 @@ def kafka_reused_names(p):
             c.cli("undelete", f"/{one}")
         elif step == "swap":
             for old, new in ((one, "spare"), (other, one), ("spare", other)):
-                c.cli("mv", f"/{old}", f"/{new}")
+                c.cli("mv", "--end-topic", f"/{old}", f"/{new}")
         elif step == "grow" and (count := len(partitions(one))):
             admin.create_partitions([NewPartitions(one, count + 1)])[one].result(60)
         elif step == "restart":
@@ -202,7 +202,9 @@ def kafka_renamed_topic(p):
         produce(topic := f"t{delay}", "wold")
         fill(c, "/next", 1, 50)
         produce(topic, "wold")
-        c.must("mv", f"/{topic}", f"/{topic}.old")
+        c.cli("mv", f"/{topic}", f"/{topic}.old")
+        p.expect(124, not c.json("stat", f"/{topic}.old").get("type"), "a topic that has a producer was moved without --end-topic")
+        c.must("mv", "--end-topic", f"/{topic}", f"/{topic}.old")
         c.must("mv", "/next", f"/{topic}")
         if delay:
             time.sleep(delay)

@@ -61,6 +61,17 @@ impl Catalog {
         }
     }
 
+    pub(crate) fn places_in(&self, file: FileId) -> impl Iterator<Item = (&ConsumerName, RecordNumber)> {
+        self.consumers.of_file(file).map(|(_, it)| (&it.name, it.place.lowest_unfinished()))
+    }
+
+    /// The Kafka groups that have offsets in a file, and how many records each is behind.
+    pub(crate) fn group_lags(&self, file: FileId) -> Vec<(&ConsumerName, u64)> {
+        let is_group = |it: &&Consumer| it.members_epoch.is_some() || self.has_group_run(&it.name, file);
+        let groups = self.consumers.of_file(file).map(|(_, it)| it).filter(is_group);
+        groups.map(|it| (&it.name, self.count_numbers_from(file, it.place.lowest_unfinished()))).collect()
+    }
+
     pub fn check_may_run(&self, key: Key, token: Option<TokenId>) -> Result<(), Refusal> {
         let is_anothers =
             self.consumers.get(key).is_some_and(|it| self.runners(it) != Runners::Any && it.owner != token);

@@ -188,13 +188,13 @@ impl Catalog {
             && self.table.rows(id, ChunkIndex(0)).next().is_none()
             && !self.pins.is_source(id)
         {
+            self.forget_offsets_of(id);
             self.set_file_size(id, Default::default());
             self.byte_rules.set(id, None);
             let node = self.namespace.remove(id);
             self.head.file_count -= u64::from(node.file.is_some());
             self.forget_tally(id);
             self.kafka_writers.forget_file(id);
-            self.kafka_offsets.forget_file(id);
             self.kafka_departures.remove(id);
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.set(id, None);

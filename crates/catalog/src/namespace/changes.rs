@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use protocol::level::Feature;
 use protocol::messages::namespace::{Remove, Rename};
 use protocol::messages::quotas::Size;
 use protocol::{FileId, FilePath, LogIndex, Refusal, Version};
@@ -81,23 +82,36 @@ impl Catalog {
         self.check_may_shed_quota(moving, from)?;
         self.namespace.check_move(moving, to)?;
         self.check_rule_is_known(moving, to, seen)?;
-        match self.child(directory, name) {
+        let old = self.child(directory, name);
+        match old {
             None => {}
             Some(_) if replace.is_none() => return Err(Refusal::Exists(to.clone())),
             Some(old) if replace != Some(old) => return Err(Refusal::Replaced(to.clone())),
             Some(old) if self.file(old).is_none() => return Err(Refusal::IsADirectory(to.clone())),
             Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
-            Some(old) => self.check_unmoved(to, old, seen).and_then(|()| self.move_to_trash(old, to))?,
+            Some(old) => self.check_unmoved(to, old, seen)?,
         }
+        let mut leaving = Vec::new();
+        if self.has(Feature::EndedTopics) {
+            self.check_rename_ends_no_topic(rename, |_| false)?;
+            leaving = self.offsets_left_by(moving, old);
+        }
+        let replaces_partition =
+            self.has(Feature::EndedTopics) && old.is_some_and(|it| self.is_serving_name(it));
+        old.map_or(Ok(()), |old| self.move_to_trash(old, to))?;
+        self.note_offsets_left(leaving);
         self.revise_name_of(moving);
         self.remember_move(moving, from, directory);
         self.move_node(moving, NodeLocation::In { directory, name: name.into() });
+        if replaces_partition {
+            self.replace_partition(to, moving);
+        }
         Ok(())
     }
 
     pub(crate) fn remove(
         &mut self,
-        Remove { path, node, recursive, seen, .. }: &Remove,
+        remove @ Remove { path, node, recursive, seen, .. }: &Remove,
     ) -> Result<(), Refusal> {
         let id = node.ok_or_else(|| Refusal::NotFound(path.clone()))?;
         self.check_node_at(path, id)?;
@@ -107,6 +121,9 @@ impl Catalog {
         }
         if !recursive && self.children(id, None).next().is_some() {
             return Err(Refusal::NotEmpty(path.clone()));
+        }
+        if self.has(Feature::EndedTopics) {
+            self.check_removal_ends_no_topic(remove, |_| false)?;
         }
         self.move_to_trash(id, path)
     }

@@ -108,7 +108,13 @@ impl Leader {
     pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {
         let replaced = rename.replace.map(|_| rename.to.clone());
         let Rename { nonce, node, .. } = rename;
-        self.propose_once(nonce, Command::Rename(rename).by(token)).await?;
+        self.propose_unless_it_ends_topics(
+            nonce,
+            Command::Rename(rename.clone()),
+            token,
+            |catalog, is_topic| catalog.check_rename_ends_no_topic(&rename, is_topic),
+        )
+        .await?;
         self.end_kafka_sessions_under(node, nonce).await?;
         match replaced {
             Some(path) => self.until_removed_leases_end(&path).await,
@@ -118,12 +124,17 @@ impl Leader {
 
     pub async fn remove(self: Arc<Self>, remove: Remove, token: Option<TokenId>) -> Result<(), Refusal> {
         let path = remove.path.clone();
-        let outcome = self.propose_once(remove.nonce, Command::Remove(remove).by(token)).await;
+        let command = Command::Remove(remove.clone());
+        let outcome = self
+            .propose_unless_it_ends_topics(remove.nonce, command, token, |catalog, is_topic| {
+                catalog.check_removal_ends_no_topic(&remove, is_topic)
+            })
+            .await;
         // If nothing is there, an earlier removal may have been given up on, and this caller takes the files to be gone.
         if let Ok(_) | Err(Refusal::NotFound(_)) = outcome {
             self.until_removed_leases_end(&path).await?;
         }
-        outcome.map(drop)
+        outcome
     }
 
     /// Succeeds only once no file that was removed from `path`, or from beneath it, can take another append (S3).

@@ -9,8 +9,8 @@ use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
 use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, SaveRoster};
 use protocol::messages::topics::{
-    AddPartitions, CreateTopic, ForgetGroup, GatewayList, IsNewToGroup, OpenTopic, OpenedTopic,
-    RegisterGateway,
+    AddPartitions, CreateTopic, ForgetGroup, GatewayList, GetOffsetLeft, IsNewToGroup, OpenTopic,
+    OpenedTopic, RegisterGateway,
 };
 use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Refusal, TokenId};
 use runtime::Instant;
@@ -43,6 +43,11 @@ impl Gateways {
         }
         Ok(self.0.iter().filter(|(_, (theirs, _))| *theirs == root).map(|(addr, _)| addr.clone()).collect())
     }
+
+    /// Whether a gateway takes this path for a topic.
+    fn has_topic(&self, path: &FilePath) -> bool {
+        path.split_last().is_some_and(|(above, _)| self.0.values().any(|(root, _)| *root == above))
+    }
 }
 
 /// The leases that each unfinished rename is waiting for, and when it was last tried. A retry mustn't start on their successors.
@@ -50,6 +55,24 @@ impl Gateways {
 pub struct Moves(BTreeMap<Nonce, (Vec<LeaseId>, Instant)>);
 
 impl Leader {
+    /// Proposes a rename or a removal, unless `check` finds that it would end a topic (K5). From level 3 the catalog checks too,
+    /// but it doesn't know the gateways' roots. A refusal is committed, so that a late copy of the request is refused too (S22).
+    pub(super) async fn propose_unless_it_ends_topics(
+        self: &Arc<Self>,
+        nonce: Nonce,
+        command: Command,
+        token: Option<TokenId>,
+        check: impl FnOnce(&Catalog, &dyn Fn(&FilePath) -> bool) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let catalog = self.read(Catalog::clone);
+        let command = match check(&catalog, &|path| self.gateways.lock().has_topic(path)) {
+            Ok(()) => command,
+            Err(refusal) => Command::Once { nonce, seen: catalog.revision(None), command: Err(refusal) },
+        };
+        drop(catalog);
+        self.propose_once(nonce, command.by(token)).await.map(drop)
+    }
+
     /// Succeeds once nothing more can be appended under the old leases of the partitions that a rename has moved.
     /// Gateways look a topic's name up again before they write to another, or give out its records (K5).
     pub(super) async fn end_kafka_sessions_under(
@@ -126,6 +149,10 @@ impl Leader {
         Ok(self.read(|catalog| catalog.is_new_to_group(&request)))
     }
 
+    pub async fn get_offset_left(self: Arc<Self>, request: GetOffsetLeft) -> Result<Option<u64>, Refusal> {
+        Ok(self.read(|catalog| catalog.offset_left(&request)))
+    }
+
     pub async fn forget_group(
         self: Arc<Self>,
         request: ForgetGroup,
@@ -148,8 +175,9 @@ impl Leader {
                 None => _ = self.propose(Command::AssignOffsets(Added, path.clone())).await?,
                 Some(files) if files.is_empty() => return Err(Refusal::NotFound(path)),
                 Some(files) => {
-                    let partitions = files.into_iter().map(|(file, offsets)| (self.opened(file), offsets));
-                    return Ok(OpenedTopic { node, partitions: partitions.collect() });
+                    let partitions = files.iter().map(|&(file, offsets, _)| (self.opened(file), offsets));
+                    let earlier = Vec::from_iter(files.iter().map(|(_, _, earlier)| *earlier)).into();
+                    return Ok(OpenedTopic { node, partitions: partitions.collect(), earlier });
                 }
             }
         }

@@ -93,8 +93,6 @@ impl Outline {
 pub struct Recipient {
     /// Where it began to read.
     pub from: RecordNumber,
-    /// It drops any record below `from`, so the batch there can be sent whole.
-    pub drops_earlier: bool,
     /// That of its fetches.
     pub version: i16,
     /// Even a pack that is marked as Kafka's is checked, since any token that may append can give one that mark.
@@ -112,7 +110,6 @@ impl Recipient {
     pub fn new(context: &Context, from: RecordNumber) -> Self {
         Self {
             from,
-            drops_earlier: true,
             version: context.version,
             distrusts_writers: context.session.token.is_some(),
             needs_empty_markers: context.is_librdkafka,
@@ -148,8 +145,7 @@ impl Recipient {
     }
 
     fn takes_as_stored(self, StoredFrame { number, wanted, .. }: &StoredFrame, pack: Pack) -> bool {
-        let drops_the_rest =
-            self.drops_earlier && *number == self.from && u64::from(wanted.start) <= number.0;
+        let drops_the_rest = *number == self.from && u64::from(wanted.start) <= number.0;
         let may_send_all = (wanted.start == 0 || drops_the_rest) && wanted.end == pack.records;
         // Several clients lack zstd whatever their version says, so a consumer gets only a codec that a Kafka producer chose.
         may_send_all && (pack.codec != Codec::Zstd || (pack.is_kafka && self.version >= ZSTD_VERSION))

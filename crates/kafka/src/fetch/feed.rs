@@ -133,11 +133,7 @@ impl Feed {
         let shared = Arc::new(Shared {
             client,
             session: context.session.clone(),
-            // A consumer may be at an offset that the file had earlier, which is below all those that it has now.
-            recipient: Recipient {
-                drops_earlier: partition.offsets.earlier.is_none(),
-                ..Recipient::new(context, from)
-            },
+            recipient: Recipient::new(context, from),
             partition,
             memory: context.broker.feed_memory.clone(),
             account: context.account(),

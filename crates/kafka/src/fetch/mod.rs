@@ -1,13 +1,13 @@
 //! Fetch. A connection keeps a [`Feed`] for each partition that it reads, and a fetch waits on those.
 
 mod batch;
+pub mod earlier;
 mod feed;
 mod gaps;
 mod losses;
 pub mod offsets;
 mod places;
 mod response;
-mod trails;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,7 +42,6 @@ const RESPONSE_BYTES_MAX: usize = 16 << 20;
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
-    trails: Mutex<trails::Trails>,
     passages: Mutex<gaps::Passages>,
 }
 
@@ -110,12 +109,10 @@ async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted
 async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Result<Wanted, ResponseError> {
     let offset = asked.fetch_offset;
     let partition = context.session.topics.partition_at(topic, asked.partition, offset).await?;
-    let left_at = context.feeds.trails.lock().handle_fetch(&partition.path, partition.offsets, offset);
     let from = match partition.offsets.number_at(offset) {
         Some(number) => number,
-        // The consumer is in an earlier file of the name, and an error would send most clients past all that this one has (K5).
         None if offset >= 0 => {
-            let start = offsets::start_of(context, &partition).await.map(|it| it.max(left_at.unwrap_or(it)));
+            let start = earlier::place_of(context, &partition, offset, ResponseError::InvalidRecord).await;
             context.session.topics.unless_moved(&partition.binding(topic, asked.partition), start).await?
         }
         None => return Err(ResponseError::OffsetOutOfRange),

@@ -1,6 +1,7 @@
 //! OffsetCommit, OffsetFetch and OffsetDelete, which do the same thing to each of many partitions.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
@@ -22,14 +23,17 @@ use protocol::messages::consumers::METADATA_BYTES_MAX;
 
 use super::membership::Identity;
 use super::offsets::{for_coordinator, list_offsets};
-use super::{GroupRef, check_connection, error_code};
+use super::{GroupRef, TIMER_INTERVAL, check_connection, error_code};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
+use crate::fetch::earlier;
 use crate::fetch::offsets::{EARLIEST, start_of};
 use crate::topics::{Binding, Partition};
 
 /// How many partitions of one request are with the leader at once. Commits that wait together share a log entry.
 const PARTITIONS_AT_ONCE: usize = 32;
+/// How long a commit waits for an earlier file's end to be known. Some clients retry a commit only twice.
+const EARLIER_END_TIMEOUT: Duration = Duration::from_secs(2);
 
 type ByTopic<T> = Vec<(TopicName, Vec<T>)>;
 
@@ -105,20 +109,21 @@ async fn commit(
         return Err(ResponseError::OffsetMetadataTooLarge);
     }
     let offset = partition.committed_offset;
-    let found = group.context.session.topics.partition_at(topic, partition.partition_index, offset).await;
-    let found = found.map_err(for_coordinator)?;
+    let find = || group.context.session.topics.partition_at(topic, partition.partition_index, offset);
+    let deadline = runtime::now() + EARLIER_END_TIMEOUT;
+    let mut found = find().await.map_err(for_coordinator)?;
+    while found.awaits_end_for(offset) && runtime::now() < deadline {
+        runtime::sleep(TIMER_INTERVAL).await;
+        found = find().await.map_err(for_coordinator)?;
+    }
     let file = found.opened.file;
     let committing = async {
         let place = match found.offsets.number_at(offset) {
-            // The member is in a file that had the name while this one was away, so the group's place here stands.
-            None if offset >= 0
-                && found.offsets.earlier.is_some_and(|(_, end)| end <= offset.cast_unsigned())
-                && let Some(stored) = group.read(file).await? =>
-            {
-                Some(stored.place)
+            None if offset >= 0 => {
+                let place = earlier::place_of(group.context, &found, offset, ResponseError::PolicyViolation);
+                Some(place.await.map_err(for_coordinator)?)
             }
-            // A member that is still in an earlier file of this name has read nothing of this one.
-            None if offset >= 0 || offset == EARLIEST => {
+            None if offset == EARLIEST => {
                 Some(start_of(group.context, &found).await.map_err(for_coordinator)?)
             }
             // Kafka stores any other negative offset, and clients read it back as none.
@@ -191,6 +196,9 @@ async fn fetch(
             false => group.read(file).await?,
         };
         let Some(state) = state else {
+            if let Some(offset) = group.offset_left_behind(topic, partition, &found).await? {
+                return Ok(Some((offset, String::new())));
+            }
             let start = group.begin(topic, found.opened, is_followed).await?;
             return Ok(start.map(|it| (found.offsets.offset_of(it), String::new())));
         };

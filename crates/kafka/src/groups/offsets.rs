@@ -16,13 +16,13 @@ use protocol::messages::consumers::{
     ChangeConsumer, CommitRange, ConsumerChange, ConsumerHandle, ConsumerName, ConsumerState, GetConsumer,
     ListConsumers,
 };
-use protocol::messages::topics::{ForgetGroup, IsNewToGroup};
+use protocol::messages::topics::{ForgetGroup, GetOffsetLeft, IsNewToGroup};
 use protocol::{FileId, Nonce, RecordNumber};
 
 use super::membership::Identity;
 use super::table::{Group, GroupKey, SLOT_BYTES};
 use super::{GroupRef, TIMER_INTERVAL};
-use crate::topics::LOOK_UPS_MAX;
+use crate::topics::{LOOK_UPS_MAX, Partition};
 use crate::{Broker, Context, errors};
 
 /// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
@@ -131,6 +131,24 @@ impl GroupRef<'_> {
             Err(Error::Invalid(_)) if !is_owed_all => Ok(None),
             Err(error) => Err(for_group(&error)),
         }
+    }
+
+    /// The group's offset in a file that was moved away, unless it had read all of that. A fetch from there is stopped (K7).
+    pub async fn offset_left_behind(
+        &self,
+        topic: &str,
+        index: i32,
+        Partition { earlier, .. }: &Partition,
+    ) -> Result<Option<i64>, ResponseError> {
+        if !earlier.was_moved {
+            return Ok(None);
+        }
+        let session = &self.context.session;
+        let topic = session.topics.path_of(topic)?;
+        let request =
+            GetOffsetLeft { added: Added, group: self.key.name.clone(), topic, index: index as u32 };
+        let left = session.client.call(&request).await.map_err(|it| for_group(&it))?;
+        Ok(left.filter(|offset| earlier.lets_pass(*offset) != Some(true)).map(u64::cast_signed))
     }
 
     async fn is_new(&self, topic: &str, partition: FileId) -> Result<bool, ResponseError> {

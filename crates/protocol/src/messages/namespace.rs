@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::level::{Added, Since};
+use crate::level::{Added, Hint, Since};
 use crate::{
     Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version,
 };
@@ -205,6 +205,8 @@ pub struct Rename {
     pub to: FilePath,
     /// The file at `to` that may be replaced, just as if it had been removed.
     pub replace: Option<FileId>,
+    /// Go ahead even if that ends a Kafka topic which is in use (K5).
+    pub ends_topics: Hint<3, bool>,
 }
 
 /// Succeeds only once the lease of every file removed is sealed or has run out (S3). While that is
@@ -221,4 +223,6 @@ pub struct Remove {
     pub node: Option<FileId>,
     /// Remove a directory even if it isn't empty.
     pub recursive: bool,
+    /// Go ahead even if that takes only some of a Kafka topic's partitions (K5).
+    pub ends_topics: Hint<3, bool>,
 }

@@ -12,12 +12,13 @@ use crate::level::{Added, Hint, Since};
 use crate::{Addr, ClusterId, FileId, FilePath, LogIndex, Nonce, RecordNumber, Rights};
 
 requests! {
-    270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 24 << 10;
+    270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 32 << 10;
     271: CreateTopic => (), |it| Path(Rights::APPEND, &it.path), once creation;
     272: AddPartitions => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
     273: RegisterGateway => GatewayList, |_| Gateway, repeatable "the leader forgets it within seconds";
     274: IsNewToGroup => bool, |it| Path(Rights::READ, &it.topic), reads 0;
     275: ForgetGroup => (), |_| Somewhere(Rights::ANY), once nonce;
+    284: GetOffsetLeft => Option<u64>, |it| Path(Rights::READ, &it.topic), reads 0;
 }
 
 /// The most partitions that a topic has.
@@ -36,6 +37,8 @@ pub struct OpenedTopic {
     pub node: FileId,
     /// There is at least one.
     pub partitions: Vec<(Opened, OffsetRange)>,
+    /// One for each partition.
+    pub earlier: Hint<3, Vec<EarlierOffsets>>,
 }
 
 /// The offsets that Kafka's clients see for one file's records. Earlier files of the same name had lower ones (K5).
@@ -59,11 +62,43 @@ impl OffsetRange {
         self.base.saturating_add(number.0).try_into().unwrap_or(i64::MAX)
     }
 
-    /// `None` if the offset is negative, or is an earlier file's.
+    /// `None` if the offset is negative, or is below the range.
     pub fn number_at(self, offset: i64) -> Option<RecordNumber> {
-        let offset = u64::try_from(offset).ok()?;
-        let base = self.earlier.filter(|(_, end)| offset < *end).map_or(self.base, |(base, _)| base);
-        offset.checked_sub(base).map(RecordNumber)
+        u64::try_from(offset).ok()?.checked_sub(self.base).map(RecordNumber)
+    }
+}
+
+/// What the offsets below a partition's range stand for (K5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierOffsets {
+    pub end: EarlierEnd,
+    /// The name's last records left it by a move, so even a consumer at offset 0 has missed some.
+    pub was_moved: bool,
+    /// Where the file began when it got the name, if that is known. A consumer that comes in later has been overtaken by any
+    /// trim beyond this.
+    pub start: Option<RecordNumber>,
+}
+
+/// Where the records of a name's earlier files ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EarlierEnd {
+    #[default]
+    Unknown,
+    /// It will be known once the last file's leases have settled.
+    Unsettled,
+    /// None of them had this offset, or a higher one.
+    At(u64),
+}
+
+impl EarlierOffsets {
+    /// Whether a consumer at this offset may go on at the present file's start. `None` if that isn't known yet.
+    pub fn lets_pass(self, offset: u64) -> Option<bool> {
+        match self.end {
+            _ if offset == 0 && !self.was_moved => Some(true),
+            EarlierEnd::Unknown => Some(false),
+            EarlierEnd::Unsettled => None,
+            EarlierEnd::At(end) => Some(end <= offset),
+        }
     }
 }
 
@@ -97,6 +132,15 @@ pub struct IsNewToGroup {
     pub group: ConsumerName,
     pub topic: FilePath,
     pub partition: FileId,
+}
+
+/// Asks for the offset that a group had in a partition when its file was moved away, if it has had none there since (K7).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetOffsetLeft {
+    pub added: Added<3>,
+    pub group: ConsumerName,
+    pub topic: FilePath,
+    pub index: u32,
 }
 
 /// Makes a group new to the topics under `root`, even those that have gone, where the caller ran it or has `admin` (K7).

@@ -19,6 +19,9 @@ pub struct Mv {
     /// Fail rather than replace a file
     #[arg(short, long)]
     no_clobber: bool,
+    /// Move or replace a Kafka topic that has producers or groups. Consumers that are behind then stop, and retries are stored again
+    #[arg(long)]
+    end_topic: bool,
     #[command(flatten)]
     consent: Consent,
 }
@@ -42,8 +45,17 @@ impl Mv {
         let replace = if self.no_clobber { None } else { client.look_up(to.as_str()).await? };
         let change = PreviewDrop::Rename { from: self.from.clone(), to: to.clone() };
         let node = self.consent.ask_to_move(&client, &change, &to).await?;
+        let ends_topics = self.end_topic.into();
         Ok(client
-            .change(&Rename { nonce: Nonce(runtime::random()), seen, from: self.from, node, to, replace })
+            .change(&Rename {
+                nonce: Nonce(runtime::random()),
+                seen,
+                from: self.from,
+                node,
+                to,
+                replace,
+                ends_topics,
+            })
             .await?)
     }
 }

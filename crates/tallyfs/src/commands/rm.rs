@@ -21,6 +21,9 @@ pub struct Rm {
     /// Free the space now: skip the trash, and give up all that was removed from these paths before
     #[arg(long, alias = "skip-trash")]
     purge: bool,
+    /// Remove one of a Kafka topic's partitions, which hides any higher ones and changes where keys go
+    #[arg(long)]
+    end_topic: bool,
     #[command(flatten)]
     consent: Consent,
 }
@@ -28,6 +31,7 @@ pub struct Rm {
 impl Rm {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
+        let client = if self.end_topic { client.ending_topics() } else { client };
         // Only what is found here, before the question, is removed or given up.
         let mut found = Vec::new();
         for path in self.paths.iter().map(FilePath::as_str) {

@@ -161,6 +161,7 @@ impl Log {
             path: "/c".parse().unwrap(),
             node: log.leader.resolve(&"/c".parse().unwrap()).ok(),
             recursive: true,
+            ends_topics: false.into(),
         }));
         assert!(log.leader.trash().count() == 1 && log.leader.provisional_seals().count() == 1);
         log

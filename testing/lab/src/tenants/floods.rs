@@ -45,7 +45,7 @@ use protocol::messages::snapshots::{
 };
 use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId};
 use protocol::messages::topics::{
-    AddPartitions, CreateTopic, ForgetGroup, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
+    AddPartitions, CreateTopic, ForgetGroup, GetOffsetLeft, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
 };
 use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
@@ -128,7 +128,7 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         Rename => {
             let (from, node) = create(it).await?;
-            it.call(Rename { nonce: nonce(), seen: LogIndex(u64::MAX), from, node, to: it.new_path(), replace: None }).await
+            it.call(Rename { nonce: nonce(), seen: LogIndex(u64::MAX), from, node, to: it.new_path(), replace: None, ends_topics: false.into() }).await
         };
         Remove => remove(it, create(it).await?).await;
         Remove "leased" => remove(it, create_with_lease(it).await?).await;
@@ -212,6 +212,7 @@ pub fn all() -> Result<Vec<Flood>> {
         IsNewToGroup => {
             it.call(IsNewToGroup { added: Added, group: "group".parse().ok()?, topic: it.new_path(), partition: any_file(it) }).await
         };
+        GetOffsetLeft => it.call(GetOffsetLeft { added: Added, group: "group".parse().ok()?, topic: it.new_path(), index: 0 }).await;
         ForgetGroup => it.call(ForgetGroup { added: Added, nonce: nonce(), group: "group".parse().ok()?, root: it.new_path() }).await;
         GetRoster => it.call(GetRoster { added: Added, group: protocol::Fingerprint::of(b"group") }).await;
         SaveRoster => {
@@ -482,6 +483,7 @@ async fn remove(sender: &Sender, (path, file): (FilePath, FileId)) -> Option<(Fi
             path: path.clone(),
             node: Some(file),
             recursive: true,
+            ends_topics: false.into(),
         })
         .await?;
     Some((path, file))

@@ -106,6 +106,7 @@ impl Operator {
                     path: path.clone(),
                     node: Some(node),
                     recursive: false,
+                    ends_topics: false.into(),
                 };
                 self.overtake(values.map(remove)).await?;
                 self.expected.name = None;
@@ -120,6 +121,7 @@ impl Operator {
                     node,
                     to: to.clone(),
                     replace: None,
+                    ends_topics: false.into(),
                 };
                 self.overtake(values.map(rename)).await?;
                 (self.path, self.expected.name) = (to, Some(name.to_owned()));

@@ -32,7 +32,7 @@ async fn send_to(gateway: &mut Gateway, name: &'static str, batch: Bytes) {
 }
 
 async fn end_topic(client: &Client, from: &str, to: &str) {
-    client.rename(from, to, false).await.unwrap();
+    client.ending_topics().rename(from, to, false).await.unwrap();
     sleep(CACHE_EXPIRY).await;
 }
 

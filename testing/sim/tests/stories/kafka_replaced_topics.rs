@@ -6,10 +6,31 @@ use tallyfs_sim::{KafkaClaim, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{STRIDE, write_each};
-use crate::kafka_produce::{at, batch, letters, tell};
+use crate::kafka_produce::{Gateway, at, batch, letters, tell};
+
+impl Gateway {
+    /// Like `consume`, and tries again while it is told to, as a client does.
+    pub async fn resume(&mut self, from: u64, to: u64) -> Result<String, String> {
+        for _ in 0..50 {
+            match self.consume(from, to).await {
+                Err(error) if error.contains("NotLeaderOrFollower") => sleep(SECOND / 10).await,
+                outcome => return outcome,
+            }
+        }
+        panic!("a consumer at {from} is kept waiting");
+    }
+
+    pub async fn expect_stop(&mut self, at: u64) {
+        let read = self.resume(at, at + 1).await;
+        assert!(
+            read.as_ref().is_err_and(|it| it.contains("InvalidRecord")),
+            "a consumer at {at} got {read:?}"
+        );
+    }
+}
 
 #[test]
-fn a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one() {
+fn a_consumer_that_has_read_a_removed_topic_gets_all_of_the_next_and_any_other_stops() {
     tell(async |_, client, [mut gateway, _]| {
         gateway.produce_each("abc").await;
         assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
@@ -17,7 +38,9 @@ fn a_consumer_whose_topic_is_replaced_gets_all_of_the_new_one() {
             client.remove(PATH, false).await.unwrap();
             write_each(&client, PATH, "vwxyz").await;
             gateway.metadata().await;
-            assert_eq!(gateway.consume(base - STRIDE + 3, base + 5).await.unwrap(), "vwxyz");
+            let end = if base == STRIDE { 3 } else { base - STRIDE + 5 };
+            assert_eq!(gateway.resume(end, base + 5).await.unwrap(), "vwxyz");
+            gateway.expect_stop(end - 1).await;
             assert_eq!(gateway.watermarks().await, [base, base + 5]);
             assert_eq!(gateway.consume(0, base + 5).await.unwrap(), "vwxyz");
         }
@@ -59,7 +82,7 @@ fn a_consumer_that_reconnects_as_its_topic_is_replaced_skips_none_of_the_new_one
         client.remove(PATH, false).await.unwrap();
         client.appender(PATH).await.unwrap().append("z").await.unwrap().await.unwrap();
         other.produce_each("ab").await;
-        assert_eq!(other.consume(2, STRIDE + 3).await.unwrap(), "zab");
+        assert_eq!(other.resume(2, STRIDE + 3).await.unwrap(), "zab");
     });
 }
 
@@ -69,7 +92,7 @@ fn every_call_agrees_on_the_offsets_of_a_file_that_is_moved_over_a_topic() {
         write_each(&client, "/next", "xy").await;
         assert_eq!(gateway.produce(letters(KafkaClaim { id: 8, epoch: 0, sequence: 0 }, "a")).await, at(0));
         assert_eq!(gateway.watermarks().await, [0, 1]);
-        client.rename(PATH, "/rotated", false).await.unwrap();
+        client.ending_topics().rename(PATH, "/rotated", false).await.unwrap();
         client.rename("/next", PATH, false).await.unwrap();
         assert_eq!(other.produce(batch("b")).await, Err(RequestTimedOut));
         assert_eq!(other.produce(batch("a")).await, at(STRIDE + 2));
@@ -97,6 +120,7 @@ fn once_a_topic_has_been_moved_no_batch_is_acknowledged_in_its_old_file_or_at_it
                 }
             };
             assert_eq!(produce("a").await, at(0));
+            let client = client.ending_topics();
             client.rename(moved, "/old", false).await.unwrap();
             write_each(&client, PATH, "x").await;
             assert_eq!(produce("b").await, at(STRIDE + 1));
@@ -142,9 +166,10 @@ fn a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one()
             let [start, end] = gateway.watermarks().await;
             assert!(start >= STRIDE, "a consumer of the lost topic would skip this one's first records");
             // An older file's consumers stop at the loss.
-            for from in [2, 0].into_iter().filter(|_| !is_an_older_file) {
-                assert_eq!(gateway.consume(from, end).await.unwrap(), "xyz");
+            if !is_an_older_file {
+                assert_eq!(gateway.consume(0, end).await.unwrap(), "xyz");
             }
+            gateway.expect_stop(2).await;
         });
     }
 }
@@ -179,14 +204,14 @@ fn the_end_is_the_new_files_as_soon_as_a_move_has_returned() {
 }
 
 #[test]
-#[should_panic(expected = "unread records are passed in silence")] // Known bug W972
 fn a_consumer_is_given_or_told_of_what_it_had_yet_to_read_of_a_rotated_file() {
     tell(async |_, client, [mut gateway, mut other]| {
         gateway.produce_each("ab").await;
-        client.rename(PATH, "/rotated", false).await.unwrap();
+        client.ending_topics().rename(PATH, "/rotated", false).await.unwrap();
         write_each(&client, PATH, "x").await;
         sleep(2 * SECOND).await;
-        let read = other.consume(1, STRIDE + 1).await;
-        assert_ne!(read.as_deref(), Ok("x"), "unread records are passed in silence");
+        other.expect_stop(1).await;
+        other.expect_stop(0).await;
+        assert_eq!(other.resume(2, STRIDE + 1).await.unwrap(), "x");
     });
 }

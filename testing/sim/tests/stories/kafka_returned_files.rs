@@ -1,13 +1,12 @@
 //! Kafka's consumers of a file that leaves its name and returns (K5). Each letter is a record.
 
 use client::Client;
-use kafka_protocol::messages::FetchRequest;
-use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
-use kafka_protocol::records::RecordBatchDecoder;
+use kafka_protocol::ResponseError::PolicyViolation;
+use protocol::messages::housekeeping::Undelete;
 use runtime::sleep;
 
 use crate::hidden_losses::story::{PATH, SECOND};
-use crate::kafka_calls::{STRIDE, topic, write_each};
+use crate::kafka_calls::{STRIDE, write_each};
 use crate::kafka_groups::tell_of_member;
 use crate::kafka_produce::{Gateway, at, batch, tell};
 
@@ -15,10 +14,10 @@ use crate::kafka_produce::{Gateway, at, batch, tell};
 async fn read_through_a_stand_in(client: &Client, gateway: &mut Gateway) {
     gateway.produce_each("abc").await;
     assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
-    client.rename(PATH, "/away", false).await.unwrap();
+    client.ending_topics().rename(PATH, "/away", false).await.unwrap();
     write_each(client, PATH, "x").await;
     gateway.metadata().await;
-    assert_eq!(gateway.consume(3, STRIDE + 1).await.unwrap(), "x");
+    assert_eq!(gateway.resume(3, STRIDE + 1).await.unwrap(), "x");
     client.remove(PATH, false).await.unwrap();
     client.rename("/away", PATH, false).await.unwrap();
     write_each(client, PATH, "d").await;
@@ -26,23 +25,16 @@ async fn read_through_a_stand_in(client: &Client, gateway: &mut Gateway) {
 }
 
 #[test]
-fn a_consumer_keeps_its_place_in_a_file_that_returns_after_another_has_had_its_name() {
-    tell(async |_, client, [mut gateway, _]| {
-        read_through_a_stand_in(&client, &mut gateway).await;
-        // A client may drop a response, and ask again.
-        for _ in 0..2 {
-            assert_eq!(gateway.consume(STRIDE + 1, 2 * STRIDE + 4).await.unwrap(), "d");
+fn a_consumer_is_stopped_and_not_given_a_file_again_that_returns_after_another_has_had_its_name() {
+    tell(async |_, client, mut gateways| {
+        read_through_a_stand_in(&client, &mut gateways[0]).await;
+        sleep(5 * SECOND).await;
+        for gateway in &mut gateways {
+            for offset in [1, 3, STRIDE, STRIDE + 1] {
+                gateway.expect_stop(offset).await;
+            }
+            assert_eq!(gateway.consume(2 * STRIDE + 3, 2 * STRIDE + 4).await.unwrap(), "d");
         }
-        assert_eq!(gateway.consume(STRIDE, 2 * STRIDE + 4).await.unwrap(), "abcd");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the file is read again")] // Known bug W815
-fn a_consumer_that_reconnects_keeps_its_place_in_a_file_that_returns_after_another_has_had_its_name() {
-    tell(async |_, client, [mut gateway, mut other]| {
-        read_through_a_stand_in(&client, &mut gateway).await;
-        assert_eq!(other.consume(STRIDE + 1, 2 * STRIDE + 4).await.unwrap(), "d", "the file is read again");
     });
 }
 
@@ -50,7 +42,7 @@ fn a_consumer_that_reconnects_keeps_its_place_in_a_file_that_returns_after_anoth
 fn a_commit_in_the_file_that_had_the_name_meanwhile_leaves_a_returned_files_offset_alone() {
     tell_of_member(async |_, client, mut member| {
         assert_eq!(member.commit(3).await, None);
-        client.rename(PATH, "/away", false).await.unwrap();
+        client.ending_topics().rename(PATH, "/away", false).await.unwrap();
         write_each(&client, PATH, "x").await;
         sleep(2 * SECOND).await;
         assert_eq!(member.commit(STRIDE as i64 + 1).await, None);
@@ -58,41 +50,50 @@ fn a_commit_in_the_file_that_had_the_name_meanwhile_leaves_a_returned_files_offs
         client.rename("/away", PATH, false).await.unwrap();
         sleep(5 * SECOND).await;
         for _ in 0..2 {
-            assert_eq!(member.commit(STRIDE as i64 + 1).await, None);
+            assert_eq!(member.commit(STRIDE as i64 + 1).await, Some(PolicyViolation));
             assert_eq!(member.committed().await, Ok(2 * STRIDE as i64 + 3));
         }
     });
 }
 
 #[test]
-fn a_consumer_keeps_its_place_in_a_file_that_returns_to_its_name() {
-    tell(async |_, client, [mut gateway, _]| {
-        write_each(&client, PATH, "abc").await;
-        gateway.metadata().await;
-        client.rename(PATH, "/queues/away", false).await.unwrap();
-        write_each(&client, PATH, "x").await;
-        gateway.metadata().await;
-        client.remove(PATH, false).await.unwrap();
-        client.rename("/queues/away", PATH, false).await.unwrap();
-        gateway.metadata().await;
-        assert_eq!(gateway.consume(1, 2 * STRIDE + 3).await.unwrap(), "bc");
-        assert_eq!(gateway.consume(STRIDE + 1, 2 * STRIDE + 3).await.unwrap(), "abc");
-    });
+fn a_consumer_is_stopped_at_a_file_that_returns_after_many_other_names() {
+    for names in [1, 12] {
+        tell(async move |_, client, [mut gateway, _]| {
+            write_each(&client, PATH, "abc").await;
+            let paths = (0..names).map(|nth| format!("/queues/name{nth}"));
+            let paths = Vec::from_iter([PATH.to_owned()].into_iter().chain(paths).chain([PATH.to_owned()]));
+            for pair in paths.windows(2) {
+                gateway.metadata().await;
+                client.rename(&pair[0], &pair[1], false).await.unwrap();
+            }
+            sleep(5 * SECOND).await;
+            for offset in [2, 3] {
+                gateway.expect_stop(offset).await;
+            }
+        });
+    }
 }
 
 #[test]
-fn a_consumer_inside_a_batch_of_a_file_that_returns_to_its_name_gets_only_the_rest() {
-    tell(async |_, client, [mut gateway, _]| {
-        assert_eq!(gateway.produce(batch("abc")).await, at(0));
-        for (from, to) in [(PATH, "/queues/away"), ("/queues/away", PATH)] {
-            client.rename(from, to, false).await.unwrap();
-            gateway.metadata().await;
-        }
-        let partitions = vec![FetchPartition::default().with_fetch_offset(2)];
-        let topics = vec![FetchTopic::default().with_topic(topic("0")).with_partitions(partitions)];
-        let mut response = gateway.0.call(&FetchRequest::default().with_topics(topics)).await.unwrap();
-        let mut bytes = response.responses[0].partitions[0].records.take().unwrap();
-        let records = RecordBatchDecoder::decode(&mut bytes).unwrap().records;
-        assert_eq!(Vec::from_iter(records.iter().map(|it| it.offset as u64)), [STRIDE + 2]);
-    });
+fn a_file_that_returns_before_its_name_has_had_another_is_the_same_topic() {
+    for is_moved in [true, false] {
+        tell(async move |_, client, [mut gateway, mut other]| {
+            assert_eq!(gateway.produce(batch("abc")).await, at(0));
+            if is_moved {
+                client.ending_topics().rename(PATH, "/away", false).await.unwrap();
+                gateway.metadata().await;
+                client.rename("/away", PATH, false).await.unwrap();
+            } else {
+                let node = client.stat(PATH).await.unwrap().id;
+                client.remove(PATH, false).await.unwrap();
+                gateway.metadata().await;
+                let (path, to) = (PATH.parse().unwrap(), PATH.parse().unwrap());
+                let seen = client.revision(None).await.unwrap().position.index;
+                client.change(&Undelete { nonce: protocol::Nonce(1), seen, path, node, to }).await.unwrap();
+            }
+            assert_eq!(other.consume(1, 3).await.unwrap(), "bc");
+            assert_eq!(other.produce(batch("abc")).await, at(0));
+        });
+    }
 }

@@ -244,7 +244,7 @@ fn a_topic_that_is_moved_beyond_a_tokens_path_gives_errors_that_clients_retry() 
         let mut consumer = log_in(cluster, 0, reading).await;
         write_each(&client, PATH, "a").await;
         let rotate = async |to| {
-            client.rename(PATH, to, false).await.unwrap();
+            client.ending_topics().rename(PATH, to, false).await.unwrap();
             write_each(&client, PATH, "x").await;
         };
         let mut commit = async |offset| {
@@ -264,7 +264,7 @@ fn a_topic_that_is_moved_beyond_a_tokens_path_gives_errors_that_clients_retry() 
         assert_eq!(join(first_refusal, rotate("/first")).await.0, Err(CoordinatorLoadInProgress));
         assert_eq!(commit(1).await, Ok(()));
 
-        let end = RecordNumber(consumer.high_watermark(0).await.unwrap().cast_unsigned());
+        let end = RecordNumber(consumer.high_watermark(1).await.unwrap().cast_unsigned());
         let error = join(consumer.0.fetch(end, end + 1), rotate("/second")).await.0.unwrap_err().to_string();
         assert!(error.ends_with(&NotLeaderOrFollower.to_string()), "{error}");
 

@@ -48,10 +48,12 @@ async fn prepare(client: &Client, state: &State, step: u64) -> (Request, Option<
     let request = match (state.names.get(&name).copied(), random_below(3)) {
         (None, 0) => Request::Create(Open { path, create: Some(creation) }),
         (None, 1) => Request::MakeDirectory(MakeDirectory { creation, path }),
-        (node @ Some(_), 0) => Request::Remove(Remove { nonce, seen, path, node, recursive: true }),
+        (node @ Some(_), 0) => {
+            Request::Remove(Remove { nonce, seen, path, node, recursive: true, ends_topics: false.into() })
+        }
         (Some(node), 1) => {
             let (to, replace) = (path_of(&other), state.names.get(&other).copied());
-            Request::Rename(Rename { nonce, seen, from: path, node, to, replace })
+            Request::Rename(Rename { nonce, seen, from: path, node, to, replace, ends_topics: false.into() })
         }
         _ => {
             let retention = Some(Retention::new(None, Some((1 << 30) + step)));

@@ -22,6 +22,7 @@ mod failures;
 mod hidden_losses;
 mod hung_disks;
 mod kafka_calls;
+mod kafka_ended_topics;
 mod kafka_groups;
 mod kafka_idle_readers;
 mod kafka_moved_retries;

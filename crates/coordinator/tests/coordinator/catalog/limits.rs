@@ -128,8 +128,14 @@ fn a_long_path_in_the_trash_counts_for_its_length() {
     log.set_quota(Resource::Names, 100, 25);
     let mut remove = |name: &str| {
         let node = log.resolve(&path(name)).ok();
-        let remove =
-            Remove { nonce: Nonce(log.entries), seen: UP_TO_DATE, path: path(name), node, recursive: false };
+        let remove = Remove {
+            nonce: Nonce(log.entries),
+            seen: UP_TO_DATE,
+            path: path(name),
+            node,
+            recursive: false,
+            ends_topics: false.into(),
+        };
         log.apply(Command::Remove(remove).by(Some(HOG)))
     };
     remove(&first).unwrap();
@@ -242,6 +248,7 @@ fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
             path: missing.clone(),
             node: None,
             recursive: false,
+            ends_topics: false.into(),
         };
         log.apply(Command::Remove(remove).by(Some(HOG))).unwrap_err();
     }
@@ -253,7 +260,8 @@ fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
 fn fill_answers(log: &mut Log, tokens: std::ops::Range<u64>, count: usize, missing: &str) {
     for token in tokens.cycle().take(count) {
         let (nonce, path) = (Nonce(log.entries), path(missing));
-        let remove = Remove { nonce, seen: UP_TO_DATE, path, node: None, recursive: false };
+        let remove =
+            Remove { nonce, seen: UP_TO_DATE, path, node: None, recursive: false, ends_topics: false.into() };
         log.apply(Command::Remove(remove).by(Some(TokenId(token)))).unwrap_err();
     }
 }
@@ -266,7 +274,8 @@ fn a_retry_gets_its_answer_though_many_tokens_have_filled_the_table_over_the_yea
         let (from, to) = (format!("/{number}"), path(&format!("/{number}.old")));
         let node = log.create(&from);
         let (nonce, seen) = (Nonce(log.entries), log.log_position().index);
-        let rename = Rename { nonce, seen, from: path(&from), node, to, replace: None };
+        let rename =
+            Rename { nonce, seen, from: path(&from), node, to, replace: None, ends_topics: false.into() };
         let rename = Command::Rename(rename).by(Some(OTHER));
         log.apply(rename.clone()).unwrap();
         rename

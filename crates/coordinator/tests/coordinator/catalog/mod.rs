@@ -23,6 +23,7 @@ mod retention;
 mod revisions;
 mod servers;
 mod snapshots;
+mod topics;
 mod trim_limits;
 mod undeleted_rules;
 mod unfinalized;
@@ -113,6 +114,7 @@ impl Log {
             node: self.resolve(&path(from))?,
             to: path(to),
             replace: self.resolve(&path(to)).ok().filter(|_| replace),
+            ends_topics: false.into(),
         }))
     }
 
@@ -124,6 +126,7 @@ impl Log {
             path: path(name),
             node,
             recursive,
+            ends_topics: false.into(),
         }))
     }
 

@@ -121,6 +121,7 @@ fn a_retried_removal_spares_the_file_that_has_since_taken_the_name() {
         path: path("/file"),
         node,
         recursive: false,
+        ends_topics: false.into(),
     });
     let first_answer = log.apply(remove.clone());
     let new_file = log.create("/file");
@@ -157,6 +158,7 @@ fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_nam
             path: file.clone(),
             node: Some(node),
             recursive: false,
+            ends_topics: false.into(),
         }),
         Command::Rename(Rename {
             nonce: Nonce(78),
@@ -165,6 +167,7 @@ fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_nam
             node,
             to: path("/to"),
             replace: None,
+            ends_topics: false.into(),
         }),
         Command::Rename(Rename {
             nonce: Nonce(79),
@@ -173,6 +176,7 @@ fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_nam
             node: staged,
             to: file.clone(),
             replace: Some(node),
+            ends_topics: false.into(),
         }),
         Command::Housekeeping(Housekeeping::SetRetention(SetRetention {
             path: file.clone(),

@@ -84,15 +84,28 @@ fn a_late_removal_rename_or_undelete_does_not_repeat_one_that_has_been_taken_bac
     log.remove("/dir", true).unwrap();
     let seen_in_trash = log.log_position().index;
     log.undelete("/dir").unwrap();
-    let remove =
-        Remove { nonce: Nonce(1000), seen, path: path("/dir/file"), node: Some(node), recursive: false };
+    let remove = Remove {
+        nonce: Nonce(1000),
+        seen,
+        path: path("/dir/file"),
+        node: Some(node),
+        recursive: false,
+        ends_topics: false.into(),
+    };
     assert_eq!(log.apply(Command::Remove(remove)), replaced);
 
     let seen = log.log_position().index;
     log.rename("/dir/file", "/other", false).unwrap();
     log.rename("/other", "/dir/file", false).unwrap();
-    let rename =
-        Rename { nonce: Nonce(1001), seen, from: path("/dir/file"), node, to: path("/other"), replace: None };
+    let rename = Rename {
+        nonce: Nonce(1001),
+        seen,
+        from: path("/dir/file"),
+        node,
+        to: path("/other"),
+        replace: None,
+        ends_topics: false.into(),
+    };
     assert_eq!(log.apply(Command::Rename(rename)), replaced);
 
     log.remove("/dir/file", false).unwrap();
@@ -113,7 +126,8 @@ fn a_move_is_refused_if_a_rule_has_come_to_its_destination_since_its_preview() {
 
     for (seen, is_allowed) in [(seen.position.index, false), (log.log_position().index, true)] {
         let (nonce, to) = (Nonce(log.entries), path("/short/file"));
-        let rename = Rename { nonce, seen, from: path("/file"), node, to, replace: None };
+        let rename =
+            Rename { nonce, seen, from: path("/file"), node, to, replace: None, ends_topics: false.into() };
         assert_eq!(log.apply(Command::Rename(rename)).is_ok(), is_allowed);
         let undelete = Housekeeping::Undelete {
             nonce: Nonce(log.entries),
@@ -168,7 +182,7 @@ fn a_move_under_a_rule_is_refused_if_the_rules_at_its_source_have_changed_since_
         log.set_rule_now(at, after);
         for (seen, is_allowed) in [(seen, false), (log.log_position().index, true)] {
             let (nonce, from, to) = (Nonce(log.entries), path("/dir/file"), path("/short/file"));
-            let rename = Rename { nonce, seen, from, node, to, replace: None };
+            let rename = Rename { nonce, seen, from, node, to, replace: None, ends_topics: false.into() };
             assert_eq!(log.apply(Command::Rename(rename)).is_ok(), is_allowed, "{at}");
         }
     }
@@ -188,7 +202,15 @@ fn a_directory_comes_under_no_rule_if_one_beneath_it_has_been_cleared_since_its_
     log.catalog = snapshot.restore();
 
     let (node, from, to) = (seen.node.unwrap(), path("/dir"), path("/short/dir"));
-    let rename = Rename { nonce: Nonce(1000), seen: seen.position.index, from, node, to, replace: None };
+    let rename = Rename {
+        nonce: Nonce(1000),
+        seen: seen.position.index,
+        from,
+        node,
+        to,
+        replace: None,
+        ends_topics: false.into(),
+    };
     assert!(matches!(log.apply(Command::Rename(rename)), Err(Refusal::Invalid(_))));
     assert!(matches!(log.set_rule(seen, "/dir", ONE_BYTE), Err(Refusal::Invalid(_))));
     log.set_rule(seen, "/dir", FOREVER).unwrap();

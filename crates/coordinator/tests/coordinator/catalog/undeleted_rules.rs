@@ -90,8 +90,15 @@ fn a_move_is_refused_if_the_directory_that_it_counted_on_has_gone_since_its_prev
         }
         let undelete = Housekeeping::Undelete { nonce: Nonce(1000), seen, node: removed, to: path(FILE) };
         assert!(log.apply_housekeeping(undelete).is_err());
-        let rename =
-            Rename { nonce: Nonce(1001), seen, from: path("/file"), node, to: path(FILE), replace: None };
+        let rename = Rename {
+            nonce: Nonce(1001),
+            seen,
+            from: path("/file"),
+            node,
+            to: path(FILE),
+            replace: None,
+            ends_topics: false.into(),
+        };
         assert!(log.apply(Command::Rename(rename)).is_err());
     }
 }

@@ -166,6 +166,7 @@ impl Sweep<'_> {
                     node,
                     to: path(to),
                     replace: Some(node),
+                    ends_topics: false.into(),
                 },
                 needs,
             );
