@@ -8,6 +8,7 @@ mod levels;
 mod packs;
 mod paths;
 mod pieces;
+mod verdicts;
 mod wire;
 
 fn hex(text: &str) -> Vec<u8> {
