@@ -230,6 +230,7 @@ impl Catalog {
         let next = index_after(self.first_unleased_chunk(id), entries);
         let frontier = self.chunk_size().start_of(self.first_unleased_chunk(id));
         let known_to = self.leases_of(id).map(|grant| grant.commit).fold(frontier, Ord::min);
+        let known_to = self.first_cuttable_offset(id).map_or(known_to, |offset| offset.min(known_to));
         let exclusive = self.current_leases(id).find(|grant| self.concurrent_lease(grant).is_none());
         let exclusive = exclusive.map(|grant| grant.lease.id);
         for lease in self.leases_of(id).map(|grant| grant.lease.id).collect::<Vec<_>>() {

@@ -1,10 +1,11 @@
 //! What readers and trims ask about verdicts. Each function takes a pin's id too.
 
+use protocol::messages::numbers::{ChunkOrdinal, RunPage};
 use protocol::messages::verdicts::AwaitVerdict;
 use protocol::verdict::{DeadTotals, Outcome, Verdict, VerdictRun};
-use protocol::{ChunkIndex, FileId, Offset};
+use protocol::{ChunkIndex, FileId, LeaseId, Offset, RecordNumber};
 
-use crate::{Catalog, Row};
+use crate::{Catalog, File, Row};
 
 /// How many entries a reply is joined from, at most.
 const JUDGMENTS_PER_REPLY_MAX: usize = 64;
@@ -69,6 +70,38 @@ impl Catalog {
         index: ChunkIndex,
     ) -> impl DoubleEndedIterator<Item = &VerdictRun> {
         self.judgments_of(file, index).flat_map(|it| &it.verdict.runs)
+    }
+
+    /// Whether the catalog can tell by itself that no reader by number skips the record with this number (V6).
+    pub fn is_known_live(&self, file: FileId, number: RecordNumber, page: &RunPage) -> bool {
+        let size = self.chunk_size();
+        // A record beyond the last report is somewhere in the rest of the live lease (T4).
+        let (lease, from, until) = match (page.runs.first(), page.live) {
+            (Some(run), _) if run.first == number => {
+                (run.lease, run.start, ChunkOrdinal { ordinal: run.start.ordinal + 1, ..run.start })
+            }
+            (None, Some(live)) if number >= page.numbers.next => (live.lease, live.next, ChunkOrdinal::MAX),
+            _ => return false,
+        };
+        let records_of = |run: &VerdictRun| {
+            let chunk = size.index_of(run.offsets.start);
+            ChunkOrdinal { chunk, ordinal: run.ordinal }..ChunkOrdinal {
+                chunk,
+                ordinal: run.ordinal + run.records,
+            }
+        };
+        let runs = self.verdict_runs(file, from.chunk).take_while(|run| records_of(run).start < until);
+        let may_be_dead = runs.filter(|run| run.by_number.is_dead()).any(|run| from < records_of(run).end);
+        let judged_to =
+            ChunkOrdinal { chunk: from.chunk, ordinal: self.judged_prefix(file, from.chunk).ordinal };
+        let offsets = size.start_of(from.chunk)
+            ..Offset(size.start_of(until.chunk).0.saturating_add(size.bytes().into()));
+        let is_amended = |file: &File| file.amendments.iter().any(|it| offsets.start < it.offsets.end);
+        let has_no_marks =
+            || self.possible_marks(LeaseId { file, version: lease }, offsets.clone()).is_none();
+        !may_be_dead
+            && self.file(file).is_some_and(|it| !is_amended(it))
+            && (until <= judged_to || has_no_marks())
     }
 
     /// How much of a chunk's judged prefix is dead.

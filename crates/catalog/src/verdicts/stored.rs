@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use protocol::level::Feature;
 use protocol::verdict::{Marking, Scope};
 use protocol::{ChunkIndex, ConcurrentLease, FileId, Handle, LeaseId, Offset, Refusal, Version};
 
-use crate::{Catalog, DiskNumber, Grant, Row};
+use crate::{Catalog, DiskNumber, Grant, Provisional, Row};
 
 /// A recorded chunk, or one that an unsealed lease may have written.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -142,6 +143,18 @@ impl Catalog {
     /// Whether every frame in these offsets has a verdict, and no other can come.
     pub fn is_range_judged(&self, file: FileId, offsets: Range<Offset>) -> bool {
         self.first_unjudged(file, offsets).is_none()
+    }
+
+    /// The lowest offset that a second seal could cut. A lost history may have cut it, and stored its record again unmarked (V1).
+    pub(crate) fn first_cuttable_offset(&self, file: FileId) -> Option<Offset> {
+        let is_cuttable = |(lease, _): &(LeaseId, &Provisional)| {
+            self.provisional_rows(*lease)
+                .iter()
+                .any(|row| self.committed_bytes(row.handle(file)) < row.digest().length)
+        };
+        let seals =
+            self.provisional.of_file(file).filter(|_| self.has(Feature::Verdicts)).filter(is_cuttable);
+        seals.map(|(_, seal)| seal.commit).min()
     }
 
     pub fn marking(&self, source: FileId) -> Result<Marking, Refusal> {

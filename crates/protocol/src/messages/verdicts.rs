@@ -9,11 +9,12 @@ use super::numbers::AwaitNumberOf;
 use super::places::SEARCH_READ_BYTES;
 use crate::level::Added;
 use crate::verdict::{FrameFilter, FrameSummary, Verdict};
-use crate::{DiskId, FileId, Handle, LeaseId, Offset, Rights, Sequence, Version, WriterId};
+use crate::{DiskId, FileId, Handle, LeaseId, Offset, RecordNumber, Rights, Sequence, Version, WriterId};
 
 requests! {
     210: AwaitVerdict => Option<Verdict>, |it| File(Rights::READ, it.file), waits LONG_POLL, reads 32 << 10;
     211: FindRecords => Vec<Finding>, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 32 << 10;
+    212: IsKnownLive => bool, |it| File(Rights::READ, it.file), reads 0;
     340: ListFrames => FrameList, |_| Coordinator, reads SEARCH_READ_BYTES as usize;
 }
 
@@ -31,6 +32,14 @@ pub struct AwaitVerdict {
 impl AwaitVerdict {
     /// The most runs in a reply. Room for the reply is set aside for the whole of the wait.
     pub const RUNS_MAX: usize = 512;
+}
+
+/// Asks whether the catalog can tell that a committed record is no duplicate. If it can't, only a read shows that (V6).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IsKnownLive {
+    pub added: Added<3>,
+    pub file: FileId,
+    pub number: RecordNumber,
 }
 
 /// A writer whose resend `lease` won't store asks whether the leases that precede that one have its frames.

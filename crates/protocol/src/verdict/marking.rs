@@ -21,7 +21,7 @@ struct Amended {
     reopenings: Vec<Reopening>,
     /// In order, the numbered batches among those that had been retried under another writer (S23).
     retried: Vec<RetriedBatch>,
-    /// What was unsealed when a loss of history was accepted (S19). The lost history may have sealed one of those leases
+    /// What was unsettled when a loss of history was accepted (S19). The lost history may have sealed one of those leases
     /// shorter, and then had its last records stored again in another, with no mark.
     lost_histories: Vec<Range<Offset>>,
     losses: Vec<Range<Offset>>,

@@ -2,7 +2,9 @@
 
 use tallyfs_protocol::messages::amendments::{Amendment, AmendmentKind, RetriedBatch};
 use tallyfs_protocol::verdict::{FrameSummary, Marking, Order, Outcome, Scope, Search};
-use tallyfs_protocol::{ChunkIndex, ChunkSize, ConcurrentLease, Offset, RecordNumber, Sequence, Version, WriterId};
+use tallyfs_protocol::{
+    ChunkIndex, ChunkSize, ConcurrentLease, Offset, RecordNumber, Sequence, Version, WriterId,
+};
 
 const WRITER: WriterId = WriterId(1);
 
@@ -38,7 +40,14 @@ fn reopening() -> Amendment {
 /// The scope of lease 9, which begins at chunk 9.
 fn scope(marking: &Marking) -> Scope<'_> {
     let chunk_size = ChunkSize::try_from(1000).unwrap();
-    Scope { chunk_size, marking, lease: Version(9), first: ChunkIndex(9), concurrent: &[], trimmed_to: Offset(0) }
+    Scope {
+        chunk_size,
+        marking,
+        lease: Version(9),
+        first: ChunkIndex(9),
+        concurrent: &[],
+        trimmed_to: Offset(0),
+    }
 }
 
 /// Shows the search only what its filter passes, as a holder would.
@@ -77,7 +86,10 @@ fn frames_share_a_run_only_if_their_copies_are_adjacent_too() {
     let marked = Vec::from_iter((0..4).map(|nth| resend(9000 + 100 * nth, nth, 0)));
     let earlier = [frame(100, 0), frame(200, 1), frame(400, 2)];
     let verdict = search(scope(&Marking::default()), &marked, &earlier).finish(Offset(9000)..Offset(9400));
-    assert_eq!(Vec::from_iter(verdict.runs.iter().map(|it| (it.ordinal, it.records, it.copy_ordinal))), [(0, 2, 1), (2, 1, 4)]);
+    assert_eq!(
+        Vec::from_iter(verdict.runs.iter().map(|it| (it.ordinal, it.records, it.copy_ordinal))),
+        [(0, 2, 1), (2, 1, 4)]
+    );
     let at = |offset| verdict.outcome_at(Offset(offset), Order::Offsets);
     let expected = [None, Some(dead(100)), Some(dead(200)), Some(dead(400)), Some(Outcome::Live), None];
     assert_eq!([8999, 9000, 9100, 9200, 9300, 9400].map(at), expected);
@@ -89,7 +101,10 @@ fn only_a_hole_at_or_above_the_bound_leaves_a_doubt() {
     let marking = Marking::new(&[amendment(2500..2501, AmendmentKind::GivenUp)]);
     let trimmed = Scope { trimmed_to: Offset(1300), ..scope(&marking) };
     let later = search(trimmed, &marked, &[frame(3000, 2)]);
-    assert_eq!(outcomes(&later, Order::Offsets), [doubtful(true, 2501), dead(3000), doubtful(false, 2501), Outcome::Live]);
+    assert_eq!(
+        outcomes(&later, Order::Offsets),
+        [doubtful(true, 2501), dead(3000), doubtful(false, 2501), Outcome::Live]
+    );
 
     let unamended = Marking::default();
     let only_trimmed = search(Scope { marking: &unamended, ..trimmed }, &marked[..2], &[]);
@@ -121,10 +136,12 @@ fn a_search_leaves_out_the_leases_that_overlap_its_own_or_its_bounds() {
 
 #[test]
 fn a_retry_of_a_batch_that_was_put_back_is_its_resend() {
-    let retried = vec![RetriedBatch { offsets: Offset(200)..Offset(300), original: WriterId(2), writer: WRITER }];
+    let retried =
+        vec![RetriedBatch { offsets: Offset(200)..Offset(300), original: WriterId(2), writer: WRITER }];
     let kafka_writers = [(WriterId(3), Sequence(6))].into();
     let marking = Marking::new(&[Amendment { retried, kafka_writers, ..reopening() }]);
-    let batch = |offset, sequence| FrameSummary { writer: WriterId(3), is_kafka: true, ..frame(offset, sequence) };
+    let batch =
+        |offset, sequence| FrameSummary { writer: WriterId(3), is_kafka: true, ..frame(offset, sequence) };
     let marked = [resend(9000, 0, 0), FrameSummary { payload_checksum: 0, ..batch(9100, 5) }, batch(9200, 6)];
     assert_eq!(marked.map(|frame| marking.marks(&frame)), [true, true, false]);
     assert!(marked[..2].iter().all(marking.filter().selector()));
@@ -143,20 +160,25 @@ fn by_numbers_a_frame_that_was_put_back_yields_to_a_copy_that_was_numbered_first
     assert_eq!(outcomes(&later, Order::Offsets), [dead(200), dead(300)]);
     assert_eq!(outcomes(&later, Order::Numbers), [Outcome::Live, dead(300)]);
 
-    let mut earlier = Search::new(Scope { lease: Version(1), first: ChunkIndex(0), ..scope(&marking) }, put_back);
+    let mut earlier =
+        Search::new(Scope { lease: Version(1), first: ChunkIndex(0), ..scope(&marking) }, put_back);
     assert_eq!(earlier.successors_from(), Some(Offset(9000)));
     resends.iter().for_each(|(frame, number)| earlier.observe(frame, *number));
     assert_eq!(outcomes(&earlier, Order::Offsets), [Outcome::Live; 2]);
     assert_eq!(outcomes(&earlier, Order::Numbers), [dead(9000), Outcome::Live]);
 
     earlier.observe(&frame(9200, 2), number(11));
-    assert_eq!((outcomes(&earlier, Order::Numbers)[1], earlier.successors_from()), (doubtful(true, 300), None));
+    assert_eq!(
+        (outcomes(&earlier, Order::Numbers)[1], earlier.successors_from()),
+        (doubtful(true, 300), None)
+    );
 }
 
 #[test]
 fn after_a_loss_of_history_an_unmarked_frame_can_be_dead_but_is_never_doubtful() {
     let marking = Marking::new(&[amendment(200..20_000, AmendmentKind::LostHistory)]);
     assert_eq!([100, 200, 20_000].map(|offset| marking.marks(&frame(offset, 0))), [false, true, false]);
-    let search = search(scope(&marking), &[frame(9000, 0), frame(9100, 1), resend(9200, 2, 300)], &[frame(200, 0)]);
+    let search =
+        search(scope(&marking), &[frame(9000, 0), frame(9100, 1), resend(9200, 2, 300)], &[frame(200, 0)]);
     assert_eq!(outcomes(&search, Order::Offsets), [dead(200), Outcome::Live, doubtful(false, 9000)]);
 }

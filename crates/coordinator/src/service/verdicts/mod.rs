@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::level::Feature;
+use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
-use protocol::messages::verdicts::AwaitVerdict;
+use protocol::messages::numbers::ListRuns;
+use protocol::messages::verdicts::{AwaitVerdict, IsKnownLive};
 use protocol::verdict::Verdict;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Principal, Refusal};
 use rpc::{FairQueue, Identity};
@@ -121,6 +122,17 @@ impl Leader {
         judged?;
         let missing = || Refusal::Invalid(format!("the file has no frame at offset {offset}, or no longer"));
         self.read(known)?.ok_or_else(missing).map(Some)
+    }
+
+    pub async fn is_known_live(
+        self: Arc<Self>,
+        IsKnownLive { file, number, .. }: IsKnownLive,
+    ) -> Result<bool, Refusal> {
+        self.read(|catalog| {
+            let page =
+                catalog.run_page(self.cluster(), &ListRuns { added: Added, file, from: number, limit: 1 })?;
+            Ok(catalog.is_known_live(file, number, &page))
+        })
     }
 
     /// Returns once every frame in these offsets has a verdict, and no other can come. So it waits for seals, and in an open

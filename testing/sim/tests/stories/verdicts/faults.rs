@@ -178,3 +178,23 @@ fn a_restore_keeps_the_verdicts_that_its_backup_had_and_the_others_are_reached_a
         });
     }
 }
+
+/// The history that is lost stores two of the first lease's records again with no mark, as it would after a shorter seal.
+#[test]
+fn after_a_restore_the_successors_of_an_unsettled_lease_have_their_unmarked_frames_judged() {
+    Story::on(Settings::plain(CHUNK_BYTES)).judging_losses().tell(async |cluster, client| {
+        let (file, (first_lease, firsts)) = (file_of(cluster), skip_a_lease(cluster, &client).await);
+        open_lease(cluster, &client).await;
+        sleep(3 * SECOND).await;
+        let mut resends = Vec::new();
+        let lost = async {
+            resends = store(cluster, &client, Kind::Record, 1..4).await.1;
+            client.make_directory("/lost").await.unwrap();
+        };
+        roll_back(cluster, false, lost).await;
+        cluster.replicas(&first_lease).iter().for_each(|server| server.machine.resume());
+        accept_loss(&client).await;
+        let copies = TwoCopies { first_lease, firsts, resends };
+        assert_eq!(outcomes(&client, file, &copies.resends).await, copies.true_outcomes());
+    });
+}

@@ -5,6 +5,7 @@
 mod faults;
 mod late_writers;
 mod outcomes;
+mod reopened;
 
 use std::rc::Rc;
 

@@ -1,5 +1,6 @@
 //! What the verdicts say, how they are shared, and how long they last.
 
+use coordinator::catalog::{Command, Judgment, Proposal};
 use futures::future::join_all;
 use protocol::messages::snapshots::OpenInSnapshot;
 use protocol::verdict::{DeadTotals, SEARCH_FRAMES_MAX};
@@ -130,5 +131,25 @@ fn a_writer_that_alternates_dead_and_live_frames_gets_bounded_entries_and_replie
             let expected = if nth % 2 == 0 { Outcome::Dead { copy } } else { Outcome::Live };
             assert_eq!(verdict.outcome_at(offset, Order::Offsets), Some(expected), "frame {nth}");
         }
+    });
+}
+
+/// A deposed leader's entry may commit after its successor has begun the same search.
+#[test]
+fn a_second_entry_for_the_same_frames_changes_nothing() {
+    old_cluster().tell(async |cluster, client| {
+        let (file, copies) = (file_of(cluster), store_two_copies(cluster, &client).await);
+        finalize(&client).await;
+        let verdict = verdict_at(&client, file, copies.resends[0]).await;
+        let mut catalog = cluster.leaders_catalog();
+        let chunk = catalog.stored_chunk(file, cluster.chunk_size().index_of(copies.resends[0])).unwrap();
+        let all_live = Verdict { runs: Vec::new(), offsets: copies.resends[0]..copies.resends[2] };
+        let command = Command::RecordVerdict(
+            Added,
+            Judgment { lease: chunk.handle.lease, verdict: all_live, records: 2 },
+        );
+        catalog
+            .apply(catalog.log_position().index + 1, Proposal::new(catalog.now(), catalog.uptime(), command));
+        assert_eq!(catalog.verdict_at(file, copies.resends[0]), Some(verdict));
     });
 }

@@ -28,7 +28,7 @@ use crate::hidden_losses::story::*;
 use crate::numbered_reads::{expect_by_number, numbered};
 
 /// Servers that run on empty disks, and what their real disks hold.
-struct LateDisks(Vec<(Rc<Node>, Vec<Image>)>);
+pub struct LateDisks(Vec<(Rc<Node>, Vec<Image>)>);
 
 impl LateDisks {
     /// Cuts the power of all three, and starts the first `count` of them on empty disks.
@@ -42,7 +42,7 @@ impl LateDisks {
         Self(late)
     }
 
-    async fn mount(&self) {
+    pub async fn mount(&self) {
         for (server, images) in &self.0 {
             while_down(std::slice::from_ref(server), || server.restore(images));
         }
@@ -62,7 +62,7 @@ fn record(letter: u8) -> client::Bytes {
 }
 
 /// After "ab", only the primary stores these letters before the power is cut. Its disk is then mounted late.
-async fn cut_with_letters_in_flight(
+pub async fn cut_with_letters_in_flight(
     cluster: &Cluster,
     client: &Client,
     letters: &str,
