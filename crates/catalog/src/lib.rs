@@ -61,6 +61,7 @@ mod token_secrets;
 mod tokens;
 mod topic_moves;
 mod topics;
+mod trimmed_stamps;
 mod uptime;
 mod verdicts;
 mod width;
@@ -92,7 +93,7 @@ pub use failover_stats::STORM_WINDOW;
 pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{
     AdoptReceipt, CodingGoal, Form, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy,
-    PieceChange, ReplicaState, Reseal,
+    PieceChange, PlannedTrim, ReplicaState, Reseal, TrimCause, TrimHold, TrimStep,
 };
 pub use kafka_writers::Fold;
 pub use lease_index::LeaseCounts;
@@ -106,6 +107,7 @@ pub use protocol::messages::housekeeping::Mode;
 pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
 pub use tallies::{DecidedOrder, Numbering};
+pub use trimmed_stamps::{LastStamp, TrimmedStamps};
 pub use uptime::Uptime;
 pub use verdicts::{ChunkStanding, Judgment, SearchContext, StoredChunk};
 pub use width::Succession;

@@ -75,11 +75,12 @@ impl ClockDifferences {
             .map(|pair| (pair[1].0, time_at(pair[1].0, pair[0].1), time_at(pair[1].0, pair[1].1)))
     }
 
-    /// The last second from `first` on in which the time went back to before `time`. Such a step passed nothing that was
-    /// settled, or was an operator's, so all that was recorded by then is earlier.
-    fn last_correction_before(&self, time: TimeOfDay, first: u64) -> Option<u64> {
-        let mut back = self.steps().filter(|(second, from, to)| first <= *second && *to + ROW_MARGIN < *from);
-        back.rfind(|(.., to)| *to + ROW_MARGIN < time).map(|(second, ..)| second)
+    /// The seconds from `first` on in which the time went back, with the time that it went back to. Such a step passed nothing
+    /// that was settled, or was an operator's, so all that was recorded by then is earlier.
+    fn corrections(&self, first: u64) -> impl Iterator<Item = (u64, TimeOfDay)> {
+        let back =
+            self.steps().filter(move |(second, from, to)| first <= *second && *to + ROW_MARGIN < *from);
+        back.map(|(second, _, to)| (second, to + ROW_MARGIN))
     }
 
     /// The seconds of uptime from each step to the one that undid it, with the time that their records count as having.
@@ -106,6 +107,26 @@ impl ClockDifferences {
 enum UndoneStep {
     Forward(TimeOfDay),
     Back(TimeOfDay),
+}
+
+/// The times of rows, allowing for clocks that have proved to be wrong.
+pub(crate) struct RowTimes<'a> {
+    differences: &'a ClockDifferences,
+    undone: Vec<(RangeInclusive<u64>, UndoneStep)>,
+}
+
+impl RowTimes<'_> {
+    /// A row that was recorded then is from before any later time.
+    pub fn of(&self, finished: Uptime) -> TimeOfDay {
+        let (mut time, mut reached) = (self.differences.time_of(finished), TimeOfDay(0));
+        for (_, step) in self.undone.iter().filter(|(seconds, _)| seconds.contains(&finished.0.as_secs())) {
+            match *step {
+                UndoneStep::Forward(put_right) => time = time.min(put_right),
+                UndoneStep::Back(from) => reached = reached.max(from),
+            }
+        }
+        time.max(reached)
+    }
 }
 
 fn time_at(second: u64, difference_ms: i64) -> TimeOfDay {
@@ -161,6 +182,15 @@ impl Catalog {
         self.table.row(file, index).map(|row| self.head.clock_differences.time_of(row.finished()))
     }
 
+    pub(crate) fn row_times(&self) -> RowTimes<'_> {
+        let differences = &self.head.clock_differences;
+        let checked_since = self.head.settled.map_or(u64::MAX, |settled| settled.since.0.as_secs());
+        let corrections = differences.corrections(checked_since);
+        let mut undone = differences.undone_steps(checked_since);
+        undone.extend(corrections.map(|(second, time)| (0..=second, UndoneStep::Forward(time))));
+        RowTimes { differences, undone }
+    }
+
     /// Leaves out the last row whose time is before the given one, the leases that precede its lease, and each overlapping
     /// lease up to its own last such row.
     ///
@@ -171,23 +201,12 @@ impl Catalog {
         let &FindTime { file, time, .. } = request;
         let stored = self.readable_file(file)?;
         let start = self.chunk_size().index_of(stored.start);
-        let checked_since = self.head.settled.map_or(u64::MAX, |settled| settled.since.0.as_secs());
-        let corrected = self.head.clock_differences.last_correction_before(time, checked_since);
-        let (mut ahead, mut behind) = (Vec::from_iter(corrected.map(|second| 0..=second)), Vec::new());
-        for (seconds, step) in self.head.clock_differences.undone_steps(checked_since) {
-            match step {
-                UndoneStep::Forward(put_right) if put_right < time => ahead.push(seconds),
-                UndoneStep::Back(reached) if time <= reached => behind.push(seconds),
-                _ => {}
-            }
-        }
-        let was_earlier = |finished: Uptime| {
-            let has_it = |seconds: &RangeInclusive<u64>| seconds.contains(&finished.0.as_secs());
-            (self.head.clock_differences.time_of(finished) < time || ahead.iter().any(has_it))
-                && !behind.iter().any(has_it)
-        };
+        let times = self.row_times();
+        let was_earlier = |finished: Uptime| times.of(finished) < time;
         let is_earlier = |row: &Row| was_earlier(row.finished());
-        let last_earlier = self.last_readable_row(file, is_earlier).map(|row| row.index);
+        let last_earlier = self.last_readable_row(file, is_earlier);
+        let mut trimmed = self.trimmed_leases_after((file, stored), time, last_earlier.as_ref());
+        let last_earlier = last_earlier.map(|row| row.index);
 
         let mut chunks = Vec::new();
         if let Some(own) = last_earlier.and_then(|index| self.concurrent_record_at(file, index)) {
@@ -202,10 +221,11 @@ impl Catalog {
                 chunks.push(first.max(start)..lease.chunks.end);
             }
         }
-        // Chunks with no stamps go by their rows, so they can hold a time back before earlier stamps. It stays there once they are trimmed.
+        // Chunks with no stamps go by their rows, so they can hold a time back before earlier stamps. It stays there
+        // if they were trimmed before the file kept their times.
         let created = self.node(self.source_of(file)).map_or(TimeOfDay(0), |node| node.created.into());
         let has_trimmed_later = !stored.newest_trimmed.is_none_or(was_earlier);
-        let is_held = has_trimmed_later
+        let is_held = !trimmed.is_complete
             && !self.head.clock_differences.end_of_unstamped(created).is_none_or(was_earlier);
         chunks.push(match last_earlier {
             Some(index) => index + 1..ChunkIndex(u32::MAX),
@@ -217,6 +237,7 @@ impl Catalog {
         // A trim that left no time was made before the upgrade was finalized.
         let is_undated =
             may_have_undated_trims(stored) && !self.head.settled.is_some_and(|it| was_earlier(it.since));
+        trimmed.is_complete &= !is_undated;
         let later_trim = (is_undated || has_trimmed_later).then(|| LaterTrim {
             file_created: created,
             was_wide: !stored.newest_trimmed_wide.is_none_or(was_earlier),
@@ -229,6 +250,7 @@ impl Catalog {
             chunks,
             first_provisional,
             gone: self.has(Feature::TimesOfTrims).then_some(gone).into(),
+            trimmed: self.has(Feature::OrderlyTrims).then_some(trimmed).into(),
         })
     }
 }

@@ -29,11 +29,6 @@ impl Catalog {
         past_retention
     }
 
-    pub fn is_past_retention(&self, file: FileId, now: Uptime) -> bool {
-        let retention = self.retention_of(file).filter(|_| self.live_file(file).is_ok());
-        retention.is_some_and(|(_, retention)| self.has_expired_chunks(file, retention, now))
-    }
-
     /// Whether the next `chunks_max` chunks that a file's rule would drop include one that isn't lost, but can't be read from
     /// the disks that are within reach.
     pub fn would_expire_out_of_reach(

@@ -7,11 +7,13 @@ mod expiry;
 mod holders;
 mod holdings;
 mod lease_copies;
+mod orderly_trims;
 mod piece_holders;
 mod provisional_seals;
 mod resend_horizon;
 mod retention;
 mod trash;
+mod trim_holds;
 mod trim_limit;
 pub(crate) mod undeleted_rules;
 
@@ -29,10 +31,12 @@ pub use coding_rules::{CodingGoal, Form};
 pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
 pub use holdings::Holdings;
 pub use lease_copies::{LEASE_COPIES_MAX, LeaseCopy};
+pub use orderly_trims::{PlannedTrim, TrimCause, TrimStep};
 pub use piece_holders::PieceChange;
 pub use provisional_seals::Reseal;
 pub(super) use retention::DroppedChunks;
 pub(super) use trash::PURGING;
+pub use trim_holds::TrimHold;
 
 use super::{Answer, Catalog, DiskNumber, Row, Uptime};
 
@@ -111,6 +115,9 @@ pub enum Housekeeping {
         items: Vec<Item>,
     },
     DrainDisk(DrainDisk),
+
+    /// Takes the place of `Trim` and `Expire`, whose files keep no stamps.
+    PlannedTrims(Added<3>, Vec<PlannedTrim>),
 }
 
 impl Catalog {
@@ -131,6 +138,7 @@ impl Catalog {
 
             Housekeeping::Trim { file, keep, chunks_max } => return self.trim(file, keep, chunks_max),
             Housekeeping::Expire { files, chunks_max } => return Ok(self.expire(&files, chunks_max)),
+            Housekeeping::PlannedTrims(_, trims) => return self.apply_planned_trims(trims),
             Housekeeping::Purge { trash, chunks_max } => return Ok(self.purge(&trash, chunks_max)),
             Housekeeping::Undelete { nonce, seen, node, to } => {
                 return self.apply_once(nonce, |it| it.undelete(node, &to, seen));
@@ -143,7 +151,7 @@ impl Catalog {
             Housekeeping::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),
             Housekeeping::SetLimits(limits) => self.head.limits = limits,
             Housekeeping::SetRebalancedThrough(disk) => self.head.rebalanced_through = disk,
-            Housekeeping::BeginTrim(TrimTo { nonce, path, file, start }) => {
+            Housekeeping::BeginTrim(TrimTo { nonce, path, file, start, .. }) => {
                 return self.apply_once(nonce, |it| {
                     it.check_node_at(&path, file).map(|()| Answer::TrimTo(file, start))
                 });

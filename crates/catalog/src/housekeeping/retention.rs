@@ -120,7 +120,7 @@ impl Catalog {
         }
         let next = self.untrimmed_rows(file, ChunkIndex(0)).next();
         let is_droppable = match keep {
-            Keep::From(offset) | Keep::InOrderFrom(_, offset) => {
+            Keep::From(offset) | Keep::InOrderFrom(_, offset) | Keep::OnlyFrom(_, offset) => {
                 self.chunk_size().start_of(grant.lease.limit) <= offset
             }
             // Nobody knows how much such a lease went on to take, so only an offset can give it up.
@@ -142,7 +142,9 @@ impl Catalog {
     /// An abandoned lease at the front of the file, and the chunk in it that the trim reaches. The lost history may have
     /// trimmed the chunks before that one, and the lease can't be sealed while it counts on them (S19).
     fn droppable_start_of_lease(&self, file: FileId, keep: Keep) -> Option<(Lease, ChunkIndex)> {
-        let (Keep::From(offset) | Keep::InOrderFrom(_, offset)) = keep else { return None };
+        let (Keep::From(offset) | Keep::InOrderFrom(_, offset) | Keep::OnlyFrom(_, offset)) = keep else {
+            return None;
+        };
         let lease = &self.leases_of(file).next().filter(|grant| self.is_trimmable_in_part(grant))?.lease;
         let until = self.chunk_size().index_of(offset);
         let is_front =

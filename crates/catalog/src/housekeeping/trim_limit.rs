@@ -49,7 +49,7 @@ impl Catalog {
                 last_of_lease = self.last_row_below(file, barrier, |other| other.lease <= row.lease);
             }
             // An exact offset comes from a preview or a cursor, which have allowed for resends, or from a user who chose it.
-            let is_exact = matches!(keep, Keep::From(_));
+            let is_exact = matches!(keep, Keep::From(_) | Keep::OnlyFrom(..));
             if is_exact || last_of_lease.is_none_or(|last| self.may_cut_after(file, row, last, trimmer, now))
             {
                 limit = Some(row.index + 1);
@@ -80,7 +80,7 @@ impl Catalog {
     ) -> bool {
         match keep {
             // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
-            Keep::From(offset) | Keep::InOrderFrom(_, offset) => {
+            Keep::From(offset) | Keep::InOrderFrom(_, offset) | Keep::OnlyFrom(_, offset) => {
                 self.chunk_size().start_of(row.index + 1) <= offset
             }
             Keep::Within(retention) => {
@@ -100,6 +100,13 @@ impl Catalog {
         let is_needed = self.has(Feature::GuardedTrims)
             && (self.awaits_late_numbers(file, row) || self.awaits_fold(file, row, now));
         (is_withheld || is_needed) && !self.is_lost(file, row)
+    }
+
+    /// Whether [`Self::trim_limit`] would refuse to cut after this chunk.
+    pub(super) fn splits_failed_lease(&self, file: FileId, row: &Row, trimmer: Trimmer, now: Uptime) -> bool {
+        let barrier = self.retention_barrier(file, now).filter(|_| trimmer == Trimmer::Rule);
+        let last = self.last_row_below(file, barrier.unwrap_or(NO_LIMIT), |other| other.lease <= row.lease);
+        last.is_some_and(|last| !self.may_cut_after(file, row, last, trimmer, now))
     }
 
     /// Only a failover gives a lease's `last` chunk a version of its own. A cut between two records that a writer had in

@@ -60,6 +60,9 @@ pub struct File {
     pub loss_times: Since<2, Vec<(Version, Uptime)>>,
     /// Its leases from this one on store resends only in windows (S9).
     pub windows_from: Since<3, Option<Version>>,
+    pub trimmed_stamps: Since<3, Option<Box<crate::TrimmedStamps>>>,
+    /// Its highest trimmed numbers, if they were dead frames'. A reader has missed nothing by passing them (T6).
+    pub dead_numbers: Since<3, Option<Range<protocol::RecordNumber>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! What readers and the leader ask about files' numbers (T8).
 
+use std::ops::Range;
+
 use protocol::level::Feature;
 use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::kafka_batches::{NumberedBatch, StoredBatch};
@@ -18,7 +20,7 @@ use crate::{Catalog, File, Stage};
 const RANGES_MAX: usize = 4 * MAX_WIDTH as usize;
 
 /// A lease, and the records of its range from some record on.
-type LeaseRest = (Version, std::ops::Range<ChunkOrdinal>);
+type LeaseRest = (Version, Range<ChunkOrdinal>);
 /// Bounds the work of giving a pool's worker a range (T12).
 const RUNS_PER_CLAIM_MAX: usize = 512;
 
@@ -42,8 +44,12 @@ impl Catalog {
         let starts = leaps.filter(|leap| leap.cause.stops_readers()).map(|leap| leap.numbers.start);
         let first = starts.filter(|start| numbers.trimmed_below <= *start).last();
         let first = first.filter(|_| self.has_untrimmed_loss(file)).unwrap_or(numbers.first);
+        // A reader that had come to the end of the live records is still at the file's start.
+        let dead = self.dead_numbers(file);
+        let first = if first <= dead.end { first.min(dead.start) } else { first };
         FileNumbers {
             first: self.first_leap_of_a_loss(file).map_or(first, |leap| leap.min(first)),
+            trimmed_below: dead.start,
             ..numbers
         }
     }
@@ -91,10 +97,52 @@ impl Catalog {
 
     /// A number above those of all the chunk's records, unless some have none yet.
     pub(crate) fn number_after_chunk(&self, file: FileId, row: &crate::Row) -> Option<RecordNumber> {
+        self.number_before(file, ChunkOrdinal { chunk: row.index, ordinal: row.digest().records })
+    }
+
+    /// One more than the number of the record that comes before this one in its chunk, if there is one and it has a number.
+    fn number_before(&self, file: FileId, end: ChunkOrdinal) -> Option<RecordNumber> {
         let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
-        let end = ChunkOrdinal { chunk: row.index, ordinal: row.digest().records };
         let last = ChunkOrdinal { ordinal: end.ordinal.checked_sub(1)?, ..end };
         Some(tally.lowest_among(&[last..end], &view) + 1).filter(|after| *after <= tally.next())
+    }
+
+    /// From above the highest live number that a trim to `until` leaves trimmed to above the highest of all, if those differ.
+    pub fn dead_numbers_after_trim(&self, file: FileId, until: ChunkIndex) -> Option<Range<RecordNumber>> {
+        let mut dead = self.dead_numbers(file);
+        let has_dead_frames = |row: &crate::Row| self.verdict_runs_of(file, row.index).next().is_some();
+        if dead.is_empty() && !self.rows_below(file, until).any(has_dead_frames) {
+            return None;
+        }
+        for row in self.rows_below(file, until).filter(|row| row.digest().records > 0) {
+            let mut live = ChunkOrdinal { chunk: row.index, ordinal: row.digest().records };
+            for run in self.verdict_runs_of(file, row.index).rev() {
+                if run.by_number.is_dead() && run.ordinal + run.records == live.ordinal {
+                    live.ordinal = run.ordinal;
+                }
+            }
+            dead.end = dead.end.max(self.number_after_chunk(file, row)?);
+            dead.start = dead.start.max(self.number_before(file, live).unwrap_or_default());
+        }
+        Some(dead).filter(|dead| !dead.is_empty())
+    }
+
+    /// The numbers among which only dead frames have been trimmed. None has been trimmed from the end of these on.
+    pub fn dead_numbers(&self, file: FileId) -> Range<RecordNumber> {
+        let end = self.tallies.get(file).numbers().trimmed_below;
+        let dead = self.readable_file(file).ok().and_then(|it| it.dead_numbers.0.clone());
+        dead.filter(|dead| dead.end == end).unwrap_or(end..end)
+    }
+
+    /// The first chunk that has or would get a number above that of a record from `kept` on, or else that record's chunk.
+    pub(crate) fn first_chunk_numbered_after(&self, file: FileId, kept: ChunkOrdinal) -> ChunkIndex {
+        let end = kept.chunk;
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        let lowest = tally.lowest_among(&[kept..ChunkOrdinal::MAX], &view);
+        let Some(first) = tally.runs_from(lowest, &view).next() else { return end };
+        // A record that has no number takes the next one as it is trimmed (T6).
+        let unnumbered = tally.unsettled().map(|(_, next)| next.chunk);
+        unnumbered.fold(tally.runs.lowest_chunk_from(lowest, end.min(first.start.chunk)), Ord::min)
     }
 
     /// The first stored record from a number on, and then where each lease's unnumbered records would begin.
@@ -134,6 +182,7 @@ impl Catalog {
             leaps: leaps.take_while(|leap| leap.numbers.start < until).cloned().collect(),
             until,
             live: self.live_lease(file),
+            dead_below: self.dead_numbers(file).end.into(),
             skipped: skipped
                 .map(|it| it.lease.id.version)
                 .find(|it| tally.unsettled().any(|(lease, _)| lease == *it)),

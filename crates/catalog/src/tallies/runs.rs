@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use protocol::RecordNumber;
 use protocol::messages::numbers::ChunkOrdinal;
+use protocol::{ChunkIndex, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use super::tally::FileView;
@@ -97,6 +97,14 @@ impl Runs {
                 ranges.map(|range| run.number_at(range.start, file)..run.number_at(range.end, file));
             numbers.filter(|numbers| !numbers.is_empty()).map(|numbers| numbers.start).min()
         })
+    }
+
+    /// The lowest chunk below `end` in which a run begins whose numbers are all from `from` on.
+    pub fn lowest_chunk_from(&self, from: RecordNumber, end: ChunkIndex) -> ChunkIndex {
+        let first_key = self.pages.get_prev(&from).map_or(from, |(key, _)| *key);
+        let pages = self.pages.range(first_key..).filter(|(_, page)| page.bounds.start.chunk < end);
+        let runs = pages.flat_map(|(_, page)| page.unpack()).chain(self.latest.iter().cloned());
+        runs.filter(|run| from <= run.first).map(|run| run.records.start.chunk).fold(end, Ord::min)
     }
 
     /// Adds a run, or lengthens the last one if no record lies between the two and none can come to. Records can still
@@ -260,7 +268,7 @@ impl PackedRun {
 #[test]
 fn a_stored_page_keeps_its_format_and_a_continuation_takes_four_bytes() {
     let run = |first, chunk, ordinals: Range<u32>| {
-        let at = |ordinal| ChunkOrdinal { chunk: protocol::ChunkIndex(chunk), ordinal };
+        let at = |ordinal| ChunkOrdinal { chunk: ChunkIndex(chunk), ordinal };
         LongRun {
             first: RecordNumber(first),
             count: ordinals.len() as u64,

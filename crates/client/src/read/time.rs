@@ -14,7 +14,9 @@ use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::{Layout, LayoutTail, UnsealedLease};
 use protocol::messages::numbers::{ChunkOrdinal, FindNumber};
-use protocol::messages::places::{FindTime, FoundFrame, SETTLING_DELAY, Target, TimeCandidates};
+use protocol::messages::places::{
+    FindTime, FoundFrame, SETTLING_DELAY, Target, TimeCandidates, TrimmedLeases,
+};
 use protocol::{ChunkIndex, ConcurrentLease, Offset, RecordNumber, TimeOfDay, Version};
 
 use super::locate::Locator;
@@ -187,22 +189,46 @@ impl SourceFile {
                 runtime::sleep(wait).await;
                 continue;
             }
-            match Box::pin(self.find_cut(request.time, bound, candidates)).await {
+            match Box::pin(self.find_certain_cut(request.time, bound, candidates)).await {
                 Ok(cut) => return Ok(cut),
                 Err(error) => retries.handle_failure(error).await?,
             }
         }
     }
 
-    async fn find_cut(
+    /// Where a trimmed stamp isn't known, a read that allows repeats takes the earlier place, and any other must not depend on it.
+    async fn find_certain_cut(
         &self,
         time: TimeOfDay,
         bound: Bound,
         candidates: TimeCandidates,
     ) -> Result<Cut, Error> {
+        let TrimmedLeases { later, unknown, .. } = candidates.trimmed.0.clone().unwrap_or_default();
+        let cut = self.find_cut(time, bound, &candidates, [&later[..], &unknown].concat()).await?;
+        if !unknown.is_empty() && !self.allows_repeats {
+            let other = Box::pin(self.find_cut(time, bound, &candidates, later)).await?;
+            let layout = self.locate(ChunkIndex(0), 1).await?;
+            let first =
+                first_lease(&layout).map_or(Offset(u64::MAX), |(_, first)| self.chunk_size.start_of(first));
+            let moved = self.position_at(&other).passed().without(&self.position_at(&cut).passed());
+            if first < moved.end() {
+                return Err(Error::WindowTrimmed);
+            }
+        }
+        Ok(cut)
+    }
+
+    async fn find_cut(
+        &self,
+        time: TimeOfDay,
+        bound: Bound,
+        candidates: &TimeCandidates,
+        trimmed_later: Vec<Version>,
+    ) -> Result<Cut, Error> {
         let mut walk = Walk {
             source: self,
             time,
+            trimmed_later,
             leases: Vec::new(),
             version: Version(0),
             provisional: None,
@@ -296,6 +322,8 @@ enum Finding {
 struct Walk<'a> {
     source: &'a SourceFile,
     time: TimeOfDay,
+    /// The leases whose trimmed frames went on past the time.
+    trimmed_later: Vec<Version>,
     /// The concurrent leases so far that go on past the time.
     leases: Vec<(ConcurrentLease, Later)>,
     version: Version,
@@ -346,7 +374,14 @@ impl Walk<'_> {
                 self.check_finalized()?;
                 break;
             }
-            match (self.search_lease(layout, lease, concurrent.clone(), at).await?, concurrent) {
+            if self.trimmed_later.iter().any(|&earlier| precedes(earlier)) {
+                break;
+            }
+            let finding = match self.trimmed_later.contains(&lease) {
+                true => Finding::Later(Later::At(self.source.chunk_boundary(at))),
+                false => self.search_lease(layout, lease, concurrent.clone(), at).await?,
+            };
+            match (finding, concurrent) {
                 (Finding::Earlier(next), _) => at = next.record.chunk,
                 (Finding::Later(later), Some(lease)) => {
                     at = lease.chunks.end;

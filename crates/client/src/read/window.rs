@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use protocol::level::Added;
-use protocol::messages::places::{FindTime, LaterTrim, SETTLING_DELAY};
+use protocol::messages::places::{FindTime, LaterTrim, SETTLING_DELAY, TimeCandidates};
 use protocol::{ChunkIndex, Offset, TimeOfDay, Version};
 
 use super::source_file::SourceFile;
@@ -41,25 +41,40 @@ impl SourceFile {
     /// resolved, since a reader notices any later trim for itself.
     pub async fn is_window_trimmed(&self, from: &Start, to: Option<&Stop>) -> Result<bool, Error> {
         let (&Start::Time(since), Some(&Stop::Time(until))) = (from, to) else { return Ok(false) };
-        self.may_have_trimmed(since, Some(until)).await
+        self.may_have_trimmed(since, Some(until), self.find_time(since).await?).await
     }
 
     /// An earlier time for a read that goes on after a trim, if it needs one to miss nothing. A resend's stamp is rounded down
-    /// to its second, so a chunk that has been trimmed may be all that put it after `since`. Ask once that has been resolved.
+    /// to its second, so a chunk that was trimmed before stamps were kept may be all that put it after `since`. Ask once that
+    /// has been resolved.
     pub async fn start_after_trims(
         &self,
         since: SystemTime,
         until: Option<SystemTime>,
     ) -> Result<Option<SystemTime>, Error> {
-        Ok(self.may_have_trimmed(since, until).await?.then(|| start_of_second(since)))
+        let candidates = self.find_time(since).await?;
+        let is_exact = candidates.trimmed.as_ref().is_some_and(|it| it.is_complete);
+        Ok((!is_exact && self.may_have_trimmed(since, until, candidates).await?)
+            .then(|| start_of_second(since)))
     }
 
-    async fn may_have_trimmed(&self, since: SystemTime, until: Option<SystemTime>) -> Result<bool, Error> {
-        let candidates = self.call(&FindTime { added: Added, file: self.file, time: since.into() }).await?;
+    async fn find_time(&self, time: SystemTime) -> Result<TimeCandidates, Error> {
+        self.call(&FindTime { added: Added, file: self.file, time: time.into() }).await
+    }
+
+    async fn may_have_trimmed(
+        &self,
+        since: SystemTime,
+        until: Option<SystemTime>,
+        candidates: TimeCandidates,
+    ) -> Result<bool, Error> {
         let trim = candidates.gone.map_or(Some(LaterTrim::UNDATED), |gone| gone.later_trim);
         let Some(trim) = trim else { return Ok(false) };
         if until.is_some_and(|it| since == it || TimeOfDay::from(it) + SETTLING_DELAY < trim.file_created) {
             return Ok(false);
+        }
+        if let Some(trimmed) = candidates.trimmed.0.filter(|it| it.is_complete && it.unknown.is_empty()) {
+            return Ok(!trimmed.later.is_empty());
         }
         Ok(trim.was_wide || !self.has_trimmed_only_before(since, trim.is_undated).await?)
     }
@@ -102,7 +117,7 @@ impl SourceFile {
     /// How far a trim may go, if the window that starts at `time` is still to know that it is whole. Where the catalog keeps
     /// no times of trims, that takes an earlier frame.
     pub async fn trim_limit_for_window(&self, time: SystemTime) -> Result<Offset, Error> {
-        let candidates = self.call(&FindTime { added: Added, file: self.file, time: time.into() }).await?;
+        let candidates = self.find_time(time).await?;
         if candidates.gone.is_none_or(|gone| gone.later_trim.is_some_and(|trim| trim.is_undated)) {
             let start = self.end_of_earlier(time).await?;
             return Ok(self.chunk_before(start).await?.map_or(start, |(chunk, _)| chunk));

@@ -71,6 +71,13 @@ impl ClockVotes {
         Some(self.reached.at(time.now)).filter(|reached| *reached + LEAD_MAX < time.wall)
     }
 
+    /// Whether two servers' clocks have reached `time`. One could be on the leader's own machine.
+    pub fn is_borne_out(&self, time: Reading) -> bool {
+        let mut reached =
+            self.votes.values().filter(|vote| time.wall <= vote.reading.at(time.now) + LEAD_MAX);
+        reached.nth(1).is_some()
+    }
+
     /// Takes `time` to be right, whatever the clocks have shown.
     pub fn vouch_for(&mut self, time: Reading) {
         self.reached = time;

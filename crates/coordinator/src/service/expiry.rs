@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use protocol::messages::housekeeping::Mode;
-use protocol::{FileId, Refusal};
+use protocol::{ChunkIndex, FileId, Refusal};
 use runtime::Instant;
 
-use crate::catalog::{Catalog, Housekeeping, Uptime};
+use crate::catalog::{Catalog, Housekeeping, TrimCause, TrimHold, TrimStep, Uptime};
 use crate::repair::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::service::Leader;
 use crate::service::changes::in_doubt_if;
@@ -37,8 +38,11 @@ impl HeldFiles {
     /// Their readers' time to catch up begins again.
     async fn inherit(leader: &Leader) -> Self {
         let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
+        let chunks_max = leader.config.repair.chunks_per_entry;
         let inheriting = async move {
             let hold = |file| {
+                let step = catalog.as_if_folded().next_step_of_rule(file, chunks_max, catalog.uptime());
+                matches!(step, TrimStep::Cut(_)).then_some(())?;
                 let waited = catalog.time_past_retention(file, catalog.uptime())?.min(CATCH_UP_TIME_MAX);
                 Some((file, Hold { since: now, inherited: waited, until: now + waited }))
             };
@@ -135,23 +139,52 @@ async fn trim(
     held.keep_only(&past_retention);
     let chunks_max = leader.config.repair.chunks_per_entry;
     let now = leader.clock.uptime();
+    let mut all_holds = BTreeMap::new();
     for batch in past_retention.chunks(chunks_max as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
             leader.fold_before_trim(&files).await;
             held.remove_from(&mut files, leader);
-            if files.is_empty() {
+            let catalog = leader.read(Catalog::clone);
+            let planning = async move { (next_steps(&catalog, files, chunks_max, now), catalog) };
+            let (Steps { cuts, holds, unfinished }, catalog) = runtime::on_disk_thread(planning).await;
+            all_holds.extend(holds);
+            if cuts.is_empty() {
                 break;
             }
-            chunkserver_calls::discard(leader, Housekeeping::Expire { files: files.clone(), chunks_max })
-                .await?;
-            leader.read(|catalog| files.retain(|file| catalog.is_past_retention(*file, now)));
-            if files.is_empty() {
-                break;
-            }
+            leader.cut_files(&catalog, cuts, TrimCause::Retention).await?;
+            files = unfinished;
         }
     }
+    join_all(all_holds.iter().map(|(file, hold)| leader.judge_for_trim(*file, hold))).await;
+    leader.held_trims.replace(all_holds);
     Ok(())
+}
+
+/// One entry's worth of retention.
+#[derive(Default)]
+struct Steps {
+    cuts: Vec<(FileId, ChunkIndex)>,
+    holds: Vec<(FileId, TrimHold)>,
+    /// The files that may have more to drop after the entry.
+    unfinished: Vec<FileId>,
+}
+
+fn next_steps(catalog: &Catalog, files: Vec<FileId>, mut chunks_left: u32, now: Uptime) -> Steps {
+    let mut steps = Steps::default();
+    for file in files {
+        match (chunks_left > 0).then(|| catalog.next_step_of_rule(file, chunks_left, now)) {
+            Some(TrimStep::Cut(cut)) => {
+                chunks_left = chunks_left.saturating_sub(catalog.count_steps_to(file, cut));
+                steps.cuts.push((file, cut));
+                steps.unfinished.push(file);
+            }
+            Some(TrimStep::Wait(hold)) => steps.holds.push((file, hold)),
+            Some(TrimStep::Done) => {}
+            None => steps.unfinished.push(file),
+        }
+    }
+    steps
 }
 
 /// Marks these entries of the trash for purging, and frees some of what is marked. The next cycle goes on with it.

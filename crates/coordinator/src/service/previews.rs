@@ -24,6 +24,7 @@ impl Leader {
             // A trim drops only what is counted here, so it needn't be sure of having counted everything.
             self.read(|catalog| catalog.check_node_at(path, *file))?;
             self.await_finished_chunks(*file, *keep).await;
+            self.judge_for_preview(*file, *keep).await?;
         } else {
             let change = change.clone();
             let find =
@@ -43,7 +44,7 @@ impl Leader {
     async fn await_finished_chunks(&self, file: FileId, keep: Keep) {
         let is_behind = |catalog: &Catalog| {
             catalog.live_leases(file).any(|grant| match keep {
-                Keep::From(offset) | Keep::InOrderFrom(_, offset) => {
+                Keep::From(offset) | Keep::InOrderFrom(_, offset) | Keep::OnlyFrom(_, offset) => {
                     catalog.chunk_size().index_of(offset) > grant.lease.unrecorded
                 }
                 Keep::Within(_) => true,

@@ -5,42 +5,66 @@ use std::sync::Arc;
 use protocol::level::Feature;
 use protocol::messages::changes::Once;
 use protocol::messages::housekeeping::{
-    EmptyTrash, GetRetention, Keep, ListTrash, ListTrashFiles, MeasureTrashFromAbove, RetentionInfo,
-    SetRetention, TrashPage, TrimTo, Undelete,
+    EmptyTrash, GetRetention, ListTrash, ListTrashFiles, MeasureTrashFromAbove, RetentionInfo, SetRetention,
+    TrashPage, TrimTo, Undelete,
 };
 use protocol::messages::namespace::FilesPage;
-use protocol::{FilePath, Offset, Refusal, TokenId};
+use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
 use super::changes::{in_doubt_if, nonce_reused};
-use super::{Leader, expiry};
-use crate::catalog::{Answer, Catalog, Command, Housekeeping, Uptime};
-use crate::repair::chunkserver_calls;
+use super::{Leader, expiry, held_trims};
+use crate::catalog::{Answer, Catalog, Command, Housekeeping, TrimCause, TrimStep, Uptime};
+
+const IDLE_STEPS_MAX: u32 = 16;
 
 pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) -> Result<Offset, Refusal> {
     let nonce = request.nonce;
+    let cause = if *request.is_forced { TrimCause::Force } else { TrimCause::Request };
     let begin = Command::Housekeeping(Housekeeping::BeginTrim(request)).by(token);
     let Answer::TrimTo(file, start) = leader.propose_once(nonce, begin).await? else {
         return Err(nonce_reused());
     };
     leader.fold_before_trim(&[file]).await;
-    let keep = Keep::From(start);
-    let chunks_max = leader.config.repair.chunks_per_entry;
-    let count =
-        |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
     let mut has_begun = false;
-    for _ in 0..leader.read(count)?.div_ceil(chunks_max.into()) {
-        if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
-            let step = chunkserver_calls::discard(&leader, Housekeeping::Trim { file, keep, chunks_max });
-            step.await.map_err(|refusal| in_doubt_if(has_begun, refusal))?;
-            has_begun = true;
+    // A step that the log refuses is worked out again, and the caller's retry goes on from there.
+    let mut idle_steps = 0;
+    while idle_steps < IDLE_STEPS_MAX {
+        let before = leader.read(|catalog| catalog.live_file(file).map(|it| it.start))?;
+        let step = take_step(&leader, (file, start), cause).await;
+        if !step.map_err(|refusal| in_doubt_if(has_begun, refusal))? {
+            return leader.read(|catalog| Ok(catalog.live_file(file)?.start));
         }
+        let has_moved = leader.read(|catalog| catalog.file(file).is_none_or(|it| before < it.start));
+        idle_steps += u32::from(!has_moved);
+        has_begun |= has_moved;
     }
-    if leader.read(|catalog| catalog.as_if_folded().can_trim(file, keep, leader.clock.uptime())) {
-        let reason = "a chunk can't be trimmed until its seal is final and its servers have listed its Kafka producers; \
-                      try again, and if this lasts, start or forget the servers that `tallyfs status` names";
-        return Err(in_doubt_if(has_begun, Refusal::Unavailable(reason.to_owned())));
-    }
-    leader.read(|catalog| Ok(catalog.live_file(file)?.start))
+    Err(in_doubt_if(
+        has_begun,
+        Refusal::Unavailable("the file keeps changing under the trim; try again".to_owned()),
+    ))
+}
+
+/// Returns whether there may be more to drop.
+async fn take_step(
+    leader: &Arc<Leader>,
+    target: (FileId, Offset),
+    cause: TrimCause,
+) -> Result<bool, Refusal> {
+    let (chunks_max, now) = (leader.config.repair.chunks_per_entry, leader.clock.uptime());
+    let (step, catalog) =
+        leader.query(move |it| (it.next_step_of_request(target, cause, chunks_max, now), it)).await?;
+    let (file, start) = target;
+    let reason = match step {
+        TrimStep::Cut(cut) => return leader.cut_files(&catalog, vec![(file, cut)], cause).await.map(|()| true),
+        TrimStep::Wait(hold) if leader.judge_for_trim(file, &hold).await => return Ok(true),
+        TrimStep::Wait(hold) => held_trims::describe(&hold),
+        TrimStep::Done if catalog.is_trim_spared(file, start, now) => {
+            "a chunk can't be trimmed until its seal is final and its servers have listed its Kafka producers; \
+             try again, and if this lasts, start or forget the servers that `tallyfs status` names".to_owned()
+        }
+        TrimStep::Done => return Ok(false),
+    };
+    Err(Refusal::Unavailable(reason))
 }
 
 pub async fn set_retention(

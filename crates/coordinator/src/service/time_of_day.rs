@@ -109,7 +109,14 @@ impl TimeOfDayClock {
         self.has_voters = true;
         self.votes.handle_vote(server, vote, own);
         let time = self.read(own);
-        (!self.votes.may_yet_side_with(server, self.last)).then_some(time)
+        let given = match (self.votes.doubt(self.last), self.votes.majority(own.now)) {
+            // The time has yet to go back to the majority's, and no stamp need wait for that.
+            (Some(reached), Some(_)) => reached,
+            // Meanwhile primaries go on by their own estimates.
+            (Some(_), None) if !self.votes.is_borne_out(self.last) => return None,
+            _ => time,
+        };
+        (!self.votes.may_yet_side_with(server, self.last)).then_some(given)
     }
 
     pub fn settled(&self) -> SystemTime {

@@ -13,6 +13,7 @@ use protocol::messages::housekeeping::Keep;
 use protocol::messages::numbers::{ListRuns, RUNS_PER_PAGE_MAX};
 use protocol::messages::upgrade::GetLevel;
 
+use crate::fetch::log_start::log_start;
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -98,5 +99,5 @@ async fn trim(
         }
         client.change(&trim).await?;
     }
-    Ok(client.catalog_numbers_of(opened.clone()).await?.first)
+    log_start(client, opened).await
 }

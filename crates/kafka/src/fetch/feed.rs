@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
-use super::gaps::{Passage, begin_passage};
+use super::log_start::log_start_among;
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -70,7 +70,6 @@ struct State {
     read_to: RecordNumber,
     start: Option<RecordNumber>,
     /// As it was when the feed began.
-    passage: Option<Passage>,
     /// The file is known to reach this far.
     end: RecordNumber,
     /// `end` is past all that was acknowledged before the latest look-up of it, and no look-up is overdue.
@@ -129,7 +128,6 @@ impl Feed {
         evicted: Option<Self>,
     ) -> Self {
         let is_behind = evicted.is_some();
-        let earlier = context.feeds.passages.lock().get(partition.opened.file);
         let shared = Arc::new(Shared {
             client,
             session: context.session.clone(),
@@ -143,7 +141,6 @@ impl Feed {
                 position: from,
                 read_to: from,
                 start: None,
-                passage: None,
                 end: from,
                 has_found_end: false,
                 stopped: None,
@@ -153,18 +150,13 @@ impl Feed {
             taken: Notify::new(),
             fell_behind: Notify::new(),
         });
-        Self { _task: Task::spawn(shared.clone().run(is_behind, earlier)), opened: runtime::now(), shared }
+        Self { _task: Task::spawn(shared.clone().run(is_behind)), opened: runtime::now(), shared }
     }
 
     /// The offset from which it can answer a fetch. `None` if it has been evicted.
     pub fn position(&self) -> Option<RecordNumber> {
         let state = self.shared.state.lock();
         (state.stopped != Some(Stopped::Evicted)).then_some(state.position)
-    }
-
-    pub fn passage(&self) -> Option<Passage> {
-        let state = self.shared.state.lock();
-        state.passage.map(|it| Passage { to: state.position, ..it })
     }
 
     pub fn status(&self) -> Status {
@@ -226,9 +218,8 @@ struct Turn {
 }
 
 impl Shared {
-    async fn run(self: Arc<Self>, is_behind: bool, earlier: Option<Passage>) {
-        let Err(mut stopped) =
-            futures::future::try_join(self.follow(is_behind, earlier), self.track_end()).await;
+    async fn run(self: Arc<Self>, is_behind: bool) {
+        let Err(mut stopped) = futures::future::try_join(self.follow(is_behind), self.track_end()).await;
         let topics = &self.session.topics;
         if let Stopped::Failed(error) = stopped
             && let Some((topic, index)) = topics.name_of(&self.partition.path)
@@ -282,14 +273,14 @@ impl Shared {
         looking.await
     }
 
-    async fn follow(&self, is_behind: bool, earlier: Option<Passage>) -> Result<Infallible, Stopped> {
+    async fn follow(&self, is_behind: bool) -> Result<Infallible, Stopped> {
         let numbers = self.client.catalog_numbers_of(self.partition.opened.clone()).await?;
-        let beginning = begin_passage(&self.client, &self.partition, numbers, self.recipient.from, earlier);
-        let passage = Box::pin(beginning).await?;
-        let known_trim = passage.known_trim.unwrap_or_default();
+        let start = Box::pin(log_start_among(&self.client, &self.partition.opened, numbers)).await?;
+        if self.recipient.from < start.min(numbers.trimmed_below) {
+            return Err(Stopped::Failed(ResponseError::OffsetOutOfRange));
+        }
         self.update(|state| {
-            state.passage = Some(passage);
-            state.start = Some(numbers.first);
+            state.start = Some(start);
             state.end = state.end.max(numbers.next);
         });
         let mut turn = None;
@@ -299,7 +290,7 @@ impl Shared {
                 filled: None,
             });
         }
-        let mut reader = self.open_reader(known_trim).await?;
+        let mut reader = self.open_reader().await?;
         let mut confirmed_lease = None;
         // Frames can grow a thousandfold when they are decompressed, so they wait here until there is room.
         let mut unconverted = VecDeque::new();
@@ -393,15 +384,9 @@ impl Shared {
             .max(page.numbers.trimmed_below))
     }
 
-    async fn open_reader(&self, skip_trimmed_below: RecordNumber) -> Result<Reader, Error> {
+    async fn open_reader(&self) -> Result<Reader, Error> {
         let from = Start::Number(self.recipient.from);
-        let options = ReadOptions {
-            from,
-            follow: true,
-            at_least_once: true,
-            skip_trimmed_below,
-            ..ReadOptions::default()
-        };
+        let options = ReadOptions { from, follow: true, at_least_once: true, ..ReadOptions::default() };
         self.client.reader_of(self.partition.opened.clone(), self.partition.path.as_str(), options).await
     }
 

@@ -3,7 +3,7 @@
 mod batch;
 pub mod earlier;
 mod feed;
-mod gaps;
+pub mod log_start;
 mod losses;
 pub mod offsets;
 mod places;
@@ -42,7 +42,6 @@ const RESPONSE_BYTES_MAX: usize = 16 << 20;
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
-    passages: Mutex<gaps::Passages>,
 }
 
 struct Kept {
@@ -183,12 +182,6 @@ impl Feeds {
         let file = wanted.partition.opened.file;
         let feed = &by_file.get(&file).ok_or(ResponseError::PolicyViolation)?.feed;
         let taken = feed.take(room, at_least_one);
-        if matches!(taken, Err(ResponseError::OffsetOutOfRange)) {
-            // The consumer has been told, and begins afresh.
-            self.passages.lock().remove(file);
-        } else if let Some(passage) = feed.passage() {
-            self.passages.lock().insert(file, passage);
-        }
         taken.inspect_err(|_| drop(by_file.remove(&file)))?.ok_or(ResponseError::NotLeaderOrFollower)
     }
 }

@@ -15,6 +15,7 @@ use protocol::messages::numbers::{Leap, LeapCause};
 use protocol::{RecordNumber, pack};
 
 use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
+use super::log_start::log_start;
 use super::losses::first_leap_among;
 use crate::session::Session;
 use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
@@ -78,8 +79,7 @@ async fn answer(
 }
 
 pub async fn start_of(context: &Context, partition: &Partition) -> Result<RecordNumber, ResponseError> {
-    let numbers = context.session.client.catalog_numbers_of(partition.opened.clone()).await;
-    numbers.map(|it| it.first).map_err(|error| errors::for_topic(&error))
+    log_start(&context.session.client, &partition.opened).await.map_err(|error| errors::for_topic(&error))
 }
 
 /// An offset and its record's time.
@@ -95,8 +95,6 @@ async fn find(
         EARLIEST => Ok(untimed(start_of(context, &partition).await?)),
         ..0 => return Err(ResponseError::UnsupportedVersion),
         _ => {
-            // A consumer that seeks the answer asks for nothing that has been trimmed by now.
-            context.feeds.passages.lock().remove(partition.opened.file);
             let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
             let _memory = context.broker.feed_memory.reserve(context.account(), read_ahead_bytes).await;
             let searching = Box::pin(search(&context.session, &partition, time_ms));
@@ -137,7 +135,7 @@ async fn search_stored(
     time_ms: i64,
     by_stamp: RecordNumber,
 ) -> Result<Found, Error> {
-    let start = client.catalog_numbers_of(opened.clone()).await?.first;
+    let start = log_start(client, opened).await?;
     // The path is a directory if the topic has just grown. A search from the start is right at any size.
     let is_small =
         client.stat(path.as_str()).await?.file.is_none_or(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);

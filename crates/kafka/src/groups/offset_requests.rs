@@ -202,8 +202,8 @@ async fn fetch(
             let start = group.begin(topic, found.opened, is_followed).await?;
             return Ok(start.map(|it| (found.offsets.offset_of(it), String::new())));
         };
-        group.handle_resumed(found.opened, &state).await?;
-        Ok(Some((found.offsets.offset_of(state.place), state.metadata)))
+        let place = group.place_in_log(found.opened, &state).await?;
+        Ok(Some((found.offsets.offset_of(place), state.metadata)))
     };
     let outcome = match group.context.session.topics.partition(topic, partition).await {
         Ok(found) => {

@@ -22,6 +22,7 @@ use protocol::{FileId, Nonce, RecordNumber};
 use super::membership::Identity;
 use super::table::{Group, GroupKey, SLOT_BYTES};
 use super::{GroupRef, TIMER_INTERVAL};
+use crate::fetch::log_start::log_start_among;
 use crate::topics::{LOOK_UPS_MAX, Partition};
 use crate::{Broker, Context, errors};
 
@@ -32,9 +33,6 @@ pub struct OpenConsumer {
     handle: ConsumerHandle,
     /// The highest place that has been sent under this epoch, whether or not it arrived. Going lower takes a new epoch.
     highest: RecordNumber,
-    /// A reader has been given this place after a trim overtook it, and its fetch will say so. The next commit elsewhere takes
-    /// a new epoch, which ends the group's claim to the trimmed records.
-    overtaken_at: Option<RecordNumber>,
 }
 
 /// An offset that some group has committed.
@@ -74,17 +72,21 @@ impl GroupRef<'_> {
         }
     }
 
-    /// Notes that a reader is about to be given this offset, in case a trim has overtaken it.
-    pub async fn handle_resumed(&self, opened: Opened, state: &ConsumerState) -> Result<(), ResponseError> {
-        let slot = self.update_existing(|group| Ok(group.slots.get(&opened.file).cloned())).ok().flatten();
-        let Some(slot) = slot.filter(|_| state.known_trim.start < state.file_start) else { return Ok(()) };
-        let numbers = self.context.session.client.catalog_numbers_of(opened).await;
-        if state.place < numbers.map_err(|it| for_group(&it))?.trimmed_below
-            && let Some(open) = slot.lock().await.as_mut().filter(|it| it.handle == state.handle)
-        {
-            open.overtaken_at = Some(state.place);
+    /// The offset that a stored place stands for. A native seek to the beginning of a trimmed wide file lands below the log's start.
+    pub async fn place_in_log(
+        &self,
+        opened: Opened,
+        state: &ConsumerState,
+    ) -> Result<RecordNumber, ResponseError> {
+        if state.known_trim.below <= state.place || state.known_trim.start < state.file_start {
+            return Ok(state.place);
         }
-        Ok(())
+        let client = &self.context.session.client;
+        let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|it| for_group(&it))?;
+        if state.place != numbers.first {
+            return Ok(state.place);
+        }
+        log_start_among(client, &opened, numbers).await.map_err(|it| for_group(&it))
     }
 
     /// Gives a partition's start as the offset of a group that has none there, where a reset to the end could skip records.
@@ -108,7 +110,7 @@ impl GroupRef<'_> {
         }
         let client = &self.context.session.client;
         let numbers = client.catalog_numbers_of(opened.clone()).await.map_err(|error| for_group(&error))?;
-        let start = numbers.first;
+        let start = log_start_among(client, &opened, numbers).await.map_err(|error| for_group(&error))?;
         if !is_followed {
             return Ok(Some(start));
         }
@@ -319,11 +321,11 @@ impl GroupRef<'_> {
 
 impl OpenConsumer {
     fn new(state: &ConsumerState) -> Self {
-        Self { handle: state.handle, highest: state.place, overtaken_at: None }
+        Self { handle: state.handle, highest: state.place }
     }
 
     fn needs_epoch_for(&self, place: Option<RecordNumber>) -> bool {
-        place < Some(self.highest) || self.overtaken_at.is_some_and(|it| place != Some(it))
+        place < Some(self.highest)
     }
 }
 

@@ -266,7 +266,8 @@ pub struct Trim {
 impl Trim {
     /// The request that drops what `preview` counted for this trim, and nothing else.
     pub fn as_previewed(&self, preview: &DropPreview, nonce: Nonce) -> TrimTo {
-        TrimTo { nonce, path: self.path.clone(), file: self.file, start: preview.start }
+        let is_forced = matches!(self.keep, Keep::OnlyFrom(..)).into();
+        TrimTo { nonce, path: self.path.clone(), file: self.file, start: preview.start, is_forced }
     }
 }
 
@@ -279,6 +280,8 @@ pub struct TrimTo {
     pub file: FileId,
     /// The [`DropPreview::start`] of a [`Trim`]. No later append can have an offset below it.
     pub start: Offset,
+    /// Whether that trim was to keep [`Keep::OnlyFrom`] an offset.
+    pub is_forced: crate::level::Since<3, bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -287,6 +290,8 @@ pub enum Keep {
     Within(Retention),
     /// Like `From`, but more stays if a cut there could leave a writer's records out of order, as with `Within` (W8).
     InOrderFrom(crate::level::Added<2>, Offset),
+    /// Like `From`, but nothing more stays for the sake of resends or of Kafka's log, so later records may be hidden (W8).
+    OnlyFrom(crate::level::Added<3>, Offset),
 }
 
 /// How much of a file to keep. A chunk goes as soon as either limit lets it.

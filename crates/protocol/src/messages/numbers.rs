@@ -44,7 +44,7 @@ pub struct FileNumbers {
     /// The lowest number whose record is still stored, or `next` if there is none. If records before that have been lost
     /// and not trimmed, it is the start of their leap.
     pub first: RecordNumber,
-    /// One more than the highest number that has been trimmed. A reader that resumes below this has missed a record (T6).
+    /// One more than the highest number of a live record that has been trimmed. A reader that resumes below this has missed a record (T6).
     /// On a wide file it may be above `first`.
     pub trimmed_below: RecordNumber,
     /// The first number that the catalog has yet to give. An exclusive lease may have used it already (T4).
@@ -112,6 +112,8 @@ pub struct RunPage {
     pub live: Option<LiveLease>,
     /// The lease whose seal the next numbers are waiting for, if it has run out with its end unknown (S12).
     pub skipped: Option<Version>,
+    /// Between `numbers.trimmed_below` and this, only dead frames have been trimmed.
+    pub dead_below: crate::level::Hint<3, RecordNumber>,
 }
 
 /// Consecutive records of one chunk, which have consecutive numbers.

@@ -10,6 +10,7 @@ use crate::{ChunkIndex, DiskId, FileId, Handle, Rights, TimeOfDay, Version};
 
 requests! {
     240: FindTime => TimeCandidates, |it| File(Rights::READ, it.file), reads 0;
+    245: FindLastStamp => Option<TimeOfDay>, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
     310: FindFrame => FoundFrame, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
     747: SetTimeBack => (), |_| Operator, repeatable "it is refused once the clocks have moved on";
 }
@@ -48,6 +49,19 @@ pub struct TimeCandidates {
     pub first_provisional: Option<ChunkIndex>,
     /// `None` if the catalog doesn't keep such times.
     pub gone: crate::level::Hint<2, Option<GoneRecords>>,
+    /// `None` if the catalog doesn't keep the stamps of trimmed chunks.
+    pub trimmed: crate::level::Hint<3, Option<TrimmedLeases>>,
+}
+
+/// The leases whose trimmed frames aren't all from before some time. Version 0 stands for any that precede all that are left.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimmedLeases {
+    /// The rest of each of these lies after the time, and so does every lease that it precedes.
+    pub later: Vec<Version>,
+    /// The same may hold for these, whose stamps couldn't be read.
+    pub unknown: Vec<Version>,
+    /// Whatever was trimmed before stamps were kept is from before the time.
+    pub is_complete: bool,
 }
 
 /// How the records that a file no longer has stand to some time.
@@ -85,6 +99,17 @@ pub struct FindFrame {
     /// size if the mark is in a later chunk.
     pub length: u32,
     pub target: Target,
+}
+
+/// Asks a holder for the latest stamp in a recorded chunk. There is none if the chunk goes by its row's time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindLastStamp {
+    pub added: Added<3>,
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub version: Version,
+    pub length: u32,
+    pub is_padded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -140,7 +140,7 @@ proptest! {
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch;
             consumers: CommitRange GetCommittedRecords FindConsumersHorizon;
-            places: FindTime FindFrame SetTimeBack;
+            places: FindTime FindFrame FindLastStamp SetTimeBack;
             width: GetWidth;
             changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;

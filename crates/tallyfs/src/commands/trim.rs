@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::{Client, Config, Stop};
-use protocol::level::Feature;
+use protocol::level::{Added, Feature};
 use protocol::messages::housekeeping::{self, Keep, PreviewDrop, Retention};
 use protocol::messages::upgrade::GetLevel;
 use protocol::{FilePath, Nonce, Offset};
@@ -30,6 +30,12 @@ pub struct Trim {
     before: Option<Offset>,
     #[command(flatten)]
     seek: Seek,
+    /// With --before, keep nothing more for the sake of the later records, though that may lose some
+    ///
+    /// A later record whose first copy goes is then skipped or stops readers, and on a wide file Kafka's log may start
+    /// beyond the offset.
+    #[arg(long, requires = "before")]
+    force: bool,
     /// Drop what the reader that saved this file has finished with
     ///
     /// What was written within --resend-window before its unread records stays, since the reader needs that to tell
@@ -84,6 +90,10 @@ impl Trim {
                 keep: Keep::Within(Retention::new(self.age, self.size)),
             },
         };
+        if let Some(offset) = self.before.filter(|_| self.force) {
+            client.call(&GetLevel).await?.require(Feature::OrderlyTrims)?;
+            trim.keep = Keep::OnlyFrom(Added, offset);
+        }
         let mut preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
         if let Some(limit) = self.limit_for_windows(&client).await.filter(|it| *it < preview.start) {
             trim.keep = Keep::From(limit);
@@ -94,7 +104,9 @@ impl Trim {
                 "what is from offset {offset} on, which a reader may need in order to recognise a resent record \
                  (see --resend-window)"
             ),
-            Keep::From(offset) | Keep::InOrderFrom(_, offset) => format!("what is from offset {offset} on"),
+            Keep::From(offset) | Keep::InOrderFrom(_, offset) | Keep::OnlyFrom(_, offset) => {
+                format!("what is from offset {offset} on")
+            }
             Keep::Within(retention) => show_retention(retention),
         };
         self.consent.ask(&format!("{} would keep at least {kept}. {}", self.path, show_drop(&preview)))?;

@@ -37,7 +37,7 @@ use protocol::messages::namespace::{
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns,
 };
-use protocol::messages::places::{FindFrame, FindTime, Target};
+use protocol::messages::places::{FindFrame, FindLastStamp, FindTime, Target};
 use protocol::messages::producers::{GetUptime, RegisterProducer};
 use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::snapshots::{
@@ -260,7 +260,7 @@ pub fn all() -> Result<Vec<Flood>> {
         PreviewDrop => it.call(PreviewDrop::SetRetention { path: path(DIRECTORY), retention: RETENTION }).await;
         Trim => {
             let (path, file) = (it.attacker.data.0.clone(), data_file(it));
-            it.call(Trim { nonce: nonce(), path, file, start: Offset(0) }).await
+            it.call(Trim { nonce: nonce(), path, file, start: Offset(0), is_forced: false.into() }).await
         };
         ListTrashFiles => it.call(ListTrashFiles { added: Default::default(), within: path(DIRECTORY), from: protocol::FileId(0) }).await;
         MeasureTrashFromAbove => it.call(MeasureTrashFromAbove { added: Default::default(), path: path(DIRECTORY) }).await;
@@ -309,6 +309,12 @@ pub fn all() -> Result<Vec<Flood>> {
             // The longer search reads the whole replica, and is then refused.
             let length = if runtime::random().is_multiple_of(2) { 0 } else { u32::MAX };
             let find = FindFrame { added: Default::default(), disk, handle, version, length, target };
+            it.call_server(addr, find, &[]).await
+        };
+        FindLastStamp => {
+            let (addr, Check { disk, handle }) = any_replica(it);
+            let (added, version) = (Default::default(), handle.lease.version);
+            let find = FindLastStamp { added, disk, handle, version, length: u32::MAX, is_padded: false };
             it.call_server(addr, find, &[]).await
         };
         Check => {

@@ -61,7 +61,14 @@ impl Attacker {
                 3 => send_mutated(random, &mut leader, Locate { file, from: ChunkIndex(0), limit: 1 }).await,
                 4 => send_mutated(random, &mut leader, Watch { file, past }).await,
                 5 => send_mutated(random, &mut leader, CannotReach { lease: id, commit: None }).await,
-                6 => send_mutated(random, &mut leader, TrimTo { nonce, path, file, start: from }).await,
+                6 => {
+                    send_mutated(
+                        random,
+                        &mut leader,
+                        TrimTo { nonce, path, file, start: from, is_forced: false.into() },
+                    )
+                    .await
+                }
                 7 => {
                     let trim = Trim { path, file, keep: Keep::From(from) };
                     send_mutated(random, &mut leader, PreviewDrop::Trim(trim)).await

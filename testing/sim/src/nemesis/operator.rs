@@ -22,6 +22,15 @@ impl Cluster {
         *released_below = below.max(*released_below);
         wire_state.file(file.id).has_unguarded_trim |= !self.level().has(Feature::KeptKafkaWriters);
     }
+
+    /// Trims a file to an offset, and keeps nothing more for the sake of resends or of Kafka's log. Returns its new start.
+    pub async fn force_trim(&self, file: &QueueFile, start: Offset) -> Offset {
+        self.release(file, start);
+        let (nonce, path) = (protocol::Nonce(runtime::random()), file.path.parse().expect("it is a path"));
+        let is_forced = self.level().has(Feature::OrderlyTrims).into();
+        let trim = protocol::messages::housekeeping::TrimTo { nonce, path, file: file.id, start, is_forced };
+        self.operator_client().change(&trim).await.expect("the file can be trimmed")
+    }
 }
 
 impl Nemesis {

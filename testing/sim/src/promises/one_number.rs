@@ -93,7 +93,7 @@ impl Cluster {
         for (&told, offset) in &self.wire_state.borrow_mut().file(file).numbers.records {
             let is_right = |number: &RecordNumber| *number == told || is_warned(told, *number);
             // A trim forgets the leaps that no reader can reach.
-            let is_trimmed = told < catalog.file_numbers(file).trimmed_below;
+            let is_trimmed = told < catalog.dead_numbers(file).end;
             require!(
                 is_trimmed || numbers.get(offset).is_none_or(is_right),
                 "offset {offset} of file {file} had number {told}, and now has {:?}",

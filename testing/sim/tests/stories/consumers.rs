@@ -164,9 +164,7 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
                 let first =
                     cluster.leaders_catalog().table().rows(file.id, ChunkIndex(0)).next().unwrap().index;
                 let until = cluster.chunk_size().start_of(first + 1);
-                cluster.release(&file, until);
-                let trim = client.prepare_trim(path, &Stop::Seek(until)).await.unwrap();
-                assert_eq!(client.change(&trim).await, Ok(until));
+                assert_eq!(cluster.force_trim(&file, until).await, until);
                 client.stat(path).await.unwrap().file.unwrap()
             };
 
@@ -240,9 +238,7 @@ fn trim_a_wide_file_twice(commits_first: bool) {
         runtime::sleep(3 * SECOND).await;
         let trim_through = async |nth| {
             let until = protocol::Offset((writers_by_chunk.keys().nth(nth).unwrap() + 1) << 20);
-            cluster.release(&file, until);
-            let trim = client.prepare_trim(path, &Stop::Seek(until)).await.unwrap();
-            client.change(&trim).await.unwrap();
+            cluster.force_trim(&file, until).await;
             client.stat(path).await.unwrap().file.unwrap()
         };
 

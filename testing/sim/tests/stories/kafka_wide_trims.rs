@@ -1,55 +1,65 @@
-//! Kafka's consumers of a wide file in whose numbers a trim has left gaps (T6).
+//! Kafka's consumers of a wide file in whose numbers a trim has left gaps (T6, W8).
+
+use std::collections::BTreeMap;
 
 use client::{Client, ReadOptions, Start, Stop};
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use protocol::level::Level;
 use protocol::messages::admin::FailOver;
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::width::WidthLimits;
-use protocol::{ChunkIndex, RecordNumber};
+use protocol::{ChunkIndex, Offset, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{topic, write_each};
 use crate::kafka_groups::{Member, group};
-use crate::kafka_produce::{Gateway, letters, tell};
+use crate::kafka_produce::{Gateway, letters, tell, tell_at};
 
-const END: u64 = 40;
-/// The value of the control record that takes a consumer over a gap. Real clients hide it.
-const MARKER: [u8; 6] = [0; 6];
+/// Each of the file's two sets of three leases has this many records.
+const HALF: u64 = 40;
+const END: u64 = 2 * HALF;
 
 async fn fill(cluster: &Cluster, client: &Client, gateway: &mut Gateway) {
     client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
-    for id in 0..END.cast_signed() {
-        gateway.produce(letters(KafkaClaim { id, epoch: 0, sequence: 0 }, "a")).await.unwrap();
+    for ids in [0..HALF, HALF..END] {
+        for id in ids.map(u64::cast_signed) {
+            gateway.produce(letters(KafkaClaim { id, epoch: 0, sequence: 0 }, "a")).await.unwrap();
+        }
+        let catalog = cluster.leaders_catalog();
+        for grant in catalog.leases_of(cluster.files()[0].id) {
+            client.change(&FailOver { lease: grant.lease.id }).await.unwrap();
+        }
+        sleep(5 * SECOND).await;
     }
-    let catalog = cluster.leaders_catalog();
-    for grant in catalog.leases_of(cluster.files()[0].id) {
-        client.change(&FailOver { lease: grant.lease.id }).await.unwrap();
-    }
-    sleep(5 * SECOND).await;
 }
 
-/// Drops two chunks, and returns the numbers that are left.
-async fn trim(cluster: &Cluster, client: &Client) -> Vec<u64> {
+/// The offset of each stored record, by its number.
+async fn stored(client: &Client) -> BTreeMap<u64, Offset> {
+    let options = ReadOptions { number_order: true, ..ReadOptions::default() };
+    let (mut reader, mut stored) = (client.reader(PATH, options).await.unwrap(), BTreeMap::new());
+    while let Some(record) = reader.next().await.unwrap() {
+        stored.insert(record.number.unwrap().0, record.offset);
+    }
+    stored
+}
+
+/// Drops two chunks, which leaves gaps. Returns the lowest number that is left, and the one after the last gap.
+async fn trim(cluster: &Cluster, client: &Client) -> (u64, u64) {
     let file = &cluster.files()[0];
     let first = cluster.leaders_catalog().table().rows(file.id, ChunkIndex(0)).next().unwrap().index;
-    let until = cluster.chunk_size().start_of(first + 2);
-    cluster.release(file, until);
-    client.change(&client.prepare_trim(PATH, &Stop::Seek(until)).await.unwrap()).await.unwrap();
-    let options = ReadOptions { number_order: true, ..ReadOptions::default() };
-    let (mut reader, mut left) = (client.reader(PATH, options).await.unwrap(), Vec::new());
-    while let Some(record) = reader.next().await.unwrap() {
-        left.push(record.number.unwrap().0);
-    }
-    assert!(left[1..].windows(2).any(|pair| pair[0] + 1 < pair[1]), "the trim left no gap in {left:?}");
-    left
+    cluster.force_trim(file, cluster.chunk_size().start_of(first + 2)).await;
+    let left = Vec::from_iter(stored(client).await.into_keys());
+    let gap = left.windows(2).rfind(|pair| pair[0] + 1 < pair[1]);
+    (left[0], gap.unwrap_or_else(|| panic!("the trim left no gap in {left:?}"))[1])
 }
 
 async fn fetch(gateway: &mut Gateway, from: u64) -> Result<Vec<u64>, String> {
     let records =
         gateway.0.fetch(RecordNumber(from), RecordNumber(END)).await.map_err(|it| it.to_string())?;
-    Ok(records.iter().filter(|(_, value)| value[..] != MARKER).map(|(number, _)| number.0).collect())
+    Ok(records.iter().map(|(number, _)| number.0).collect())
 }
 
 async fn expect_out_of_range(gateway: &mut Gateway, from: u64) {
@@ -58,53 +68,59 @@ async fn expect_out_of_range(gateway: &mut Gateway, from: u64) {
     assert!(is_told, "the consumer isn't told of the trim: {fetched:?}");
 }
 
+async fn expect_all_from(gateway: &mut Gateway, from: u64) {
+    assert_eq!(fetch(gateway, from).await, Ok(Vec::from_iter(from..END)));
+}
+
 #[test]
-fn a_new_consumer_gets_all_that_is_left_even_if_it_reconnects() {
+fn the_log_starts_above_the_gaps_and_every_lower_offset_is_out_of_range_on_any_connection() {
     tell(async |cluster, client, [mut gateway, mut other]| {
         fill(cluster, &client, &mut gateway).await;
-        let left = trim(cluster, &client).await;
-        assert_eq!(gateway.watermarks().await, [left[0], END]);
-        assert_eq!(fetch(&mut gateway, left[0]).await.unwrap(), left);
-        client.seek_consumer(&group(), PATH, Start::Number(RecordNumber(left[1])), true).await.unwrap();
-        assert_eq!(Member::join(cluster).await.committed().await, Ok(left[1].cast_signed()));
-        for nth in 1..left.len() {
-            assert_eq!(fetch(&mut other, left[nth - 1] + 1).await.unwrap(), left[nth..]);
+        let (_, start) = trim(cluster, &client).await;
+        assert_eq!(gateway.watermarks().await, [start, END]);
+        assert_eq!(gateway.0.list_offset(0).await.unwrap().unwrap().0, start);
+        for from in 0..start {
+            expect_out_of_range(&mut other, from).await;
+        }
+        for from in [start, start + 1, END - 1] {
+            expect_all_from(&mut other, from).await;
         }
     });
 }
 
+/// A monitor of lag fetches the group's offset, and a member then commits what it had fetched before the trim.
 #[test]
-fn a_group_that_the_trim_has_overtaken_is_told() {
-    tell(async |cluster, client, [mut gateway, _]| {
-        fill(cluster, &client, &mut gateway).await;
-        client.seek_consumer(&group(), PATH, Start::Number(RecordNumber(5)), true).await.unwrap();
-        let left = trim(cluster, &client).await;
-        assert!(left[0] < 5);
-        expect_out_of_range(&mut gateway, 5).await;
-        assert_eq!(fetch(&mut gateway, left[0]).await.unwrap(), left);
-    });
-}
-
-#[test]
-fn a_group_that_has_been_told_goes_on_from_its_next_commit() {
+fn a_group_that_the_trim_has_overtaken_is_told_whoever_has_fetched_its_offset_and_then_goes_on() {
     for is_member in [true, false] {
         tell(async move |cluster, client, [mut gateway, mut other]| {
             fill(cluster, &client, &mut gateway).await;
+            client.seek_consumer(&group(), PATH, Start::Number(RecordNumber(4)), true).await.unwrap();
+            let (_, start) = trim(cluster, &client).await;
             let mut member = Member::join(cluster).await;
             if !is_member {
                 member.leave_as_outsider().await;
             }
-            assert_eq!(member.commit(5).await, None);
-            let left = trim(cluster, &client).await;
-            // A program may commit its position when it starts.
-            assert_eq!(member.committed().await, Ok(5));
+            assert_eq!(member.committed().await, Ok(4));
             assert_eq!(member.commit(5).await, None);
             expect_out_of_range(&mut gateway, 5).await;
-            let next = left.iter().position(|it| *it > 5).unwrap() + 1;
-            assert_eq!(member.commit(left[next].cast_signed()).await, None);
-            assert_eq!(fetch(&mut other, left[next]).await.unwrap(), left[next..]);
+            assert_eq!(member.commit(start.cast_signed() + 1).await, None);
+            assert_eq!(member.committed().await, Ok(start.cast_signed() + 1));
+            expect_all_from(&mut other, start + 1).await;
         });
     }
+}
+
+#[test]
+fn a_group_that_is_moved_to_the_files_beginning_is_at_the_logs_start() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        fill(cluster, &client, &mut gateway).await;
+        let (first, start) = trim(cluster, &client).await;
+        assert_eq!(
+            client.seek_consumer(&group(), PATH, Start::Beginning, true).await,
+            Ok(RecordNumber(first))
+        );
+        assert_eq!(Member::join(cluster).await.committed().await, Ok(start.cast_signed()));
+    });
 }
 
 /// Fetches only another topic for so long that the gateway closes its read of this one.
@@ -117,42 +133,71 @@ async fn pause(client: &Client, gateway: &mut Gateway) {
 }
 
 #[test]
-fn a_paused_consumer_is_told_of_a_trim_once_and_then_gets_all_that_is_left() {
+fn a_paused_consumer_is_told_of_a_trim_once_and_then_gets_all_of_the_log() {
     tell(async |cluster, client, [mut gateway, _]| {
         fill(cluster, &client, &mut gateway).await;
-        assert_eq!(fetch(&mut gateway, 0).await.unwrap(), Vec::from_iter(0..END));
+        expect_all_from(&mut gateway, 0).await;
         pause(&client, &mut gateway).await;
-        let left = trim(cluster, &client).await;
+        let (_, start) = trim(cluster, &client).await;
         // As librdkafka does, it has dropped what it fetched ahead.
         expect_out_of_range(&mut gateway, 5).await;
-        assert_eq!(fetch(&mut gateway, left[0]).await.unwrap(), left);
+        expect_all_from(&mut gateway, start).await;
         pause(&client, &mut gateway).await;
-        assert_eq!(fetch(&mut gateway, left[1]).await.unwrap(), left[1..]);
+        expect_all_from(&mut gateway, start + 1).await;
     });
 }
 
 #[test]
-fn a_consumer_that_goes_back_to_the_start_or_to_a_time_is_not_told_of_a_trim() {
-    for by_time in [false, true] {
-        tell(async move |cluster, client, [mut gateway, _]| {
-            fill(cluster, &client, &mut gateway).await;
-            fetch(&mut gateway, 0).await.unwrap();
-            let left = trim(cluster, &client).await;
-            if by_time {
-                gateway.0.list_offset(0).await.unwrap().unwrap();
-            }
-            let wanted = &left[usize::from(by_time)..];
-            assert_eq!(fetch(&mut gateway, wanted[0]).await.unwrap(), wanted);
-        });
-    }
-}
-
-#[test]
-#[should_panic(expected = "the consumer isn't told of the trim")] // Known bug W881
-fn a_consumer_with_no_group_that_the_trim_has_overtaken_is_told() {
+fn no_trim_to_an_offset_hides_a_record_that_it_was_asked_to_keep() {
     tell(async |cluster, client, [mut gateway, _]| {
         fill(cluster, &client, &mut gateway).await;
-        trim(cluster, &client).await;
-        expect_out_of_range(&mut gateway, 5).await;
+        let all = stored(&client).await;
+        let mut offsets = Vec::from_iter(all.values().copied());
+        offsets.sort();
+        for until in offsets.into_iter().step_by(7) {
+            cluster.release(&cluster.files()[0], until);
+            client.trim(PATH, &Stop::Seek(until)).await.unwrap();
+            let [start, _] = gateway.watermarks().await;
+            assert!(
+                all.range(..start).all(|(_, offset)| *offset < until),
+                "{start} hides what is from {until} on"
+            );
+            expect_all_from(&mut gateway, start).await;
+        }
+        assert!(gateway.watermarks().await[0] >= HALF);
     });
+}
+
+/// A new group on `earliest` reads slowly while retention goes on, and is reset to the log's start whenever it is overtaken.
+#[test]
+fn a_consumer_on_earliest_repeats_nothing_under_retention_and_skips_only_what_it_is_told_of() {
+    for level in [Level(2), Level::NEWEST] {
+        tell_at(level, async |cluster, client, [mut gateway, _]| {
+            fill(cluster, &client, &mut gateway).await;
+            cluster.release(&cluster.files()[0], Offset(u64::MAX));
+            let all = stored(&client).await;
+            let bytes =
+                cluster.leaders_catalog().file(cluster.files()[0].id).unwrap().totals.retained_bytes();
+            let (mut next, mut resets) = (0, 0);
+            for eighths in (1..8).rev() {
+                let rule = Retention::new(None, Some(bytes * eighths / 8));
+                let (path, node) = (PATH.parse().unwrap(), cluster.files()[0].id);
+                client.change(&SetRetention { path, node, retention: Some(rule) }).await.unwrap();
+                sleep(10 * SECOND).await;
+                let mut gateway = Gateway::open(cluster, 0).await;
+                let [start, _] = gateway.watermarks().await;
+                assert!(
+                    8 * all.range(start..).count() as u64 >= eighths * END,
+                    "{start} hides what the rule keeps"
+                );
+                if next < start {
+                    expect_out_of_range(&mut gateway, next).await;
+                    (next, resets) = (start, resets + 1);
+                }
+                expect_all_from(&mut gateway, next).await;
+                next += 3;
+            }
+            assert!(resets > 0);
+        });
+    }
 }

@@ -47,6 +47,7 @@ mod network_faults;
 mod numbered_batches;
 mod numbered_reads;
 mod operators;
+mod orderly_trims;
 mod orphaned_logs;
 mod overload;
 mod packs;

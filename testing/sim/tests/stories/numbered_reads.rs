@@ -139,7 +139,7 @@ fn a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after() {
         sleep(5 * SECOND).await;
         let trim = async |lease| {
             let start = cluster.chunk_size().start_of(*leases.keys().nth(lease).unwrap());
-            client.trim(PATH, &Stop::Seek(start)).await.unwrap();
+            cluster.force_trim(&cluster.files()[0], start).await;
         };
 
         trim(1).await;

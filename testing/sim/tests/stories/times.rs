@@ -160,7 +160,6 @@ fn a_trim_of_records_from_before_the_upgrade_moves_no_record_into_a_window_that_
 
 /// Likewise, but the lease of "ab" is sealed late, since its servers are cut off from the coordinators during the finalizing.
 #[test]
-#[should_panic(expected = "stored records are in neither window")] // Known bug W920
 fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_window_that_has_been_read() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.cluster.level = Level::OLDEST.into();
@@ -395,6 +394,34 @@ fn a_resend_with_a_rounded_stamp_hides_no_trim_from_its_window() {
         assert_eq!(read_every_way(&client, middle, end, false).await, Err(Error::WindowTrimmed));
         assert_eq!(read_every_way(&client, middle, end, true).await.unwrap(), "c");
         assert_eq!(read_every_way(&client, next_second + SECOND, end, true).await.unwrap(), "");
+        // Reads with only one bound divide the file there too.
+        for number_order in [false, true] {
+            let both = ReadOptions { number_order, ..window(middle, middle) };
+            let until = ReadOptions { from: Start::Beginning, ..both.clone() };
+            assert_eq!(read_with(&client, until).await, (String::new(), None));
+            assert_eq!(read_with(&client, ReadOptions { to: None, ..both }).await, ("c".to_owned(), None));
+        }
+    });
+}
+
+/// Nothing says any longer whether "ef" followed a frame with a later stamp.
+#[test]
+fn a_time_that_depends_on_a_stamp_which_a_trim_could_not_read_is_refused() {
+    usual().tell(async |cluster, client| {
+        let (_, holders) = append(cluster, &client, "abcdef").await;
+        let middle = quiet_moment().await;
+        sleep(SECOND).await;
+        let late = append_across_steps(cluster, &client, &[(0, ""), (0, "g")]).await[1];
+        holders.iter().for_each(|holder| holder.machine.pause());
+        trim_the_first_chunk(&client).await;
+        holders.iter().for_each(|holder| holder.machine.resume());
+        sleep(20 * SECOND).await;
+        let since = |time| ReadOptions { from: Start::Time(time), ..ReadOptions::default() };
+        let read = async |options| letters_of(client.reader(PATH, options).await).await;
+        assert_eq!(read(since(middle)).await, Err(Error::WindowTrimmed));
+        assert_eq!(read(ReadOptions { allow_repeats: true, ..since(middle) }).await.unwrap(), "efg");
+        assert_eq!(read(since(middle - 60 * SECOND)).await.unwrap(), "efg");
+        assert_eq!(read(since(late)).await.unwrap(), "g");
     });
 }
 

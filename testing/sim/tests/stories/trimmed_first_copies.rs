@@ -191,7 +191,8 @@ fn a_trim_keeps_a_failed_lease_for_a_consumer_that_has_more_writers_than_it_can_
         append(cluster, &client, &"-".repeat(1100)).await;
         sleep(5 * SECOND).await;
         client.seek_consumer("pool", PATH, Start::End, false).await.unwrap();
-        assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
+        let next_chunk = second_copy + (1 << 20);
+        assert_eq!(trim(cluster, &client, next_chunk).await, next_chunk);
     });
 }
 
@@ -288,11 +289,11 @@ fn a_trim_keeps_a_failed_lease_until_a_kafka_group_is_beyond_its_resends() {
             let mut member = Member::join(cluster).await;
             assert_eq!(member.commit(2).await, None);
             cluster.release(&cluster.files()[0], offset);
-            let delete = async || match by_kafka {
-                true => _ = Gateway::open(cluster, 0).await.delete_below(2).await.unwrap(),
+            let delete = async |number, offset| match by_kafka {
+                true => _ = Gateway::open(cluster, 0).await.delete_below(number).await.unwrap(),
                 false => _ = trim(cluster, &client, offset).await,
             };
-            delete().await;
+            delete(2, offset).await;
             let mut gateway = Gateway::open(cluster, 1).await;
             let records = gateway.0.fetch(RecordNumber(2), RecordNumber(4)).await.unwrap();
             let letters = String::from_iter(records.iter().map(|(_, value)| char::from(value[0])));
@@ -302,8 +303,9 @@ fn a_trim_keeps_a_failed_lease_until_a_kafka_group_is_beyond_its_resends() {
             append(cluster, &client, "defghijklm").await;
             sleep(5 * SECOND).await;
             assert_eq!(member.commit(14).await, None);
-            delete().await;
-            assert_eq!(client.numbers(PATH).await.unwrap().start, RecordNumber(2));
+            cluster.release(&cluster.files()[0], offset + CHUNK_BYTES.into());
+            delete(4, offset + CHUNK_BYTES.into()).await;
+            assert_eq!(client.numbers(PATH).await.unwrap().start, RecordNumber(4));
         });
     }
 }

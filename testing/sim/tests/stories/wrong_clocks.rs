@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use client::{Client, Error};
+use client::{Client, Error, ReadOptions, Start, WidthLimits};
+use protocol::frame::HEADER_BYTES;
 use protocol::level::Added;
 use protocol::messages::places::SetTimeBack;
 use protocol::messages::tokens::CreateToken;
@@ -298,6 +299,49 @@ fn a_slow_leader_that_hears_no_majority_stamps_no_record_early() {
     });
 }
 
+/// Servers that start under a fast leader get no time from it, so "abcd" has no stamps, and goes by its row's later time. That
+/// holds back the stamped records of its lease, and of the leases that follow it.
+#[test]
+fn a_trim_of_an_unstamped_chunk_moves_no_record_into_a_window_that_has_been_read() {
+    for width in [1, 2] {
+        let settings = Settings { disks_by_server: vec![1; 20], ..Settings::plain(CHUNK_BYTES) };
+        Story::on(settings).after(5 * SECOND).tell(async move |cluster, client| {
+            client.set_width_limits(PATH, Some(WidthLimits { min: width, max: width })).await.unwrap();
+            let (began, servers) = (wall_time(), crate::witness_panel::members_first(cluster));
+            cut_power(&servers);
+            while_down(&cluster.coordinators, || step_the_coordinators_clocks(cluster, 86_400));
+            restart(&servers[..9]);
+            sleep(30 * SECOND).await;
+            let appender = client.appender(PATH).await.unwrap();
+            let send = async |letters: &str| {
+                let mut offsets = Vec::new();
+                for letter in letters.bytes() {
+                    let record = vec![letter; FRAME_BYTES - HEADER_BYTES];
+                    offsets.push(cluster.append(&appender, record.into()).await.unwrap().await.unwrap());
+                }
+                offsets
+            };
+            let second_chunk = send("abcde").await[4];
+            sleep(2 * SECOND).await;
+            restart(&servers[9..]);
+            sleep(3 * SECOND).await;
+            send("fghij").await;
+            let middle = wall_time() + SECOND / 10;
+            sleep(30 * SECOND).await;
+            let since = ReadOptions { from: Start::Time(middle), ..ReadOptions::default() };
+            assert_eq!(read_window(&client, began, middle).await, "");
+            assert_eq!(read_with(&client, since.clone()).await, ("abcdefghij".to_owned(), None));
+
+            assert_eq!(cluster.force_trim(&cluster.files()[0], second_chunk).await, second_chunk);
+            assert_eq!(read_with(&client, since).await, ("efghij".to_owned(), None));
+            let until = ReadOptions { from: Start::Beginning, ..window(began, middle) };
+            assert_eq!(read_with(&client, until).await, (String::new(), None));
+            let error = client.reader(PATH, window(middle, wall_time())).await.unwrap_err();
+            assert_eq!(error, Error::WindowTrimmed);
+        });
+    }
+}
+
 #[test]
 fn the_successor_of_a_fast_leader_ends_no_token() {
     a_token_outlasts(async |cluster| {
@@ -312,11 +356,11 @@ fn the_successor_of_a_fast_leader_ends_no_token() {
     });
 }
 
+/// Every clock and disk reads as it would after a shorter outage, so the records are dated by the slow clocks.
 #[test]
-#[should_panic(expected = "its records count as older")] // Known bug W380
-fn machines_that_all_return_with_slow_clocks_stamp_no_record_early() {
+fn machines_that_all_return_with_slow_clocks_date_records_by_them_in_windows_that_never_change() {
     usual().tell(async |cluster, client| {
-        append_alone(cluster, &client, "a").await;
+        let [began, _] = append_alone(cluster, &client, "a").await;
         let nodes = [&cluster.coordinators[..], &cluster.servers].concat();
         cut_power(&nodes);
         sleep(200 * SECOND).await;
@@ -324,14 +368,21 @@ fn machines_that_all_return_with_slow_clocks_stamp_no_record_early() {
         restart(&nodes);
         sleep(30 * SECOND).await;
         let [since, until] = append_alone(cluster, &client, "bcdef").await;
-        step_every_clock(cluster, 150);
-        sleep(30 * SECOND).await;
-        assert_eq!(read_window(&client, since, until).await, "bcdef", "its records count as older");
+        let (since, until) = (since - 150 * SECOND, until - 150 * SECOND);
+        sleep(5 * SECOND).await;
+        for step in [150, 0] {
+            assert_eq!(read_window(&client, began, since).await, "a");
+            assert_eq!(read_window(&client, since, until).await, "bcdef");
+            step_every_clock(cluster, step);
+            sleep(30 * SECOND).await;
+        }
+        let [since, _] = append_alone(cluster, &client, "g").await;
+        assert_eq!(read_window(&client, until, since).await, "");
+        assert_eq!(read_window(&client, since, wall_time()).await, "g");
     });
 }
 
 #[test]
-#[should_panic(expected = "its records count as newer")] // Known bug W620
 fn a_new_leader_with_a_fast_clock_stamps_no_record_late() {
     usual().tell(async |cluster, client| {
         append_alone(cluster, &client, "a").await;

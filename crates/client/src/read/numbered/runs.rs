@@ -44,13 +44,17 @@ pub struct Runs {
     leaps: Vec<Leap>,
     until: RecordNumber,
     live: Option<LiveLease>,
+    dead_below: RecordNumber,
     /// The file's start, if the page has trimmed numbers. A trim of a wide file may move only this.
     start: Offset,
 }
 
 impl Runs {
-    pub fn new(RunPage { numbers, runs, leaps, until, live, .. }: RunPage, start: Offset) -> Self {
-        Self { numbers, runs: runs.into(), leaps, until, live, start }
+    pub fn new(
+        RunPage { numbers, runs, leaps, until, live, dead_below, .. }: RunPage,
+        start: Offset,
+    ) -> Self {
+        Self { numbers, runs: runs.into(), leaps, until, live, dead_below: *dead_below, start }
     }
 
     /// What a reader at `number` does next. `number` may never fall.
@@ -108,6 +112,9 @@ impl Runs {
                 .then_some(Next::SkipTo(end.min(trimmed_below)))
                 .ok_or(Error::NumberTrimmed { first: trimmed_below });
         }
+        if number < self.dead_below {
+            return Ok(Next::SkipTo(end.min(self.dead_below)));
+        }
         // The numbers were withdrawn, and a read may well end before the leap that follows them.
         let is_lost_history = leap.is_some_and(|leap| leap.cause == LeapCause::LostHistory);
         let cause = if is_lost_history { LeapCause::LostHistory } else { LeapCause::GivenUp };
@@ -137,6 +144,7 @@ mod tests {
             leaps,
             until: RecordNumber(70),
             live: None,
+            dead_below: RecordNumber(0),
             start: Offset(0),
         }
     }

@@ -303,7 +303,7 @@ fn a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged
 /// The checkers must accept that readers pass its number before the trim, and deliver it afterwards.
 #[test]
 fn a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_copy() {
-    Story::on(Settings::plain(1 << 20)).after(2 * SECOND).as_operator().tell(async |cluster, client| {
+    Story::on(Settings::plain(1 << 20)).after(2 * SECOND).as_operator().tell(async |cluster, _| {
         let old = lease_after(cluster, Version(0)).await;
         let file = &cluster.files()[0];
         let _appended = append_by_hand(cluster, &old).await;
@@ -316,8 +316,7 @@ fn a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_cop
         cluster.run_liveness_phase().await;
 
         let start = cluster.chunk_size().start_of(new.first);
-        cluster.release(file, start);
-        assert_eq!(client.trim(&file.path, &client::Stop::Seek(start)).await, Ok(start));
+        assert_eq!(cluster.force_trim(file, start).await, start);
         cluster.run_liveness_phase().await;
     });
 }

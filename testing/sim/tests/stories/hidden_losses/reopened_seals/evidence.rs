@@ -42,7 +42,7 @@ fn a_cursor_is_told_of_an_acknowledged_last_batch_that_was_put_back_and_then_tri
         let (later, _) = append(cluster, &client, "vwxyz").await;
         let cursor = expect(&client, ReadOptions::default(), "abvwxyz").await;
         late.mount().await;
-        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(later.first))).await.unwrap();
+        cluster.force_trim(&cluster.files()[0], cluster.chunk_size().start_of(later.first)).await;
         let (letters, error) = read_with(&client, resuming(&cursor)).await;
         assert!(matches!(error, Some(Error::Missed { .. })), "a reader gets {letters}, and {error:?}");
         expect(&client, ReadOptions { allow_repeats: true, ..resuming(&cursor) }, "").await;

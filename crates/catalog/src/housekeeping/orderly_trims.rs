@@ -1,0 +1,281 @@
+//! Where a trim may cut a file without changing what readers get of the rest (W8). The leader decides that, and logs the result.
+
+use std::ops::Range;
+
+use protocol::level::Feature;
+use protocol::messages::housekeeping::Keep;
+use protocol::messages::numbers::ChunkOrdinal;
+use protocol::{ChunkIndex, FileId, Offset, RecordNumber, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::retention::DroppedChunks;
+use super::trim_limit::Trimmer;
+use crate::{Answer, Catalog, Row, TrimHold, TrimmedStamps, Uptime};
+
+/// Who wants chunks dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TrimCause {
+    Retention,
+    Request,
+    /// A request that overrides what this module would keep.
+    Force,
+}
+
+/// What a trim does next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TrimStep {
+    /// It drops the chunks below this one.
+    Cut(ChunkIndex),
+    Wait(TrimHold),
+    Done,
+}
+
+/// One step of a trim. It is made whole, or else not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedTrim {
+    pub file: FileId,
+    pub cause: TrimCause,
+    /// Where the file started when this was worked out.
+    pub from: Offset,
+    pub until: ChunkIndex,
+    pub stamps: TrimmedStamps,
+    pub dead_numbers: Option<Range<RecordNumber>>,
+}
+
+/// What the leader decides.
+impl Catalog {
+    /// How far a caller's trim is to go, if only this module's rules keep it from `reached`. The trim itself waits for the
+    /// verdicts that it needs, and they may stop it sooner.
+    pub(super) fn limit_of_request(
+        &self,
+        file: FileId,
+        keep: Keep,
+        reached: ChunkIndex,
+        now: Uptime,
+    ) -> ChunkIndex {
+        let (limit, trimmer) = match keep {
+            Keep::From(offset) => {
+                (self.below_kept_numbers(file, self.chunk_size().index_of(offset), now), None)
+            }
+            Keep::Within(_) => (self.below_kept_numbers(file, reached, now), Some(Trimmer::Request)),
+            // Its caller has gone by the numbers already.
+            Keep::InOrderFrom(..) => (reached, Some(Trimmer::Request)),
+            Keep::OnlyFrom(..) => return reached,
+        };
+        self.clean_cut(file, limit.min(reached), trimmer, now).max(self.end_of_given_up(file, reached))
+    }
+
+    /// The verdicts for whose sake a caller's trim of a wide file would keep more than it may need to.
+    pub fn hold_of_request(&self, file: FileId, keep: Keep, now: Uptime) -> Option<TrimHold> {
+        self.concurrent_records(file, ChunkIndex(0)).next()?;
+        let asked = match keep {
+            Keep::From(offset) => self.chunk_size().index_of(offset),
+            Keep::Within(_) => self.dry_run(file, keep, u32::MAX, now),
+            Keep::InOrderFrom(..) | Keep::OnlyFrom(..) => return None,
+        };
+        self.first_kept_chunk(file, asked, now).1
+    }
+
+    /// The next step of a trim to `start`, which a preview has worked out.
+    pub fn next_step_of_request(
+        &self,
+        (file, start): (FileId, Offset),
+        cause: TrimCause,
+        chunks_max: u32,
+        now: Uptime,
+    ) -> TrimStep {
+        let reach = |count| self.dry_run(file, Keep::From(start), count, now);
+        self.first_step(file, chunks_max, reach, |reached| match cause {
+            TrimCause::Force => (reached, None),
+            _ => self.cut_of_request(file, reached, now),
+        })
+    }
+
+    fn cut_of_request(
+        &self,
+        file: FileId,
+        reached: ChunkIndex,
+        now: Uptime,
+    ) -> (ChunkIndex, Option<TrimHold>) {
+        let (cut, hold) = self.judged_cut(file, reached, None, now);
+        (cut.max(self.end_of_given_up(file, reached)), hold)
+    }
+
+    /// Whether a trim to `start` has further to go once the leader has folded Kafka's batches.
+    pub fn is_trim_spared(&self, file: FileId, start: Offset, now: Uptime) -> bool {
+        let reach = |catalog: &Self| catalog.dry_run(file, Keep::From(start), u32::MAX, now);
+        reach(self) < reach(&self.as_if_folded())
+    }
+
+    /// The next step of a file's retention.
+    pub fn next_step_of_rule(&self, file: FileId, chunks_max: u32, now: Uptime) -> TrimStep {
+        let Some((_, rule)) = self.retention_of(file).filter(|_| self.live_file(file).is_ok()) else {
+            return TrimStep::Done;
+        };
+        let due =
+            |count| self.trim_limit(file, Keep::Within(rule), Trimmer::Rule, now, count).unwrap_or_default();
+        let judged = |cut| self.judged_cut(file, cut, Some(Trimmer::Rule), now);
+        let orderly = |due| {
+            let (kept, hold) = judged(due);
+            let (cut, nearer_hold) = judged(self.below_kept_numbers(file, kept, now));
+            (cut, nearer_hold.or(hold))
+        };
+        match self.first_step(file, chunks_max, due, orderly) {
+            TrimStep::Cut(limit) => {
+                let part =
+                    |count| self.rows_below(file, limit).nth(count as usize).map_or(limit, |row| row.index);
+                self.first_step(file, chunks_max, part, judged)
+            }
+            other => other,
+        }
+    }
+
+    /// The first cut that drops anything, among those that `lower` makes of ever longer trims.
+    fn first_step(
+        &self,
+        file: FileId,
+        chunks_max: u32,
+        reach: impl Fn(u32) -> ChunkIndex,
+        lower: impl Fn(ChunkIndex) -> (ChunkIndex, Option<TrimHold>),
+    ) -> TrimStep {
+        let mut count = chunks_max.max(1);
+        loop {
+            let reached = reach(count);
+            let (cut, hold) = lower(reached);
+            if self.count_steps_to(file, cut) > 0 {
+                return TrimStep::Cut(cut);
+            }
+            if self.count_steps_to(file, reached) < count {
+                return hold.map_or(TrimStep::Done, TrimStep::Wait);
+            }
+            count = count.saturating_mul(2);
+        }
+    }
+
+    /// Where the file would start, if a caller's trim dropped up to `count` chunks and skipped leases.
+    fn dry_run(&self, file: FileId, keep: Keep, count: u32, now: Uptime) -> ChunkIndex {
+        let mut copy = self.clone();
+        copy.head.uptime = copy.head.uptime.max(now);
+        copy.drop_oldest(file, keep, Trimmer::Request, &mut DroppedChunks::with_limit(count));
+        copy.chunk_size().index_of(copy.file(file).map(|it| it.start).unwrap_or_default())
+    }
+
+    /// How many chunks and skipped leases a trim to `cut` drops.
+    pub fn count_steps_to(&self, file: FileId, cut: ChunkIndex) -> u32 {
+        let skipped = self.leases_of(file).filter(|grant| grant.lease.unrecorded < cut);
+        (self.rows_below(file, cut).count() + skipped.count()) as u32
+    }
+
+    pub(crate) fn rows_below(&self, file: FileId, end: ChunkIndex) -> impl Iterator<Item = &Row> {
+        self.untrimmed_rows(file, ChunkIndex(0)).take_while(move |row| row.index < end)
+    }
+
+    /// The end of the last skipped lease that a trim to `reached` takes. That is a loss which its caller has chosen, and often
+    /// the only way to get the file going again, so nothing here prevents it.
+    fn end_of_given_up(&self, file: FileId, reached: ChunkIndex) -> ChunkIndex {
+        let taken = self.leases_of(file).map(|grant| &grant.lease).filter(|lease| lease.unrecorded < reached);
+        taken.map(|lease| lease.limit.min(reached)).max().unwrap_or_default()
+    }
+
+    /// The first chunk with a number that isn't below all those from `asked` on. Kafka's log starts above every trimmed number,
+    /// so dropping that chunk would hide records that were to be kept.
+    fn below_kept_numbers(&self, file: FileId, asked: ChunkIndex, now: Uptime) -> ChunkIndex {
+        self.first_chunk_numbered_after(
+            file,
+            ChunkOrdinal::start_of(self.first_kept_chunk(file, asked, now).0),
+        )
+    }
+
+    /// A kept dead frame's earlier copy counts as kept, and so does whatever an awaited verdict may show to be one.
+    fn first_kept_chunk(
+        &self,
+        file: FileId,
+        asked: ChunkIndex,
+        now: Uptime,
+    ) -> (ChunkIndex, Option<TrimHold>) {
+        let (mut kept, mut first_hold) = (self.below_earlier_copies(file, asked), None);
+        // Where the file was narrow, a copy that is found later has higher numbers than all that comes before it anyway.
+        while let Some((lower, hold)) = self.awaited_verdicts(file, kept, now)
+            && self.concurrent_records(file, lower).next().is_some_and(|it| it.lease.chunks.start < asked)
+        {
+            kept = self.below_earlier_copies(file, lower);
+            first_hold.get_or_insert(hold);
+        }
+        (kept, first_hold)
+    }
+
+    /// The highest place at or below `cut` that separates nothing by the verdicts so far. A `trimmer` also keeps a failed lease's
+    /// chunks together.
+    fn clean_cut(
+        &self,
+        file: FileId,
+        mut cut: ChunkIndex,
+        trimmer: Option<Trimmer>,
+        now: Uptime,
+    ) -> ChunkIndex {
+        while let Some(row) = self.last_row_below(file, self.below_earlier_copies(file, cut), |_| true) {
+            if trimmer.is_none_or(|trimmer| !self.splits_failed_lease(file, row, trimmer, now)) {
+                return row.index + 1;
+            }
+            cut = row.index;
+        }
+        ChunkIndex(0)
+    }
+
+    /// The same, whatever the verdicts that are still awaited turn out to be. It also gives the last of those that lowered it.
+    fn judged_cut(
+        &self,
+        file: FileId,
+        cut: ChunkIndex,
+        trimmer: Option<Trimmer>,
+        now: Uptime,
+    ) -> (ChunkIndex, Option<TrimHold>) {
+        let (mut cut, mut last_hold) = (self.clean_cut(file, cut, trimmer, now), None);
+        while let Some((lower, hold)) = self.awaited_verdicts(file, cut, now) {
+            cut = self.clean_cut(file, lower, trimmer, now);
+            last_hold = Some(hold);
+        }
+        (cut, last_hold)
+    }
+}
+
+/// What the log does.
+impl Catalog {
+    /// A plan that the file has outgrown is left out, and the leader then makes another.
+    pub(super) fn apply_planned_trims(&mut self, trims: Vec<PlannedTrim>) -> Result<Answer, Refusal> {
+        self.require(Feature::OrderlyTrims)?;
+        let mut dropped = DroppedChunks::with_limit(u32::MAX);
+        for trim in trims {
+            if self.is_still_valid(&trim) {
+                let keep = Keep::From(self.chunk_size().start_of(trim.until));
+                if self.is_held(trim.file, trim.until) {
+                    self.note_loss(trim.file);
+                }
+                self.drop_oldest(trim.file, keep, Trimmer::Request, &mut dropped);
+                *self.file_mut(trim.file).trimmed_stamps = Some(trim.stamps.into());
+                *self.file_mut(trim.file).dead_numbers = trim.dead_numbers;
+            }
+        }
+        Ok(self.discard_requests(dropped.replicas, dropped.pieces))
+    }
+
+    fn is_still_valid(&self, &PlannedTrim { file, cause, from, until, .. }: &PlannedTrim) -> bool {
+        let (keep, trimmer) = match (cause, self.retention_of(file)) {
+            (TrimCause::Retention, Some((_, rule))) => (Keep::Within(rule), Trimmer::Rule),
+            (TrimCause::Retention, None) => return false,
+            (TrimCause::Request | TrimCause::Force, _) => {
+                (Keep::From(self.chunk_size().start_of(until)), Trimmer::Request)
+            }
+        };
+        let last = self.last_row_below(file, until, |_| true).map(|row| row.index);
+        let count = self.rows_below(file, until).count() as u32;
+        self.live_file(file).is_ok_and(|it| it.start == from)
+            && self.trim_limit(file, keep, trimmer, self.uptime(), count) > last
+            && (cause == TrimCause::Force || !self.is_held(file, until))
+    }
+
+    fn is_held(&self, file: FileId, until: ChunkIndex) -> bool {
+        let (cut, _) = self.cut_of_request(file, until, self.uptime());
+        self.count_steps_to(file, cut) < self.count_steps_to(file, until)
+    }
+}
