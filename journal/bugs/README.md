@@ -205,7 +205,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W334](W334-a-voter-too-soon.md) | Fixed | A coordinator was shown as a voter before it counted |
 | [W335](W335-a-disk-that-opened-late.md) | Fixed | A disk that opened late counted as lost while `/health` said ok |
 | [W336](W336-mislabelled-bytes-and-disks.md) | Fixed | `du` called a snapshot's bytes trash, and a replaced disk changed its label |
-| [W380](W380-every-clock-set-back.md) | **Partly open** | Windows changed when most machines' clocks were set back together |
+| [W380](W380-every-clock-set-back.md) | Outside the fault model | Windows changed when most machines' clocks were set back together |
 | [W390](W390-a-slow-clock-empties-windows.md) | Fixed | A leader with a slow clock emptied earlier windows of time |
 | [W391](W391-a-step-forward-sticks.md) | Fixed | A step forward stuck in a lease's stamps after the clock was put right |
 | [W392](W392-a-removed-members-list.md) | Fixed | `member remove` believed a removed member's list |
@@ -230,7 +230,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W580](W580-a-give-up-that-leaves-no-void.md) | Fixed | Readers passed a given-up last frame in silence if it left no void |
 | [W600](W600-a-window-passed-a-given-up-record.md) | Fixed | A window of time left out a given-up record with no error |
 | [W612](W612-fsck-just-after-rm.md) | Fixed | `fsck` reported damage just after `rm` |
-| [W620](W620-a-new-leader-believed-its-fast-clock.md) | **Partly open** | A new leader believed its own fast clock |
+| [W620](W620-a-new-leader-believed-its-fast-clock.md) | Fixed | A new leader believed its own fast clock |
 | [W640](W640-a-false-end-after-out-of-range.md) | Fixed | ListOffsets gave a replaced topic's start as its end |
 | [W641](W641-a-topic-made-again-with-more-partitions.md) | Fixed | A group skipped the extra partitions of a topic that was made again |
 | [W642](W642-a-deleted-groups-name.md) | Fixed | A group with a deleted one's name got a backlog |
@@ -260,7 +260,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W842](W842-a-retry-across-a-give-up.md) | **Partly open** | A numbered batch was stored twice if its retry spanned a give-up of another frame |
 | [W850](W850-a-phantom-commit.md) | **Open** | A group that never commits gets the whole history at every restart |
 | [W880](W880-a-kafka-retry-after-a-rotation.md) | **Partly open** | An idempotent Kafka producer's retry was stored again after a rotation |
-| [W881](W881-kafka-missed-what-a-trim-left.md) | **Partly open** | Kafka's consumers missed stored records of a trimmed wide file |
+| [W881](W881-kafka-missed-what-a-trim-left.md) | Fixed | Kafka's consumers missed stored records of a trimmed wide file |
 | [W883](W883-a-numbered-retry-across-an-upgrade.md) | Fixed | A numbered batch with an oversized line was stored again after its gateway's upgrade |
 | [W890](W890-a-refused-seek-left-a-consumer.md) | Fixed | A refused seek left a consumer, which reported a false loss |
 | [W892](W892-a-copy-changed-unusual-timestamps.md) | Fixed | A copy in JSON changed unusual Kafka timestamps |
@@ -276,14 +276,14 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W907](W907-the-last-records.md) | Fixed | `tail -n` and `last=` gave old records once a file was wide |
 | [W908](W908-gateway-restart-reorders.md) | Fixed | A gateway's restart reordered one shipper's batches on a wide file |
 | [W909](W909-look-back-budgets.md) | Fixed | The limits on look-backs let repeats through |
-| [W920](W920-a-trim-moved-a-time.md) | **Partly open** | A trim of 0.1.0's records moved a time past stored records |
+| [W920](W920-a-trim-moved-a-time.md) | Fixed | A trim of 0.1.0's records moved a time past stored records |
 | [W930](W930-a-seek-forgot-commits.md) | Fixed | A seek made a pool forget what it had committed |
 | [W940](W940-an-overtaken-group-looped.md) | Fixed | A Kafka group that a trim had overtaken was reset at every start |
 | [W941](W941-a-shown-offset-vanished.md) | Fixed | An offset that a Kafka group had been shown vanished at its restart |
 | [W960](W960-a-consumer-stops-after-a-trim-of-an-open-lease.md) | **Open** | A consumer stops needlessly after a trim of an open lease |
 | [W961](W961-a-consumer-made-by-a-seek-stopped.md) | Fixed | A consumer that a seek had made stopped needlessly |
 | [W962](W962-committed-batches-came-again-after-a-release.md) | Fixed | Committed batches came again after a release |
-| [W963](W963-a-consumer-out-of-order-after-a-trim.md) | **Partly open** | A consumer gave a writer's records out of order after a trim |
+| [W963](W963-a-consumer-out-of-order-after-a-trim.md) | Fixed | A consumer gave a writer's records out of order after a trim |
 | [W971](W971-a-batch-overtook-refused-ones.md) | Fixed | A Kafka batch overtook those that were refused for another name's numbers |
 | [W972](W972-unread-records-of-a-rotated-topic.md) | **Open** | A Kafka consumer isn't told of what it had yet to read of a rotated topic |
 | [W980](W980-a-correction-was-logged-late.md) | Fixed | A correction of the clocks was logged up to 30 s late |

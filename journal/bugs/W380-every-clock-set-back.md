@@ -36,3 +36,7 @@ A busy cluster logs one more entry every 10 s. If most clocks were ahead and are
 - Below level 2 there are no votes, and the leader's clock is believed. That level's heartbeats carry no time, and its format is frozen.
 - If most of the running machines are slow by less than the outage before them, their time is followed, since nothing tells that from a shorter outage. Windows still meet and never change, but those records count as older than they are.
 - Clocks that stay wrong until they have caught up with the settled time are believed. The records from that interval, which no window has given, then count as appended at that moment, and a token that expired in it works again.
+
+## The outcome
+
+Slow clocks after an outage look just like right clocks after a shorter one, so no system without an outside clock can tell them apart. The guide states the behaviour, and the story asserts it with no mark.

@@ -15,3 +15,7 @@
 
 - Appends can't wait for the votes, so the time still steps forward until it is outvoted. Records of that interval, which is about 10 s if a majority runs, count as appended at its end. Windows still meet, and never change.
 - Below level 2 there are no votes.
+
+## The outcome
+
+In 0.4.0 a leader whose time is in doubt gives it to no primary until two servers' clocks have reached it, so those records have their true times. See [trims that change no answer](../trims-that-change-no-answer.md).

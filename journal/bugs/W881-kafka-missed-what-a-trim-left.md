@@ -40,3 +40,7 @@ The first is owed the error. For the second it is false, and does more harm than
 - Undoing the fix would hide stored records from every new consumer, with no error. That is worse than passing records which are gone anyway.
 
 Kafka never has the choice for retention, since it drops only a prefix. Where it does leave gaps, by compaction, a consumer that was overtaken passes them with no error, as here.
+
+## The outcome
+
+In 0.4.0 the log starts above the last gap again, and a trim drops only chunks whose numbers are below all that it keeps. So the start hides only records that were due to go, and the gateway guesses nothing. See [trims that change no answer](../trims-that-change-no-answer.md).

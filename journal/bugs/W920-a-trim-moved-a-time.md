@@ -12,3 +12,7 @@
 These were found by reading. A trim can still move a time forward at level 1, or if the unstamped lease was sealed over a second after the finalizing, or if a wide file still has an earlier row.
 So can the trim of a lease whose stamps were ahead of its successor's. An exact fix needs the catalog to keep the stamps of trimmed chunks.
 The marked story `a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_window_that_has_been_read` shows the late seal. The other cases have no test.
+
+## The outcome
+
+At level 3 a file keeps the last stamps of its trimmed chunks, which closes all these cases. Trims that were made at a lower level are as described above. See [trims that change no answer](../trims-that-change-no-answer.md).

@@ -13,3 +13,7 @@ Ending the state at any commit would be simpler. But a member may commit records
 A tool that fetches the group's offsets counts as a reader, so a group that commits after that, and then restarts, may not be told.
 
 **Test.** `a_group_that_has_been_told_goes_on_from_its_next_commit`.
+
+## The outcome
+
+In 0.4.0 every offset below the log's start is out of range for everybody, so the fix and its cost are gone. See [trims that change no answer](../trims-that-change-no-answer.md).

@@ -16,3 +16,7 @@ These have no test.
 
 - Kafka's consumers get the records in the order of their offsets, with no error. A stop there would need an operator to move each group, and no fix has been tried.
 - Retention keeps a failed lease's chunks together, but not those of a lease that ended cleanly. Keeping those too would make every size limit inexact by a lease, and hasn't been tried.
+
+## The outcome
+
+At level 3 no trim falls between a dead frame and its earlier copy, so every reader, and Kafka, gets the first copies in order. See [trims that change no answer](../trims-that-change-no-answer.md).

@@ -1,0 +1,73 @@
+# Trims that change no answer
+
+A trim should take a file's oldest records, and change nothing about the rest. In 0.3.0 it could change three other answers: where Kafka's log starts, which copy of a resent record is read, and where a time lies. Each had been patched in the reader that noticed it. In 0.4.0 the trim itself keeps what those answers depend on.
+
+## The leader decides
+
+Until level 3, `Trim` and `Expire` carried a wish, and `apply` worked out the chunks. Every change of policy was then a change of format, and nothing could depend on data that only the holders have.
+Now the leader works out each step on a clone of the catalog, reads the stamps, and logs `PlannedTrims`. The entry drops exactly those chunks if the file still starts where it did, its rule still lets them go, and no new window or verdict holds them. Otherwise it drops none.
+A step may be longer than `chunks_per_entry`, since an intermediate cut could fall where none may.
+
+At level 2 the same plan is logged as an old command whose `chunks_max` stops it at the planned place. So the rule on numbers holds as soon as the leader is upgraded, which matters because the gateway has only the new rule for the log's start.
+
+## Kafka's log is a suffix of the numbers (W881, W940)
+
+A followed wide file's leases are numbered side by side, so a trim leaves gaps among its lowest numbers. A fetch from such a gap can't say whether its consumer began after the trim or was overtaken by it.
+
+| Option | Result |
+|---|---|
+| Start the log above the gaps, and trim as before (0.2.0) | It hid 75 of 82 stored records from new consumers |
+| Start it at the first stored record, and guess from the connection and the committed offsets (0.3.0) | Some overtaken consumers weren't told, and those that were told got records again |
+| Drop only a prefix of the numbers | A file that is always followed is one interleaved stretch, so its leases would have to be handed over together. That was rejected by reasoning |
+| **Start it above the gaps, and drop a chunk only if its numbers are below all that the trim was asked to keep** | The start hides only records that were due to go. A wide file keeps about a lease more |
+
+"Asked to keep" is everything from the wished-for offset on. For a rule on age, that includes old chunks of overlapping leases that lie above the first chunk which isn't due. Going by each chunk's own age would keep less, but a rule on size has no such test, and one rule serves both.
+
+**The lead from the stress test** was that new groups on `earliest` repeated and skipped records of a wide file under retention. We traced it by reading the gateway, and not by repeating that run. A consumer that a trim overtook was reset to the first stored record, which lay *below* its place, so it got the records in between again.
+A consumer on a new connection, such as a member after a rebalance, passed the gaps in silence. Now a reset only goes forward, and nothing below the start is served.
+
+Two things that the design lacked:
+
+- `consumer seek --to-start` puts a group at the first stored record, which may be below the log's start. That would have been out of range, and on `latest` the group would have skipped everything. `OffsetFetch` gives the log's start for exactly that place.
+- A trim that takes only dead frames above a reader's place mustn't overtake it (W982). The tally is left alone. The leader works out the range of such numbers, and the file keeps it for as long as it ends at the highest trimmed number. So `trimmed_below` means the highest *live* number for native readers too.
+
+## No trim parts a dead frame from its copy (W963)
+
+Readers skip a dead frame, though its writer may have been given that offset. If its earlier copy were trimmed, an acknowledged record above the file's start would be hidden. So a cut is lowered until no dead frame above it has its copy below it, and it waits at the floor of any window that is still unjudged.
+A failed lease from before windows has no floor, so the trim has the following resend window judged first. Only recorded chunks count for that.
+
+A preview ignores those waits, and the trim itself waits, or fails with the reason. We first had the preview stop at the floor. But then `trim --before` within ten seconds of a failover would have kept more in silence.
+On a wide file the preview can't ignore them, since a copy that is found later counts as kept, and may have a low number. A story then showed that such a trim would keep an old failed lease for ever, since nothing asked for its verdict. So the preview asks too.
+
+The older rule that a failed lease's chunks go together stays. It is no longer needed for order, but it makes a late writer's `Unknown` rarer, and level 2 needs it.
+
+## A trim keeps the last stamp of what it drops (W920)
+
+One frame that is stamped at or after a time holds back the rest of its lease, and every lease that it precedes. Frames behind it can have earlier stamps: a resend's is rounded down, and a chunk with no stamps goes by its row. Once that frame was trimmed, they moved into a window that had been read.
+
+**Secured seed 1239450173** showed this on 7c8f7889. The upgrade from level 0 was finalized at 0.96 s, and a wide file's first chunk had no stamps and a row's time of about 3 s. Windows up to 2.008 s were therefore empty. A trim then took that chunk, and the same time resolved to offset 12,690, beyond stored records that no window had given.
+0.3.0 guessed at such chunks from the file's age, and took a cluster that was finalized in its first second for one that never had them. We didn't mend the guess, which has other holes. It now applies only to trims from before level 3.
+
+The leader asks a holder for each lease's last dropped chunk's latest stamp, and then for any other chunk whose row's time is later than that. For a full chunk that reads one header. For a lease's last chunk it reads from the summary's last entry, or the whole chunk if the holder has no summary.
+The file keeps one time for each trimmed lease that overlaps a stored one, and one for all the others. A stamp that can't be read is kept as a bound. A reader then resolves the time both ways, and fails only if the two differ.
+
+## A new leader's fast clock (W620)
+
+The design had the leader neither log nor give out a large step forward until two other clocks had reached it. We only stopped it giving the time out. A row's time must be after its stamps. If the leader held its log's time back after a real outage, a row that was recorded on the first heartbeat would be earlier than its stamps, and its records would count as older.
+A row that is too late does no harm, since stamps then decide. Once a majority is heard, primaries get its time at once, though the leader waits four heartbeats before it goes back.
+
+## What is left
+
+- On a wide file whose leases fail again and again, the stretches between dead frames and their copies can overlap without end, and hold retention back for as long. `status` doesn't name that.
+- A trim that takes a skipped lease leaps at the file's next number. Kafka's log then starts there, which hides the records of the leases that overlapped it. So may a forced trim.
+- At level 2 a trim waits for no verdict and keeps no stamp, and `--force` is refused.
+
+## Replaced tests
+
+| Test | Why, and what took its place |
+|---|---|
+| All six stories of `kafka_wide_trims.rs` | They asserted that the log starts among the gaps. The new ones demand `OFFSET_OUT_OF_RANGE` for every lower offset on any connection, a log with no gap, and that no trim hides what it was to keep. W881's marked story is part of the first |
+| `machines_that_all_return_with_slow_clocks_stamp_no_record_early` (W380) | No system can pass it. It now asserts that the records are dated by the slow clocks, and that their windows meet and never change |
+| Three stories of `consumers.rs`, `a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after`, `a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_copy`, and `a_cursor_is_told_of_an_acknowledged_last_batch_that_was_put_back_and_then_trimmed` | An ordinary trim no longer makes their cuts, so they force them. Their assertions are the same |
+| The two stories named `a_trim_keeps_a_failed_lease…` | Their last trim fell between a dead frame and its copy. It now goes one chunk further |
+| The checker `one_number` | It excuses the same trimmed numbers as before, which it now reads from `dead_numbers` |
