@@ -7,6 +7,7 @@
 
 mod formats;
 mod mistakes;
+mod replay;
 mod trace;
 
 use std::collections::BTreeSet;
