@@ -72,10 +72,10 @@ impl Catalog {
     }
 
     /// A backup may lack the last commit mark of a lease that was skipped in it. If the lost history moved that lease's chunks to
-    /// servers that joined later, nothing would wait for those, and below the level at which log positions count the servers,
-    /// only the operator knows of them (S19).
+    /// servers that joined later, nothing would wait for those, and if its last grant was at level 0, where log positions
+    /// don't count the servers, only the operator knows of them (S19).
     pub fn files_with_unreported_records(&self) -> BTreeSet<FileId> {
-        if !self.is_restored() || self.has(Feature::Witnesses) {
+        if !self.is_restored() || self.last_grant().is_some_and(|position| *position.servers > 0) {
             return BTreeSet::new();
         }
         let skipped = self.unsealed_leases().filter(|it| it.stage == Stage::Skipped).map(|it| it.lease.id);

@@ -39,14 +39,6 @@ impl Catalog {
         })
     }
 
-    /// Whether accepting a loss would bring back what the lost history may have ended, since this level suspends nothing.
-    pub fn has_what_it_cannot_suspend(&self) -> bool {
-        let has_any = self.retentions.iter().any(|(_, rule)| rule.has_limit())
-            || self.recoverable().next().is_some()
-            || self.tokens().any(|token| self.check_not_ended(token.id).is_ok());
-        has_any && !self.has(Feature::Witnesses)
-    }
-
     pub fn is_retention_suspended(&self, file: FileId) -> bool {
         self.suspended_rules_along(self.ancestors(file)) > 0
     }

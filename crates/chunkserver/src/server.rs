@@ -3,6 +3,7 @@
 //! Imports go one way. Tasks and request handlers import [`Server`], and the modules that define its parts do not.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coordinator_client::CoordinatorClient;
@@ -239,7 +240,7 @@ impl Server {
             if let Some(cluster) = self.identity.cluster().filter(|_| store.cluster().is_none()) {
                 let _ = store.join(cluster).await;
             }
-            if store.cluster().is_some() {
+            if store.cluster().is_some() && self.heartbeat.has_registered.load(Ordering::Relaxed) {
                 let _ = store.raise_level(self.identity.level()).await;
             }
             if let Some(log_position) = self.newest_log_position()

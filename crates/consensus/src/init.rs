@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::level::Level;
+use protocol::messages::upgrade::GetRelease;
 use protocol::wire::encode_at;
 use protocol::{Addr, ClusterId};
 use rpc::{CallError, Credentials, Identity, Pool};
@@ -116,7 +117,7 @@ async fn find_blanks(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<Vec<MemberS
 
 async fn check_all_support(level: Level, pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<(), InitError> {
     for addr in addrs {
-        let release = pool.release_of(addr, CALL_TIMEOUT).await?;
+        let release = pool.call(addr, &GetRelease, CALL_TIMEOUT).await?;
         if release.supports < level {
             return Err(InitError::Invalid(format!(
                 "the coordinator at {addr} runs Tallyfs {}, which is older than this program; upgrade it",

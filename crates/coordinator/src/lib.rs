@@ -8,12 +8,14 @@ pub mod balance;
 mod config;
 mod failure_streak;
 pub mod lease;
+mod migration;
 pub mod recovery;
 pub mod repair;
 pub mod servers;
 mod service;
 pub mod traffic;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ pub use catalog;
 use consensus::Consensus;
 pub use consensus::{BackupHeader, InitError};
 use futures::future::BoxFuture;
+use protocol::level::OUTDATED_CLUSTER;
 use protocol::stats::{CoordinatorStats, StatsSource};
 use protocol::{Addr, ClusterId};
 use rpc::{Credentials, Identity, Router};
@@ -52,6 +55,8 @@ pub struct StartOptions {
 pub enum StartError {
     #[error("can't listen on {addr}: {error}; choose another address, or stop what is using this one")]
     Listen { addr: Addr, error: io::Error },
+    #[error("the coordinator at {0} is running, but {OUTDATED_CLUSTER}")]
+    OlderMember(Addr),
     #[error(transparent)]
     Consensus(#[from] consensus::StartError),
 }
@@ -95,12 +100,19 @@ impl Coordinator {
         let member = consensus::StartOptions {
             addr: addr.clone(),
             dir,
-            peers,
+            peers: peers.clone(),
             identity: identity.to_coordinators(),
             config: config.consensus.clone(),
         };
-        let (consensus, listener) =
-            rpc::reject_connections_during(listener, Consensus::start(member, &mut router)).await;
+        let starting = async {
+            let consensus = Consensus::start(member, &mut router).await?;
+            let others = BTreeSet::from_iter(peers.into_iter().chain(consensus.members()));
+            let others = others.iter().filter(|other| **other != addr);
+            let timeout = config.consensus.status_timeout;
+            migration::check_no_older_member_runs(&consensus, others, &identity, timeout).await?;
+            Ok::<_, StartError>(consensus)
+        };
+        let (consensus, listener) = rpc::reject_connections_during(listener, starting).await;
         let consensus = consensus?;
         let service = Arc::new(CoordinatorService::new(consensus.clone(), &identity));
         service.add_routes(&mut router);

@@ -1,7 +1,8 @@
 //! The cluster's level, which says what its nodes may send and store.
 //!
-//! Each release adds one level, and also runs at every earlier one. A cluster stays at its level until an
-//! operator finalizes the upgrade, so that its nodes can be upgraded one at a time, and taken back.
+//! Each release adds one level, and also runs at the one before. A cluster stays at its level until an operator
+//! finalizes the upgrade, so that its nodes can be upgraded one at a time, and taken back. What was stored at any older
+//! level is still read, and such a cluster is migrated when it starts.
 //!
 //! Postcard has no tags, so a decoder must know which fields are there. Serde has no way to pass that down, so it is held
 //! in a thread-local while a value is encoded or decoded.
@@ -20,6 +21,8 @@ pub struct Level(pub u8);
 impl Level {
     /// The first release's level.
     pub const OLDEST: Self = Self(0);
+    /// The oldest level at which this release sends, answers or decides anything.
+    pub const OLDEST_RUNNING: Self = Self(2);
     /// This release's level, at which a new cluster starts.
     pub const NEWEST: Self = Self(3);
 
@@ -70,6 +73,10 @@ pub fn too_old_for(access: Access<'_>) -> Refusal {
         _ => Refusal::Unavailable(too_old().to_string()),
     }
 }
+
+/// Why this program won't talk to a coordinator that runs below [`Level::OLDEST_RUNNING`].
+pub const OUTDATED_CLUSTER: &str = "it runs at the level of 0.2.0 or earlier, and this release can't run beside it; either \
+    upgrade the cluster to 0.3.0 and finalize that first, or stop every node and then start them all with this release";
 
 impl fmt::Display for Level {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::level::Level;
+use protocol::level::{Level, OUTDATED_CLUSTER};
 use protocol::messages::reach::Identify;
 use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::wire::{BadWire, Envelope, decode_at, encode_at};
@@ -67,6 +67,7 @@ struct Calls {
     /// The handshake is done, so requests may have left this process.
     established: bool,
     callee: Callee,
+    is_callee_outdated: bool,
     sent: u64,
     answered: u64,
     /// Counts the replies of several connections to one server.
@@ -91,7 +92,7 @@ impl Connection {
     pub fn open(addr: Addr, identity: Identity) -> Self {
         let shared = Arc::new(Shared {
             addr,
-            callee_level: KnownLevel::new(Level::OLDEST),
+            callee_level: KnownLevel::new(Level::OLDEST_RUNNING),
             asks_level: identity.level() < Level::NEWEST,
             has_named_level: Once::new(),
             identity,
@@ -303,6 +304,11 @@ impl Connection {
         self.shared.calls.lock().callee
     }
 
+    /// Whether this was closed because the coordinator at the other end runs below [`Level::OLDEST_RUNNING`].
+    pub fn is_callee_outdated(&self) -> bool {
+        self.shared.calls.lock().is_callee_outdated
+    }
+
     pub fn is_closed(&self) -> bool {
         self.shared.closed.initialized()
     }
@@ -371,7 +377,7 @@ impl Shared {
                 if envelope.method == Identify::METHOD {
                     self.check_callee(&message)?;
                 } else if envelope.method == GetLevel::METHOD {
-                    self.handle_level(decode_at(envelope.level, &message).map_err(io::Error::other)?);
+                    self.handle_level(decode_at(envelope.level, &message).map_err(io::Error::other)?)?;
                 }
                 continue;
             }
@@ -394,12 +400,19 @@ impl Shared {
         }
     }
 
-    /// A server that refuses the question is of the first release, whose level is 0.
-    fn handle_level(&self, answer: Result<Level, Refusal>) {
-        let level = answer.unwrap_or(Level(0));
+    /// A server that refuses the question is of the first release. A chunkserver's low level says only that it has yet to register.
+    fn handle_level(&self, answer: Result<Level, Refusal>) -> io::Result<()> {
+        let level = answer.unwrap_or(Level::OLDEST);
+        if level < Level::OLDEST_RUNNING && self.identity.calls_coordinators {
+            self.calls.lock().is_callee_outdated = true;
+            let reason = OUTDATED_CLUSTER.to_owned();
+            self.end(|_| CallError::Unreachable { addr: self.addr.clone(), reason });
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         self.callee_level.raise(level);
         self.identity.handle_callee_level(level);
         let _ = self.opened.set(());
+        Ok(())
     }
 
     /// Forgets a call whose request needs a newer level, and so wasn't sent.

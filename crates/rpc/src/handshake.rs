@@ -38,7 +38,7 @@ pub struct Identity {
     learns_cluster: bool,
     pub(crate) is_node: bool,
     credentials: Option<Credentials>,
-    calls_coordinators: bool,
+    pub(crate) calls_coordinators: bool,
     allows_aliases: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,
 }
@@ -76,7 +76,7 @@ impl Identity {
 
     /// A caller that belongs to no cluster, and so may call the nodes of any. It speaks to each at that node's level.
     pub fn outsider() -> Self {
-        Self { level: Arc::new(KnownLevel::new(Level::OLDEST)), ..Self::default() }
+        Self { level: Arc::new(KnownLevel::new(Level::OLDEST_RUNNING)), ..Self::default() }
     }
 
     /// The cluster's level, as far as this process knows it. A default identity takes it to be the newest.

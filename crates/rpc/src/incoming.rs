@@ -144,13 +144,15 @@ impl IncomingConnection {
             || (R::METHOD == Supports::METHOD
                 && decode_request::<Supports>(message)
                     .is_ok_and(|(supports, _)| supports.level >= Level::NEWEST));
-        if let Some(old_clients) = &self.old_clients {
-            if !self.is_caller_current && is_from_client(&request) {
-                old_clients.note(self.peer.ip, principal.token());
-            }
-            if access != Access::Anyone && envelope.level < identity.level() {
-                return self.refuse(envelope, level::too_old_for(access)).await.map(|()| None);
-            }
+        if let Some(old_clients) = &self.old_clients
+            && !self.is_caller_current
+            && is_from_client(&request)
+        {
+            old_clients.note(self.peer.ip, principal.token());
+        }
+        let lowest = if self.old_clients.is_some() { identity.level() } else { Level::OLDEST_RUNNING };
+        if access != Access::Anyone && envelope.level < lowest {
+            return self.refuse(envelope, level::too_old_for(access)).await.map(|()| None);
         }
         let account = match access {
             Access::Anyone => None,

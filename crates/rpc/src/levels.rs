@@ -6,16 +6,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::Duration;
 
 use bytes::BytesMut;
 use protocol::level::Level;
 use protocol::messages::upgrade::{GetLevel, GetRelease, Release, Supports};
 #[cfg(doc)]
 use protocol::wire::Envelope;
-use protocol::{Addr, Refusal};
 
-use crate::{CallError, Identity, InOrder, Pool, Responder, Router};
+use crate::{Identity, InOrder, Responder, Router};
 
 /// The highest level that a process or a connection has learned of. It never falls.
 pub(crate) struct KnownLevel(AtomicU8);
@@ -69,15 +67,5 @@ impl InOrder<Supports> for Identity {
     /// The connection noted the level when it accepted the request.
     fn take(&self, _: Supports, _: BytesMut, (): (), responder: Responder<Supports>) {
         responder.reply(Ok(()));
-    }
-}
-
-impl Pool {
-    /// Asks the node at `addr` which program it runs.
-    pub async fn release_of(&self, addr: &Addr, timeout: Duration) -> Result<Release, CallError> {
-        match self.call(addr, &GetRelease, timeout).await {
-            Err(CallError::Refused(Refusal::Invalid(_))) => Ok(Release::first()),
-            answer => answer,
-        }
     }
 }

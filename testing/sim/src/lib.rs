@@ -23,6 +23,7 @@ mod promises;
 mod restore;
 mod security;
 mod settings;
+mod stored;
 mod story;
 pub mod sweep;
 mod wire_state;
@@ -33,7 +34,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use protocol::level::{Feature, Level};
+use protocol::level::Level;
 
 pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::damage::{Place, StoredPiece, StoredReplica};
@@ -44,6 +45,7 @@ pub use crate::nemesis::{FIRST_CODED_SEED, Fault, Victim};
 pub use crate::node::{Node, Stop};
 pub use crate::security::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
+pub use crate::stored::StoredCluster;
 pub use crate::story::Story;
 pub use crate::workload::ScriptedReader;
 
@@ -80,10 +82,8 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             settings.secure(world.random());
         }
         settings.consumers_per_client = (seed / 3 % 3) as usize;
-        if seed % 3 == 2 {
-            settings.cluster.level = Level::OLDEST.into();
-        } else if seed % 6 == 4 {
-            settings.cluster.level = Level(1).into();
+        if seed % 3 == 2 || seed % 6 == 4 {
+            settings.cluster.level = Level::OLDEST_RUNNING.into();
         }
         settings.has_log_devices = seed % 6 == 1;
         settings.has_kafka = seed % 5 == 3 && !settings.secured;
@@ -122,7 +122,6 @@ async fn run_through_faults(cluster: &Rc<Cluster>) {
     nemesis::run_safety_phase(cluster).await;
     cluster.run_liveness_phase().await;
     let random = cluster.random();
-    let has_witnesses = cluster.level().has(Feature::Witnesses);
     if random.one_in(if cluster.settings.secured { 2 } else { 8 }) {
         let mut attacks = Attack::ALL.to_vec();
         random.shuffle(&mut attacks);
@@ -130,13 +129,13 @@ async fn run_through_faults(cluster: &Rc<Cluster>) {
         cluster.run_under_attack(attacks).await;
     } else if random.one_in(4) {
         cluster.run_with_permanent_faults(nemesis::permanent::draw(cluster)).await;
-    } else if has_witnesses && random.one_in(5) {
+    } else if random.one_in(5) {
         cluster.run_without_some_coordinators().await;
     } else if random.one_in(4) {
         cluster.run_through_a_site_power_cut().await;
     }
     cluster.expect_no_alarm();
-    let may_lose_history = has_witnesses && cluster.permanent_faults.borrow().is_empty();
+    let may_lose_history = cluster.permanent_faults.borrow().is_empty();
     if may_lose_history && random.one_in(3) {
         cluster.run_on_old_images().await;
     } else if may_lose_history && cluster.settings.codes_chunks && random.one_in(2) {

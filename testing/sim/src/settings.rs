@@ -58,6 +58,9 @@ pub struct Settings {
     pub moves_disks: bool,
     /// The run is about a restore. It has its own workload and checks, since the others assume one history.
     pub restores_backup: bool,
+    /// The nodes start on the disks of this [`StoredCluster`](crate::StoredCluster). The wiretap hasn't seen those being written, so
+    /// it judges only new appends.
+    pub stored: Option<&'static str>,
 }
 
 impl Settings {
@@ -94,6 +97,7 @@ impl Settings {
             codes_chunks: false,
             moves_disks: false,
             restores_backup: false,
+            stored: None,
         }
     }
 

@@ -86,7 +86,9 @@ impl Story {
         if self.forgets {
             eprintln!("the story is told on the defaults, with an operator");
         }
-        sim_runtime::run(self.seed, move |world| async move {
+        // The stored clusters ran on seed 0, which would give new processes the ids of their old ones.
+        let seed = self.seed + u64::from(self.settings.stored.is_some());
+        sim_runtime::run(seed, move |world| async move {
             let cluster = Cluster::start(&world, self.settings).await;
             if let Some(delay) = self.delay {
                 runtime::sleep(delay).await;

@@ -69,8 +69,13 @@ impl Catalog {
 
     /// Whether the very entry that finalizes from level 0 to `level` numbers old records. A catalog from a backup or an old image
     /// must leap first, since its lost history may have numbered them otherwise (T5). Only the leader knows of an old image.
-    pub fn numbers_at_once(&self, level: protocol::level::Level) -> bool {
+    fn numbers_at_once(&self, level: protocol::level::Level) -> bool {
         !self.is_restored() && level.has(Feature::Numbers) && !level.has(Feature::NumberingAfterFinalizing)
+    }
+
+    /// Whether the cluster has been finalized from level 0, and no entry has yet begun on the backlog.
+    pub fn has_yet_to_number_old_records(&self) -> bool {
+        self.tallies.unvisited_from() == Some(FileId(0))
     }
 
     fn number_backlog(&mut self) {

@@ -23,6 +23,8 @@ pub(crate) struct HeartbeatState {
     report_requested: AtomicBool,
     reply_applied: Notify,
     leaving: AtomicBool,
+    /// Until a leader has accepted this process, its cluster may still be running an older release.
+    pub has_registered: AtomicBool,
     last_reply: Mutex<Option<Instant>>,
     /// The coordinators that the last reply named.
     members: Mutex<Vec<Addr>>,

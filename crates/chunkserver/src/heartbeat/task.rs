@@ -135,7 +135,9 @@ async fn register(server: &Server, has_registered: bool) -> Result<ChunkSize, Ca
     let Registered { cluster, chunk_size } = registered?;
     server.identity.join(cluster).map_err(|error| Refusal::Invalid(error.to_string()))?;
     server.checked_disks.set(disks);
-    if server.disks.iter().any(|store| store.cluster().is_none()) {
+    server.heartbeat.has_registered.store(true, Ordering::Relaxed);
+    // No lease arrives before the first heartbeat, so an old disk's format rises before it has any work.
+    if server.disks.iter().any(|store| store.cluster().is_none() || store.level() < Level::OLDEST_RUNNING) {
         server.save_identities().await;
     }
     Ok(chunk_size)

@@ -2,19 +2,15 @@
 
 use std::sync::Arc;
 
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::changes::Once;
 use protocol::messages::recovery::{AcceptLoss, ForgetUnknown, Loss, Resume, Suspended};
-use protocol::{Addr, Refusal, TokenId};
+use protocol::{Addr, LogIndex, Refusal, TokenId};
 
 use super::Leader;
 use super::alarms::describe_first_few;
 use super::history_check::UNREPORTED_SERVERS_MAX;
 use crate::catalog::{Catalog, Command};
-
-const CANNOT_SUSPEND: &str = "the loss was not accepted, since the catalog is at 0.1.0's level, which can't suspend its retention \
-    rules, trash or tokens: a rule that was lifted would delete records, and a token that was revoked would work; run `tallyfs \
-    upgrade finalize`, and then this again";
 
 fn describe_silent(silent: &[Addr]) -> Option<String> {
     (silent.len() > UNREPORTED_SERVERS_MAX).then(|| {
@@ -27,7 +23,7 @@ fn describe_silent(silent: &[Addr]) -> Option<String> {
     })
 }
 
-pub(super) fn describe_unreported(catalog: &Catalog) -> Option<String> {
+fn describe_unreported(catalog: &Catalog) -> Option<String> {
     let files = catalog.files_with_unreported_records();
     let paths = describe_first_few(files.into_iter(), |file| catalog.describe_file(file), "files");
     (!paths.is_empty()).then(|| {
@@ -83,15 +79,9 @@ impl Leader {
         }
         let newest_shown = self.newest_shown();
         self.raise_level_to_servers().await?;
-        if self.read(Catalog::has_what_it_cannot_suspend) {
-            self.note_doubts_answered();
-            return Err(Refusal::Invalid(CANNOT_SUSPEND.to_owned()));
-        }
         let command = match newest_shown {
-            Some(newest) if self.read(|catalog| catalog.has(Feature::Witnesses)) => {
-                Command::AcceptLossOf(Added, newest)
-            }
-            newest => Command::AcceptLoss(newest.map(|position| position.index).unwrap_or_default()),
+            Some(newest) => Command::AcceptLossOf(Added, newest),
+            None => Command::AcceptLoss(LogIndex(0)),
         };
         let outcome = self.leadership.propose(self.clock.stamp(command)).await;
         // All that this leader epoch has in memory is about the catalog as it was. The next begins at once, and the

@@ -16,7 +16,7 @@ use protocol::messages::quotas::GetQuotas;
 use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss, ReadBackup};
 use protocol::messages::topics::RegisterGateway;
 use protocol::messages::traffic::GetTraffic;
-use protocol::messages::upgrade::{Finalize, GetUpgrade};
+use protocol::messages::upgrade::GetUpgrade;
 use protocol::{Access, Principal, Refusal, Request};
 
 use super::Leader;
@@ -43,8 +43,6 @@ impl Rule {
             _ if matches!(request.access(), Access::Anyone | Access::Chunkserver) => Self::Always,
             Status::METHOD | GetUpgrade::METHOD | GetTraffic::METHOD | ReadBackup::METHOD => Self::Always,
             GetLoss::METHOD | AcceptLoss::METHOD => Self::Always,
-            // It may be a step in accepting a loss. Otherwise its handler treats it as a change.
-            Finalize::METHOD => Self::Always,
 
             ListServers::METHOD | GetRepairInfo::METHOD | BeginBackup::METHOD | GetLagReport::METHOD => {
                 Self::UncheckedRead

@@ -121,6 +121,11 @@ impl Leader {
         command: Command,
         token: Option<TokenId>,
     ) -> Result<(Result<Answer, Refusal>, Duration), Refusal> {
+        if !self.history_check.is_done() && self.read(|it| crate::migration::must_await_history(it, &command))
+        {
+            runtime::cover("a change to a migrated catalog waits for the check of the history");
+            self.history_check.until_done().await;
+        }
         let _under_way = self.proposals_under_way.subscribe();
         self.check_history()?;
         let proposed_at = runtime::now();

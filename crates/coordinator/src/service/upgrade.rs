@@ -7,17 +7,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::level::{Added, Feature, Level};
+use protocol::level::Level;
 use protocol::messages::heartbeat::Register;
 use protocol::messages::upgrade::{
-    Finalize, GetUpgrade, ListOldClients, NodeRelease, OldClient, Release, Upgrade,
+    Finalize, GetRelease, GetUpgrade, ListOldClients, NodeRelease, OldClient, Release, Upgrade,
 };
 use protocol::{Addr, Incarnation, Refusal, Role};
 use rpc::{Identity, Pool};
 
 use super::Leader;
-use super::accept_loss::describe_unreported;
-use crate::catalog::{Catalog, Command, Numbering, Stage};
+use crate::catalog::{Catalog, Command, Stage};
 
 /// How many servers are asked for their releases at once.
 const CONCURRENT_CALLS_MAX: usize = 256;
@@ -54,37 +53,10 @@ impl Leader {
 
     /// A server that goes back to the old release just after it has answered is refused like one that was down.
     pub async fn finalize(self: Arc<Self>, Finalize { level }: Finalize) -> Result<(), Refusal> {
-        self.until_servers_have_reported().await?;
-        if self.alarm_raised().is_some() && !self.read(|catalog| catalog.has(Feature::Witnesses)) {
-            return self.finalize_before_accepting_loss(level).await;
-        }
-        self.check_history()?;
-        self.confirm().await?;
         if level > self.read(Catalog::level) {
             self.raise_level(level).await?;
         }
-        self.await_witnesses().await
-    }
-
-    /// Level 0 can't record what an accepted loss suspends, so an operator may leave it while the leader has stopped.
-    async fn finalize_before_accepting_loss(&self, level: Level) -> Result<(), Refusal> {
-        // No later level has this doubt, so it would go unsaid.
-        if let Some(doubt) = self.read(describe_unreported).filter(|_| !self.are_doubts_answered()) {
-            return Err(Refusal::Invalid(doubt));
-        }
-        self.survey_afresh(Finalize::SURVEY_TIMEOUT).await.check_all_support(level)?;
-        self.raise_level_during_alarm(level).await
-    }
-
-    async fn raise_level_during_alarm(&self, level: Level) -> Result<(), Refusal> {
-        if self.read(|catalog| !catalog.has(Feature::Numbers) && catalog.numbers_at_once(level)) {
-            return Err(Refusal::Invalid(
-                "nothing was changed, since 0.2.0's level would give old records numbers that the lost history may have given \
-                 to others; upgrade every node, run this release's `tallyfs upgrade finalize`, and then `tallyfs accept-loss`"
-                    .to_owned(),
-            ));
-        }
-        self.leadership.propose(self.clock.stamp(Command::Finalize(level))).await.map(drop)
+        Ok(())
     }
 
     async fn raise_level(self: &Arc<Self>, level: Level) -> Result<(), Refusal> {
@@ -93,11 +65,7 @@ impl Leader {
         tracing::info!(%level, "the upgrade is finalized");
         self.spawn(self.clone().hand_over_every_lease());
         // The first entry at the new level is what raises the format of each member's directory.
-        self.propose(Command::AdvanceUptime).await?;
-        if self.read(Catalog::has_numbering_backlog) {
-            self.propose(Command::Numbering(Added, Numbering::CatchUp(Vec::new()))).await?;
-        }
-        Ok(())
+        self.propose(Command::AdvanceUptime).await.map(drop)
     }
 
     /// Asks a server that can't register for its level, since the catalog may lack its address. It tries again if this fails.
@@ -105,7 +73,7 @@ impl Leader {
         let levels = &self.releases.of_refused;
         if self.read(Catalog::level) < Level::NEWEST && !levels.lock().contains_key(incarnation) {
             let pool = Pool::new(self.identity.clone());
-            if let Ok(release) = pool.release_of(addr, self.config.heartbeat_timeout).await {
+            if let Ok(release) = pool.call(addr, &GetRelease, self.config.heartbeat_timeout).await {
                 levels.lock().insert(*incarnation, release.level);
                 // Surveys know this address by the process that last registered there, which may have run another release.
                 let registered = self.read(|it| Some(it.server(it.server_at(addr)?)?.incarnation));
@@ -127,12 +95,13 @@ impl Leader {
         };
         upgrade.nodes.retain(|node| node.role == Role::Coordinator && node.release.is_some());
         upgrade.check_all_support(level)?;
-        self.raise_level_during_alarm(level.min(Level::NEWEST)).await
+        self.leadership.propose(self.clock.stamp(Command::Finalize(level.min(Level::NEWEST)))).await.map(drop)
     }
 
     /// A lease keeps the rules of the level that it was granted at. Any that a change of leader leaves out are handed over
     /// when their turn to rotate comes.
-    async fn hand_over_every_lease(self: Arc<Self>) {
+    pub(super) async fn hand_over_every_lease(self: Arc<Self>) {
+        self.history_check.until_done().await;
         let leases: Vec<_> = self.read(Catalog::clone).leases().map(|grant| grant.lease.id).collect();
         for lease in leases {
             if self.read(|catalog| catalog.lease(lease).is_some_and(|grant| grant.stage == Stage::Active)) {
@@ -159,8 +128,10 @@ impl Leader {
 
     async fn survey_member(&self, addr: Addr, timeout: Duration) -> (NodeRelease, Vec<OldClient>) {
         let pool = &self.releases.members;
-        let (release, old_clients) =
-            futures::join!(pool.release_of(&addr, timeout), pool.call(&addr, &ListOldClients, timeout));
+        let (release, old_clients) = futures::join!(
+            pool.call(&addr, &GetRelease, timeout),
+            pool.call(&addr, &ListOldClients, timeout)
+        );
         let node = NodeRelease { addr, role: Role::Coordinator, release: release.ok(), is_down: false };
         (node, old_clients.unwrap_or_default())
     }
@@ -177,7 +148,7 @@ impl Leader {
             if is_down || of_servers.lock().contains_key(&incarnation) {
                 return;
             }
-            if let Ok(release) = pool.release_of(&addr, timeout).await {
+            if let Ok(release) = pool.call(&addr, &GetRelease, timeout).await {
                 of_servers.lock().insert(incarnation, release);
             }
             pool.disconnect(&addr, "it has been asked");

@@ -1,7 +1,6 @@
 //! Learning the cluster's level and each node's release, and finalizing an upgrade.
 //!
-//! These requests are needed before the upgrade is finalized, so they carry no [`Added`](crate::level::Added). Release
-//! 0.1.0 refuses them as it does any unknown method, and that is how its nodes are recognized.
+//! These requests are needed before the upgrade is finalized, so they carry no [`Added`](crate::level::Added).
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -51,11 +50,6 @@ pub struct Release {
 impl Release {
     pub fn of_this_program(level: Level) -> Self {
         Self { version: env!("CARGO_PKG_VERSION").to_owned(), supports: Level::NEWEST, level }
-    }
-
-    /// What a node runs if it doesn't know [`GetRelease`].
-    pub fn first() -> Self {
-        Self { version: "0.1.0".to_owned(), supports: Level(0), level: Level(0) }
     }
 }
 

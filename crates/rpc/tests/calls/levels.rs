@@ -17,12 +17,12 @@ use crate::node::{TIMEOUT, exchange_hellos};
 
 const ADDR: &str = "node:1";
 
-/// Is counted, and answered with the node's level in a field that level 1 added.
+/// Is counted, and answered with the node's level in a field that level 3 added.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Count(Since<1, u8>);
+struct Count(Since<3, u8>);
 
 impl Request for Count {
-    type Reply = Since<1, u8>;
+    type Reply = Since<3, u8>;
     const METHOD: u16 = 1;
 
     fn access(&self) -> Access<'_> {
@@ -41,7 +41,7 @@ fn with_node(refuses_lower_levels: bool, test: impl AsyncFnOnce(Arc<Node>) + Sen
         let mut router = Router::default();
         router.call(&node, async |node: Arc<Node>, _: Count| {
             node.count.fetch_add(1, SeqCst);
-            Ok(Since(node.identity.level().0))
+            Ok(Since(if node.identity.level() == Level(3) { 3 } else { 0 }))
         });
         if refuses_lower_levels {
             router.refuse_lower_levels();
@@ -52,20 +52,24 @@ fn with_node(refuses_lower_levels: bool, test: impl AsyncFnOnce(Arc<Node>) + Sen
     sim_runtime::run(0, async move |world| world.machine("node").run(async move { testing().await }).await);
 }
 
-/// Calls as the previous release does: at level 0, and ignoring whatever answers no call.
-async fn call_as_old_program(stream: &mut Stream) -> Result<Since<1, u8>, Refusal> {
+/// Calls as the previous release does: at level 2, and ignoring whatever answers no call.
+async fn call_as_old_program(stream: &mut Stream) -> Result<Since<3, u8>, Refusal> {
+    call_at(Level(2), stream).await
+}
+
+async fn call_at(level: Level, stream: &mut Stream) -> Result<Since<3, u8>, Refusal> {
     let mut request = BytesMut::new();
-    Envelope::write_at(Level(0), &mut request, 1, Count::METHOD, &Count::default(), 0).unwrap();
+    Envelope::write_at(level, &mut request, 1, Count::METHOD, &Count::default(), 0).unwrap();
     stream.writer.write_all(&request).await.unwrap();
     loop {
         let mut envelope = [0; Envelope::BYTES];
         stream.reader.read_exact(&mut envelope).await.unwrap();
         let envelope = Envelope::decode(&envelope).unwrap();
-        assert_eq!(envelope.level, Level(0));
+        assert!(envelope.level <= level);
         let mut message = vec![0; envelope.message_bytes];
         stream.reader.read_exact(&mut message).await.unwrap();
         if envelope.call != Envelope::NO_CALL {
-            return decode_at(Level(0), &message).unwrap();
+            return decode_at(level, &message).unwrap();
         }
     }
 }
@@ -91,9 +95,9 @@ fn a_request_that_needs_a_newer_level_is_refused_unsent_and_the_connection_goes_
 #[test]
 fn a_callers_first_call_is_at_the_clusters_level() {
     with_node(false, async |node| {
-        node.identity.raise_level(Level(1));
+        node.identity.raise_level(Level(3));
         let connection = Connection::open(ADDR.into(), Identity::client());
-        assert_eq!(connection.call(&Count::default(), TIMEOUT).await, Ok(Since(1)));
+        assert_eq!(connection.call(&Count::default(), TIMEOUT).await, Ok(Since(3)));
     });
 }
 
@@ -103,19 +107,19 @@ fn a_call_that_crosses_the_finalizing_takes_effect_once() {
         let caller = Identity::client().to_coordinators();
         let connection = Connection::open(ADDR.into(), caller.clone());
         connection.call(&Count::default(), TIMEOUT).await.unwrap();
-        node.identity.raise_level(Level(1));
-        assert_eq!(connection.call(&Count::default(), TIMEOUT).await, Ok(Since(1)));
-        assert_eq!((node.count.load(SeqCst), caller.level()), (2, Level(1)));
+        node.identity.raise_level(Level(3));
+        assert_eq!(connection.call(&Count::default(), TIMEOUT).await, Ok(Since(3)));
+        assert_eq!((node.count.load(SeqCst), caller.level()), (2, Level(3)));
     });
 }
 
 #[test]
 fn a_chunkservers_level_counts_only_for_calls_to_it() {
     with_node(false, async |node| {
-        node.identity.raise_level(Level(1));
+        node.identity.raise_level(Level(3));
         let caller = Identity::node();
         Connection::open(ADDR.into(), caller.clone()).call(&Count(Since(7)), TIMEOUT).await.unwrap();
-        assert_eq!(caller.level(), Level(0));
+        assert_eq!(caller.level(), Level(2));
     });
 }
 
@@ -129,7 +133,7 @@ fn an_old_client_is_listed_and_after_the_finalizing_is_told_to_upgrade() {
         assert_eq!(call_as_old_program(&mut old).await, Ok(Since(0)));
         assert_eq!(current.call(&ListOldClients, TIMEOUT).await.unwrap().len(), 1);
 
-        node.identity.raise_level(Level(1));
+        node.identity.raise_level(Level(3));
         assert_eq!(call_as_old_program(&mut old).await, Err(level::too_old_for(Access::Admin)));
         assert_eq!(node.count.load(SeqCst), 2);
     });
@@ -138,8 +142,19 @@ fn an_old_client_is_listed_and_after_the_finalizing_is_told_to_upgrade() {
 #[test]
 fn a_change_whose_reply_an_old_caller_cannot_read_is_in_doubt() {
     with_node(false, async |node| {
-        node.identity.raise_level(Level(1));
+        node.identity.raise_level(Level(3));
         assert_eq!(call_as_old_program(&mut connect_as_old_program().await).await, Err(Refusal::InDoubt));
         assert_eq!(node.count.load(SeqCst), 1);
+    });
+}
+
+#[test]
+fn no_node_answers_a_request_of_level_0_or_1() {
+    with_node(false, async |node| {
+        for level in [Level(0), Level(1)] {
+            let outcome = call_at(level, &mut connect_as_old_program().await).await;
+            assert_eq!(outcome, Err(level::too_old_for(Access::Admin)));
+        }
+        assert_eq!(node.count.load(SeqCst), 0);
     });
 }

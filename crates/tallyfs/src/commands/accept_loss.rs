@@ -1,8 +1,6 @@
 use anyhow::Result;
-use client::{Client, Error};
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::recovery::{self, GetLoss, Resume, Suspended};
-use protocol::messages::upgrade::GetUpgrade;
 
 use crate::Global;
 use crate::consent::Consent;
@@ -15,10 +13,6 @@ This gives up, for good, every decision that the coordinators no longer have.
 acknowledged or not.
   - Their chunks are kept on the servers' disks, as quarantine/lost_*, until you delete them.
 If a newer backup or coordinator's directory exists anywhere, restore that instead.";
-
-const NOTHING_WOULD_BE_SUSPENDED: &str = "\
-The catalog is at 0.1.0's level, which can't suspend old retention rules, trash or tokens. If it has any, run \
-`tallyfs upgrade finalize` first, unless the lost history did.";
 
 /// Carry on after a restore, or after the alarm that history has been lost
 #[derive(clap::Args)]
@@ -48,14 +42,6 @@ fn resume_warning(what: Suspended) -> &'static str {
     }
 }
 
-async fn can_suspend(client: &Client) -> Result<bool> {
-    match client.call(&GetUpgrade).await {
-        // That is how the first release refuses a method that it doesn't know.
-        Err(Error::Invalid(_)) => Ok(false),
-        upgrade => Ok(upgrade?.level.has(Feature::Witnesses)),
-    }
-}
-
 impl AcceptLoss {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
@@ -77,20 +63,14 @@ impl AcceptLoss {
         if let Some(addr) = loss.silent.first() {
             say!("Servers yet to be heard from: {}, such as {addr}.", loss.silent.len());
         }
-        let suspends = can_suspend(&client).await?;
-        if !suspends {
-            say!("{NOTHING_WOULD_BE_SUSPENDED}");
-        }
         self.consent.ask(WHAT_IS_LOST)?;
         say!("Waiting for the old leases to run out.");
         client
             .change(&recovery::AcceptLoss { alarm: loss.alarm, without_silent: self.without_silent })
             .await?;
-        let review = match suspends || can_suspend(&client).await.unwrap_or(false) {
-            true => "See `tallyfs status` for what is suspended",
-            false => "Check the retention rules, the trash and the tokens at once",
-        };
-        say!("The cluster is running again. {review}, run `tallyfs fsck`, and take a new backup.");
+        say!(
+            "The cluster is running again. See `tallyfs status` for what is suspended, run `tallyfs fsck`, and take a new backup."
+        );
         Ok(())
     }
 }

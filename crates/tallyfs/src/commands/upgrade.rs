@@ -3,13 +3,11 @@ use std::time::Duration;
 use anyhow::Result;
 use client::{Client, Error};
 use protocol::level::Level;
-use protocol::messages::members::FindLeader;
-use protocol::messages::upgrade::{self, Finalize, GetUpgrade, NodeRelease, OldClient, Release};
+use protocol::messages::upgrade::{self, Finalize, GetUpgrade, NodeRelease, OldClient};
 use serde_json::{Value, json};
 
 use crate::Global;
 use crate::consent::Consent;
-use crate::exit::Exit;
 use crate::output::{self, say, show};
 
 /// How many clients or servers the warning before finalizing names.
@@ -30,25 +28,12 @@ pub enum Upgrade {
 impl Upgrade {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
-        let upgrade = survey(&client).await?;
+        let upgrade = client.call(&GetUpgrade).await?;
         match self {
             Self::Status if global.json => output::json(&to_json(&upgrade)),
             Self::Status => print(&upgrade),
             Self::Finalize { consent } => finalize(&client, &upgrade, consent).await,
         }
-    }
-}
-
-async fn survey(client: &Client) -> Result<upgrade::Upgrade> {
-    // A follower of the first release would refuse the next request, instead of naming the leader.
-    let leader = client.call(&FindLeader).await?;
-    match client.call(&GetUpgrade).await {
-        // That is how the first release refuses a method that it doesn't know.
-        Err(Error::Invalid(_)) => Err(Exit::Failed.because(format!(
-            "the coordinators' leader, {leader}, still runs Tallyfs {}; upgrade the coordinators first",
-            Release::first().version
-        ))),
-        upgrade => Ok(upgrade?),
     }
 }
 

@@ -86,7 +86,7 @@ impl Default for DiskLatency {
 
 /// What a disk durably held at one moment. A directory has no bytes.
 #[derive(Clone)]
-pub struct Image(BTreeMap<String, Option<Vec<u8>>>);
+pub struct Image(pub BTreeMap<String, Option<Vec<u8>>>);
 
 impl Volume {
     pub(crate) fn new(timeline: Arc<Timeline>, mount_point: &Path) -> Self {

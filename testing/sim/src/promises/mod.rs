@@ -47,7 +47,6 @@ pub(crate) mod true_stops;
 
 use std::collections::BTreeMap;
 
-use protocol::Offset;
 use protocol::frame::Header;
 use protocol::messages::amendments::ListAmendments;
 use protocol::messages::chunkserver_control::{Adopt, Discard};
@@ -57,6 +56,7 @@ use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;
 use protocol::messages::relay::Relayed;
 use protocol::messages::replication::Replicate;
+use protocol::{Offset, Request as _};
 
 use crate::Cluster;
 use crate::history::RecordId;
@@ -67,7 +67,9 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
 /// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
-    if cluster.settings.restores_backup {
+    let is_about_new_records =
+        [Heartbeat::METHOD, Replicate::METHOD, Append::METHOD].contains(&exchange.method);
+    if cluster.settings.restores_backup || (cluster.settings.stored.is_some() && !is_about_new_records) {
         if let Some((_, reply)) = exchange.granted::<Heartbeat>() {
             one_history::on_heartbeat_reply(cluster, exchange, &reply);
         }

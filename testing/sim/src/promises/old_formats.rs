@@ -6,24 +6,6 @@ use protocol::level::{self, Level};
 use crate::Cluster;
 use crate::wiretap::Exchange;
 
-/// How the names begin that the first release has in a coordinator's or a chunkserver's directory.
-const OLD_NAMES: [&str; 14] = [
-    "chunks",
-    "damaged",
-    "identity",
-    "incoming-",
-    "layer-",
-    "lengths",
-    "lock",
-    "log",
-    "member",
-    "quarantine",
-    "replaced-",
-    "reserve",
-    "scrubbed",
-    "snapshot",
-];
-
 /// Whether no coordinator has applied a finalization yet.
 fn is_pending(cluster: &Cluster) -> bool {
     let first = *cluster.settings.cluster.level;
@@ -35,6 +17,11 @@ pub(crate) fn on_exchange(cluster: &Cluster, exchange: &Exchange) {
     require!(
         request.level == reply.level,
         "{callee} answered method {method} at another level than it was asked"
+    );
+    require!(
+        request.level >= Level::OLDEST_RUNNING,
+        "{caller} sent method {method} at level {}",
+        request.level
     );
     if request.level > *cluster.settings.cluster.level {
         require!(!is_pending(cluster), "{caller} sent method {method} at level {} too early", request.level);
@@ -61,13 +48,6 @@ pub(crate) fn check_nodes(cluster: &Cluster) {
     let level = *cluster.settings.cluster.level;
     for node in cluster.coordinators.iter().chain(&cluster.servers) {
         for (dir, volume) in &node.disks {
-            let is_old = |name: &str| OLD_NAMES.iter().any(|old| name.starts_with(old));
-            let new_names = volume.names(dir, |name| (!is_old(name)).then(|| name.to_owned()));
-            require!(
-                level > Level::OLDEST || new_names.is_empty(),
-                "{} has stored {new_names:?} too early",
-                node.name()
-            );
             let is_too_new =
                 volume.read(dir.join("member")).is_some_and(|file| is_new_member_file(&file, level))
                     || volume

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Client, Error};
-use protocol::level::{Added, Level};
+use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::GetRepairInfo;
 use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss, ReadBackup, Resume, Suspended};
@@ -21,7 +21,7 @@ use protocol::{FileId, Nonce, Offset, Role};
 
 use self::checks::{FileHistory, Snapshot};
 use crate::liveness::eventually;
-use crate::{Cluster, QueueFile, Stop, nemesis};
+use crate::{Cluster, Stop, nemesis};
 
 struct Run {
     cluster: Rc<Cluster>,
@@ -33,32 +33,14 @@ struct Run {
 }
 
 impl Cluster {
-    /// Runs `tallyfs accept-loss` until it succeeds, and finalizes the upgrade if it says to.
+    /// Runs `tallyfs accept-loss` until it succeeds.
     pub async fn accept_loss(&self, client: &Client) {
         eventually("the loss to be accepted", async || {
             let loss =
                 client.call(&GetLoss).await?.ok_or(Error::Unavailable("there is no alarm".to_owned()))?;
-            let outcome = client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await;
-            if outcome.as_ref().is_err_and(|error| error.to_string().contains("`tallyfs upgrade finalize`")) {
-                assert!(self.must_finalize_to_accept_a_loss(), "a loss was refused with no need to finalize");
-                self.finalize().await?;
-            }
-            outcome
+            client.change(&AcceptLoss { alarm: loss.alarm, without_silent: false }).await
         })
         .await;
-    }
-
-    /// Level 0 can't suspend a retention rule, the trash or a token. Nor does it know what numbers a lost level 1 gave.
-    fn must_finalize_to_accept_a_loss(&self) -> bool {
-        self.catalogs.all().iter().any(|(_, catalog)| {
-            let has_rule =
-                |file: &QueueFile| catalog.retention_of(file.id).is_some_and(|(_, rule)| rule.has_limit());
-            catalog.level() == Level::OLDEST
-                && (self.level() == Level(1)
-                    || self.files().iter().any(has_rule)
-                    || catalog.recoverable().next().is_some()
-                    || catalog.tokens().next().is_some())
-        })
     }
 
     pub(crate) async fn run_through_a_restore(self: &Rc<Self>) {
@@ -161,8 +143,6 @@ impl Run {
         if self.cluster.random().one_in(2) {
             self.check_that_nothing_is_missed_in_silence(client).await;
         }
-        // No earlier level can trim a part of a restored lease.
-        eventually("the upgrade to be finalized", async || self.cluster.finalize().await).await;
         eventually("the lost changes to be made again", async || self.repeat_changes(client).await).await;
         for what in Suspended::ALL {
             eventually("a suspension to end", async || client.change(&Resume(Added, what)).await).await;

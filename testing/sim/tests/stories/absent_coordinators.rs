@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use client::Client;
-use protocol::level::Level;
 use protocol::messages::admin::Status;
 use protocol::messages::members::FindLeader;
 use runtime::sleep;
@@ -66,12 +65,8 @@ async fn elect_without_one(cluster: &Cluster, client: &Client) -> bool {
 }
 
 #[test]
-fn a_majority_goes_on_only_once_the_upgrade_that_brings_witnesses_is_finalized() {
-    let mut settings = Settings::plain(1 << 20);
-    settings.cluster.level = Level::OLDEST.into();
-    Story::on(settings).tell(async |cluster, client| {
-        assert!(!elect_without_one(cluster, &client).await);
-        cluster.finalize().await.unwrap();
+fn a_majority_goes_on_once_the_migration_has_brought_witnesses() {
+    crate::migration::stored("level-0").after(30 * SECOND).tell(async |cluster, client| {
         assert!(elect_without_one(cluster, &client).await);
     });
 }

@@ -68,7 +68,7 @@ async fn alter(gateway: &mut Gateway, configs: &[(&'static str, Option<&'static 
 
 #[test]
 fn a_change_to_one_of_a_topics_limits_does_not_put_the_other_in_force() {
-    for level in [Level(1), Level::NEWEST] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         tell_at(level, async |cluster, client, [mut gateway, _]| {
             let [age, size] = ["retention.ms", "retention.bytes"];
             assert!(alter(&mut gateway, &[(age, Some("86400000")), (size, Some("300000"))]).await);
@@ -88,7 +88,7 @@ fn a_change_to_one_of_a_topics_limits_does_not_put_the_other_in_force() {
 
 #[test]
 fn a_topics_configs_do_not_put_a_directorys_suspended_limit_in_force() {
-    for level in [Level(1), Level::NEWEST] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         tell_at(level, async move |cluster, client, [mut gateway, _]| {
             let [copied, size] = [("retention.ms", Some("86400000")), ("retention.bytes", Some("900000"))];
             set_retention(&client, "/", Some(86400)).await;
@@ -97,10 +97,8 @@ fn a_topics_configs_do_not_put_a_directorys_suspended_limit_in_force() {
             sleep(60 * SECOND).await;
             assert!(!alter(&mut gateway, &[copied, size]).await);
             assert!(alter(&mut gateway, &[size]).await);
-            if level == Level::NEWEST {
-                // The topic's own rule is new, but it inherits the suspended limit.
-                assert!(!alter(&mut gateway, &[copied, size]).await);
-            }
+            // The topic's own rule is new, but it inherits the suspended limit.
+            assert!(!alter(&mut gateway, &[copied, size]).await);
             client.change(&Resume(Added, Suspended::Retention)).await.unwrap();
             assert!(alter(&mut gateway, &[copied, size]).await);
         });
@@ -188,65 +186,4 @@ fn leaving_a_suspended_rule_for_an_equal_one_in_force_is_previewed_as_a_drop() {
             assert_eq!(*client.call(&undelete).await.unwrap().keeps_as_much, !is_in_force, "{undelete:?}");
         }
     });
-}
-
-/// A cluster at level 0 loses the lifting of a retention rule.
-fn lose_a_lifted_rule_at_level_0(is_finalized_first: bool) {
-    let mut settings = Settings::plain(1 << 20);
-    settings.cluster.level = Level::OLDEST.into();
-    Story::on(settings).as_operator().tell(async move |cluster, client| {
-        append_one(&client).await;
-        cluster.release(&cluster.files()[0], protocol::Offset(u64::MAX));
-        set_retention(&client, PATH, Some(300)).await;
-        let lifting = async {
-            set_retention(&client, PATH, None).await;
-            // At this level only the end of the lease shows the servers how far the log went.
-            sleep(150 * SECOND).await;
-        };
-        roll_back(cluster, false, lifting).await;
-        if is_finalized_first {
-            cluster.finalize().await.unwrap();
-            accept_loss(&client).await;
-        } else {
-            cluster.accept_loss(&client).await;
-        }
-        sleep(900 * SECOND).await;
-        assert_eq!(count_records(&client).await, Ok(1), "the lifted rule has dropped records");
-    });
-}
-
-#[test]
-fn finalizing_before_a_loss_is_accepted_has_the_old_rules_suspended() {
-    lose_a_lifted_rule_at_level_0(true);
-}
-
-#[test]
-fn an_operator_who_does_as_level_0_says_has_the_old_rules_suspended() {
-    lose_a_lifted_rule_at_level_0(false);
-}
-
-#[test]
-fn level_0_accepts_a_loss_only_with_no_trash_and_no_tokens() {
-    for (has_trash, secured) in [(false, false), (true, false), (false, true)] {
-        let mut settings = Settings { secured, ..Settings::plain(1 << 20) };
-        settings.cluster.level = Level::OLDEST.into();
-        Story::on(settings).as_operator().tell(async move |cluster, client| {
-            if has_trash {
-                client.make_directory("/removed/inner").await.unwrap();
-                client.remove("/removed", true).await.unwrap();
-            }
-            roll_back(cluster, false, append_one(&cluster.client())).await;
-            cluster.accept_loss(&client).await;
-            assert_eq!(cluster.level() == Level::NEWEST, has_trash || secured);
-            if secured {
-                client.change(&Resume(Added, Suspended::Tokens)).await.unwrap();
-            }
-            // The first record's lease was granted in the lost history.
-            cluster.release(&cluster.files()[0], protocol::Offset(1));
-            sleep(60 * SECOND).await;
-            assert_eq!(count_records(&cluster.client()).await, Ok(0));
-            append_one(&cluster.client()).await;
-            assert_eq!(count_records(&cluster.client()).await, Ok(1));
-        });
-    }
 }

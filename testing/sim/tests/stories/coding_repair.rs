@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::Client;
 use protocol::Addr;
-use protocol::level::{Added, Level};
+use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, SetCoding};
 use protocol::messages::housekeeping::{Forget, Limits, ListServers, Mode, RepairInfo, SetLimits, SetMode};
 use runtime::sleep;
@@ -205,10 +205,9 @@ fn a_target_that_has_failed_is_tried_again_if_its_rack_has_no_other() {
 }
 
 /// Restores a catalog from before the coding, in a cluster that is down to eight servers, and drains five of those.
-fn drain_after_a_restore(level: Level) {
-    let mut settings = settings(12, 4096);
-    settings.cluster.level = level.into();
-    tell(settings, async move |cluster, client| {
+#[test]
+fn a_restored_catalog_takes_back_pieces_with_under_nine_servers() {
+    tell(settings(12, 4096), async move |cluster, client| {
         append(cluster, client, PATH, RECORDS).await;
         await_repair(client, |info| info.replication.chunks == CHUNKS as u64).await;
         let lost_history = async {
@@ -218,14 +217,11 @@ fn drain_after_a_restore(level: Level) {
             cluster.servers[8..].iter().for_each(|server| server.stop(Stop::PowerCut));
         };
         restore_after(cluster, client, lost_history).await;
-        let is_drained = drain(client, &cluster.servers[3..8]).await;
-        assert_eq!(is_drained, level == Level::NEWEST, "only level 2 can list eight pieces");
-        if is_drained {
-            cluster.servers[3..8].iter().for_each(|server| server.stop(Stop::PowerCut));
-            let mut reader = client.reader(PATH, Default::default()).await.unwrap();
-            for _ in 0..4 * CHUNKS {
-                reader.next().await.unwrap().expect("the full chunks have four records each");
-            }
+        assert!(drain(client, &cluster.servers[3..8]).await);
+        cluster.servers[3..8].iter().for_each(|server| server.stop(Stop::PowerCut));
+        let mut reader = client.reader(PATH, Default::default()).await.unwrap();
+        for _ in 0..4 * CHUNKS {
+            reader.next().await.unwrap().expect("the full chunks have four records each");
         }
         cluster.servers.iter().filter(|it| !it.machine.is_running()).for_each(|server| server.restart());
     });
@@ -248,16 +244,6 @@ async fn drain(client: &Client, servers: &[Rc<Node>]) -> bool {
         sleep(SECOND).await;
     }
     false
-}
-
-#[test]
-fn a_restored_catalog_takes_back_pieces_with_under_nine_servers() {
-    drain_after_a_restore(Level::NEWEST);
-}
-
-#[test]
-fn a_drain_waits_for_pieces_that_a_restored_catalog_cannot_list() {
-    drain_after_a_restore(Level(1));
 }
 
 #[test]

@@ -13,7 +13,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn a_refused_seek_makes_no_consumer() {
-    for level in [Level::NEWEST, Level(1)] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         let mut settings = plain();
         settings.cluster.level = level.into();
         Story::on(settings).seed(1).after(3 * SECOND).run(async |cluster| {

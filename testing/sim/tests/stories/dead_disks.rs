@@ -119,17 +119,6 @@ fn kill_the_only_holder(mut settings: Settings, operator: impl AsyncFnOnce(&Clie
 }
 
 #[test]
-fn the_alarm_names_a_dead_disk_that_is_the_only_holder_of_a_sealed_chunk() {
-    let settings = crate::hidden_losses::story::without_final_commit_marks(Settings::plain(1 << 20));
-    kill_the_only_holder(settings, async |client, Holder { addr, disk }| {
-        let alarms = client.call(&Status).await.unwrap().alarms;
-        let command = format!("`tallyfs server forget {addr} --disk {disk}`");
-        assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
-        client.change(&Forget { addr, disk: Some(disk) }).await.unwrap();
-    });
-}
-
-#[test]
 fn a_dead_disk_that_is_the_only_holder_needs_no_operator_if_its_commit_mark_is_final() {
     kill_the_only_holder(Settings::plain(1 << 20), async |_, _| {});
 }

@@ -16,14 +16,13 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use protocol::RecordNumber;
-use protocol::level::Level;
 use runtime::sleep;
 use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, KafkaConnection, Settings, Story};
 
 use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND};
 use crate::kafka_calls::{STRIDE, write_each};
-use crate::kafka_produce::{batch, tell, tell_at};
+use crate::kafka_produce::{batch, tell};
 
 /// Version 0, with the topic "0" and no data of the user's.
 const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x010\xff\xff\xff\xff";
@@ -371,26 +370,6 @@ fn a_young_group_whose_members_are_restarted_during_a_restore_skips_nothing() {
 #[should_panic(expected = "the group has no offset")] // Known bug W312
 fn a_young_group_that_loses_its_members_and_its_gateway_during_a_restore_skips_nothing() {
     expect_young_group_to_outlive_a_restore(false, false);
-}
-
-#[test]
-fn a_group_that_runs_while_the_upgrade_is_finalized_outlives_its_gateway_and_undoes_no_move() {
-    for is_moved in [false, true] {
-        tell_at(Level(1), async move |cluster, client, _| {
-            write_each(&client, PATH, "abc").await;
-            sleep(5 * SECOND).await;
-            let mut member = Member::join(cluster).await;
-            assert_eq!(member.commit(1).await, None);
-            if is_moved {
-                client.consumer("group", PATH, ConsumeOptions::default()).await.unwrap();
-            }
-            cluster.finalize().await.unwrap();
-            sleep(5 * SECOND).await;
-            member.change_gateway(cluster).await;
-            assert_eq!(member.heartbeat().await, None, "the group has lost its place");
-            assert_eq!(member.commit(2).await, is_moved.then_some(UnknownMemberId));
-        });
-    }
 }
 
 #[test]

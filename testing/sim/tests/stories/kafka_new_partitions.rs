@@ -1,14 +1,16 @@
 //! Where a Kafka group begins in a partition that has been added or replaced (K7).
 
-use client::{ConsumeOptions, Start};
+use std::rc::Rc;
+
+use client::{Client, ConsumeOptions, Start};
 use kafka_protocol::messages::DeleteGroupsRequest;
-use protocol::level::Level;
 use runtime::sleep;
+use tallyfs_sim::Cluster;
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{STRIDE, write_each};
 use crate::kafka_groups::{Member, group, tell_of_member};
-use crate::kafka_produce::{tell, tell_at};
+use crate::kafka_produce::{Gateway, tell, tell_stored};
 
 #[test]
 fn a_group_begins_at_the_start_only_of_a_partition_that_was_added_after_its_first_commit() {
@@ -82,17 +84,10 @@ fn a_group_begins_at_the_start_of_a_replaced_topic_at_another_gateway() {
 }
 
 #[test]
-fn a_group_that_last_ran_before_finalizing_begins_at_the_start_of_an_added_partition() {
-    tell_at(Level(1), async |cluster, client, [mut gateway, _]| {
-        write_each(&client, PATH, "a").await;
-        sleep(5 * SECOND).await;
-        let mut member = Member::join(cluster).await;
-        assert_eq!(member.commit(1).await, None);
-        member.leave().await;
-        cluster.finalize().await.unwrap();
+fn a_group_that_last_ran_at_level_1_begins_at_the_start_of_an_added_partition() {
+    tell_stored("level-1-group", async |cluster, client, [mut gateway, _]| {
         assert_eq!(gateway.grow("0", 2).await, Ok(()));
         write_each(&client, "/queues/0/1", "b").await;
-        member.change_gateway(cluster).await;
         let first = Member::join(cluster).await.committed_on("0", 1).await.unwrap();
         assert_eq!(first, 0, "the member would skip to the end");
     });
@@ -180,49 +175,49 @@ fn the_start_that_a_group_is_given_in_a_replaced_topic_can_be_removed_from_one_p
 
 #[test]
 fn a_group_whose_consumer_a_native_reader_made_begins_at_the_start_of_an_added_partition() {
-    for (level, is_served) in [Level(1), Level::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        tell_at(level, async move |cluster, client, [mut gateway, _]| {
+    async fn add_a_partition(cluster: &Rc<Cluster>, client: Client, [mut gateway, _]: [Gateway; 2]) {
+        assert_eq!(gateway.grow("0", 2).await, Ok(()));
+        write_each(&client, "/queues/0/1", "b").await;
+        sleep(5 * SECOND).await;
+        assert_eq!(Member::join(cluster).await.committed_on("0", 1).await, Ok(0));
+    }
+    for (is_served, stored) in [(false, "level-1-consumer"), (true, "level-1-served-consumer")] {
+        tell_stored(stored, add_a_partition);
+        tell(async move |cluster, client, mut gateways| {
             write_each(&client, PATH, "a").await;
             if is_served {
-                gateway.metadata().await;
+                gateways[0].metadata().await;
             }
             client.consumer("group", PATH, ConsumeOptions::default()).await.unwrap();
-            if level < Level::NEWEST {
-                cluster.finalize().await.unwrap();
-            }
-            assert_eq!(gateway.grow("0", 2).await, Ok(()));
-            write_each(&client, "/queues/0/1", "b").await;
-            sleep(5 * SECOND).await;
-            assert_eq!(Member::join(cluster).await.committed_on("0", 1).await, Ok(0));
+            add_a_partition(cluster, client, gateways).await;
         });
     }
 }
 
 /// Partition 1 is older than the group's consumer and partition 2 is newer. No gateway has seen either before the group runs.
-fn expect_the_start_of_only_the_later_partition(level: Level) {
-    tell_at(level, async move |cluster, client, _| {
+async fn expect_the_start_of_only_the_later_partition(cluster: &Rc<Cluster>) {
+    sleep(5 * SECOND).await;
+    let mut member = Member::join(cluster).await;
+    assert_eq!(member.committed_on("0", 1).await, Ok(-1));
+    assert_eq!(member.committed_on("0", 2).await, Ok(0), "the member would skip to the end");
+}
+
+#[test]
+fn a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_its_consumer() {
+    tell(async |cluster, client, _| {
         client.remove(PATH, false).await.unwrap();
         write_each(&client, "/queues/0/0", "a").await;
         write_each(&client, "/queues/0/1", "b").await;
         client.consumer("group", "/queues/0/0", ConsumeOptions::default()).await.unwrap();
         write_each(&client, "/queues/0/2", "c").await;
-        if level < Level::NEWEST {
-            cluster.finalize().await.unwrap();
-        }
-        sleep(5 * SECOND).await;
-        let mut member = Member::join(cluster).await;
-        assert_eq!(member.committed_on("0", 1).await, Ok(-1));
-        assert_eq!(member.committed_on("0", 2).await, Ok(0), "the member would skip to the end");
+        expect_the_start_of_only_the_later_partition(cluster).await;
     });
-}
-
-#[test]
-fn a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_its_consumer() {
-    expect_the_start_of_only_the_later_partition(Level::NEWEST);
 }
 
 #[test]
 #[should_panic(expected = "the member would skip to the end")] // Known bug W810
 fn a_group_begins_at_the_start_of_a_partition_that_was_added_before_finalizing() {
-    expect_the_start_of_only_the_later_partition(Level(1));
+    tell_stored("level-1-partitions", async |cluster, _, _| {
+        expect_the_start_of_only_the_later_partition(cluster).await
+    });
 }

@@ -23,6 +23,15 @@ pub fn tell_at(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gate
     tell_as(with_two_clients(level), story);
 }
 
+/// Tells a story on a stored cluster, once that has been migrated.
+pub fn tell_stored(
+    name: &'static str,
+    story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static,
+) {
+    let settings = Settings { clients: 2, stored: Some(name), ..Settings::plain(CHUNK_BYTES) };
+    tell_as(Story::on(settings).damaging_disks().after(30 * SECOND), story);
+}
+
 pub fn with_two_clients(level: Level) -> Story {
     let mut settings = Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) };
     settings.cluster.level = level.into();

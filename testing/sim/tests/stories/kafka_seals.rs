@@ -9,7 +9,7 @@ use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
-use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, tell_at, with_two_clients};
+use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, with_two_clients};
 use crate::numbered_reads::expect_by_number;
 
 /// Leaves a batch on only the second of these servers, and stops the other two.
@@ -147,15 +147,6 @@ fn a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long
         let read = first_letter(&client, offset, false).await;
         assert_ne!(read, Err(client::Error::MayRepeat { offset }), "a new batch is doubted");
         assert_eq!(read, Ok('e'));
-    });
-}
-
-#[test]
-#[should_panic(expected = "the cut record came again")] // Known bug W720
-fn a_read_from_an_offset_repeats_no_cut_record_before_the_upgrade_is_finalized() {
-    tell_at(Level(1), async |cluster, client, [mut one, mut other]| {
-        let last = cut_a_batch(cluster, &client, [&mut one, &mut other]).await;
-        assert_ne!(first_letter(&client, last + 1, false).await, Ok('b'), "the cut record came again");
     });
 }
 

@@ -1,13 +1,12 @@
 //! Kafka's producers whose batches have been trimmed (K4). Each letter is a record.
 
-use client::{Client, ReadOptions, Start};
+use client::Client;
 use kafka_protocol::ResponseError::*;
-use protocol::level::Level;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
-use crate::kafka_produce::{at, batch, letters, replicas, tell, tell_at};
+use crate::kafka_produce::{at, batch, letters, replicas, tell};
 
 #[test]
 fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed() {
@@ -55,39 +54,6 @@ fn a_request_that_its_client_abandoned_is_not_stored_again_after_a_trim_of_an_un
         cluster.clients[1].machine.resume();
         sleep(10 * SECOND).await;
         assert_eq!(read(&client).await, ("X".to_owned(), None));
-    });
-}
-
-#[test]
-fn a_resumed_reader_drops_a_batch_that_a_forgotten_producer_stored_again() {
-    // At later levels the trim waits for the fold.
-    tell_at(Level(1), async |cluster, client, [mut one, mut other]| {
-        assert_eq!(one.produce(batch("ab")).await, at(0));
-        let options = ReadOptions { follow: true, ..ReadOptions::default() };
-        let mut follower = client.reader(PATH, options.clone()).await.unwrap();
-        for letter in *b"ab" {
-            assert_eq!(follower.next().await.unwrap().unwrap().data[0], letter);
-        }
-        let limit = cluster.lease(cluster.files()[0].id).unwrap().limit;
-
-        // Nobody can copy from the last replica, so the seal stays provisional, and its chunk can't be folded.
-        let [primary, near, far] = replicas(cluster);
-        [primary, far].iter().for_each(|it| it.stop(Stop::PowerCut));
-        let network = cluster.world.network();
-        cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &near.machine));
-        crate::kafka_calls::write_each(&client, PATH, "X").await;
-        assert_eq!(follower.next().await.unwrap().unwrap().data[0], b'X');
-        client.trim(PATH, &client::Stop::Offset(cluster.chunk_size().start_of(limit))).await.unwrap();
-        for text in ["ab", "c"] {
-            other.produce(batch(text)).await.unwrap();
-        }
-        assert_eq!(read(&client).await, ("Xabc".to_owned(), None));
-
-        let from = Start::Cursor(follower.cursor());
-        let resumed = client.reader(PATH, ReadOptions { from, ..options }).await.unwrap();
-        for (which, mut reader) in [("first", follower), ("resumed", resumed)] {
-            assert_eq!(reader.next().await.unwrap().unwrap().data[0], b'c', "the {which} reader");
-        }
     });
 }
 

@@ -21,7 +21,7 @@ async fn join_before_the_first_record<'a>(cluster: &'a Cluster, client: &Client)
 
 #[test]
 fn a_restarted_group_keeps_the_starts_that_it_was_shown() {
-    for level in [Level(1), Level::NEWEST] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         for (commits, leaves) in [(false, true), (false, false), (true, true)] {
             tell_at(level, async move |cluster, client, [mut gateway, _]| {
                 let mut member = join_before_the_first_record(cluster, &client).await;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use client::{AppendOptions, Client, ConsumeOptions, Error, ReadOptions};
-use protocol::level::{Added, Level};
+use protocol::level::Added;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::layout::ListLeases;
 use protocol::messages::numbers::LeapCause::{self, *};
@@ -359,17 +359,9 @@ fn a_wide_file_is_followed_while_somebody_waits_for_its_numbers() {
 }
 
 #[test]
-fn old_records_are_numbered_when_the_upgrade_is_finalized() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level(0).into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+fn old_records_are_numbered_when_the_cluster_is_migrated() {
+    crate::migration::stored("level-0").after(30 * SECOND).tell(async |cluster, client| {
         cluster.keep_checking_numbers();
-        append(cluster, &client, "abcde").await;
-        sleep(60 * SECOND).await;
-        append(cluster, &client, "fg").await;
-        let error = client.call(&runs_from(cluster, 0)).await.unwrap_err();
-        assert!(error.to_string().contains("upgrade finalize"), "{error}");
-        cluster.finalize().await.unwrap();
         append(cluster, &client, "h").await;
         assert_eq!(leaps_at_rest(cluster).await, []);
         assert_eq!(count_numbered(cluster, &client).await, 8);

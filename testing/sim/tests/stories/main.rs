@@ -43,6 +43,7 @@ mod late_changes;
 mod late_starts;
 mod leaps;
 mod limits;
+mod migration;
 mod network_faults;
 mod numbered_batches;
 mod numbered_reads;

@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-use client::{
-    AppendError, AppendOptions, Appender, Bucket, Bytes, Client, Error, NewRecord, Offset, ReadOptions,
-};
+use client::{AppendError, AppendOptions, Appender, Bytes, Client, Error, NewRecord, Offset, ReadOptions};
 use futures::future::join_all;
-use protocol::Fingerprint;
 use protocol::level::Level;
 use runtime::{now, sleep};
 use tallyfs_sim::{Cluster, Settings, Stop, Story};
@@ -182,60 +179,5 @@ fn packs_and_the_largest_records_are_read_once_and_in_order_through_crashes() {
         }
         assert!(read(&client).await.into_iter().map(|(_, data)| data).eq(sent));
         assert!(cluster.world.coverage().contains_key("a resent pack is acknowledged"));
-    });
-}
-
-#[test]
-fn a_running_writer_begins_to_pack_once_the_upgrade_is_finalized() {
-    at_level(Level::OLDEST).tell(async |cluster, client| {
-        let appender = client.appender(PATH).await.unwrap();
-        let (large, keyed) = (noise(300_000), NewRecord { key: Some(b"k"), ..NewRecord::of(b"v") });
-        for record in [keyed, NewRecord::of(&large)] {
-            let refusal = appender.append_record(record).await.unwrap_err();
-            assert!(refusal.to_string().contains("tallyfs upgrade finalize"), "{refusal}");
-        }
-        for _ in 0..70 {
-            assert!(!are_in_one_pack(&append_all(cluster, &appender, &lines(2)).await));
-            sleep(SECOND).await;
-        }
-        cluster.finalize().await.unwrap();
-        let finalized = now();
-        while !are_in_one_pack(&append_all(cluster, &appender, &lines(2)).await) {
-            assert!(finalized.elapsed() < 5 * SECOND);
-        }
-        for record in [keyed, NewRecord::of(&large)] {
-            cluster.track(&appender, record, appender.append_record(record).await.unwrap()).await.unwrap();
-        }
-    });
-}
-
-#[test]
-fn a_numbered_batch_keeps_its_frames_and_its_limit_through_the_finalizing() {
-    at_level(Level::OLDEST).tell(async |cluster, client| {
-        let records = [lines(3), vec![noise(300_000)], lines(2000)].concat();
-        let post = async |number: u8| {
-            let options = AppendOptions { bucket: Some(Bucket::of(b"p")), ..AppendOptions::default() };
-            let appender = cluster.operator_client().appender_with(PATH, options).await.unwrap();
-            appender
-                .append_numbered(b"p", None, Fingerprint::of(&[number]), &records, now() + 20 * SECOND)
-                .await
-                .unwrap()
-        };
-        let plain = post(0).await;
-        cluster.finalize().await.unwrap();
-        let packed = post(1).await;
-        assert!(!are_in_one_pack(&plain.offsets[..3]) && are_in_one_pack(&packed.offsets[..3]));
-        for (number, first) in [(0, &plain), (1, &packed)] {
-            let again = post(number).await;
-            assert!(again.is_repeat && again.offsets == first.offsets);
-            assert_eq!(again.record_bytes_max, first.record_bytes_max);
-        }
-        let stored = [lines(3), lines(2000), records].concat();
-        assert!(
-            read(&client)
-                .await
-                .into_iter()
-                .eq([plain.offsets, packed.offsets].concat().into_iter().zip(stored))
-        );
     });
 }

@@ -358,36 +358,26 @@ fn a_reader_stops_at_a_last_frame_that_was_given_up_on_for_bad_sectors() {
 
 #[test]
 fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_operator() {
-    // If it stays up, the primary is a live replica, and becomes the only holder.
-    let settings = || {
-        let mut settings = Settings::plain(1 << 20);
-        // It would otherwise have the frame copied from memory.
-        settings.chunkserver.store.cache_bytes = 0;
-        settings
-    };
-    let unfinalized = crate::hidden_losses::story::without_final_commit_marks(settings());
-    for (first_down, settings) in [(0, settings()), (1, unfinalized)] {
-        Story::on(settings).tell_each(0..2, async move |cluster, client| {
-            let (lease, replicas) = append(cluster, &client, "ab").await;
-            wait_for_drain().await;
-            replicas[1..].iter().for_each(|replica| replica.machine.pause());
-            let appender = client.appender(PATH).await.unwrap();
-            let _unacknowledged = cluster.append(&appender, vec![b'c'; 100_000].into()).await.unwrap();
-            sleep(SECOND / 20).await;
-            while_down(&replicas[first_down..], || make_frame_unreadable(&replicas[0], &lease, 2));
-            sleep(30 * SECOND).await;
-            assert!(!client.call(&Status).await.unwrap().healthy);
-            let alarms = client.call(&Status).await.unwrap().alarms;
-            assert!(alarms.iter().any(|it| it.contains("`tallyfs repair give-up ")), "{alarms:?}");
-            give_up(&client).await;
-            sleep(10 * SECOND).await;
-            assert!(client.call(&Status).await.unwrap().healthy);
-            assert_eq!(
-                read_with(&client, ReadOptions { allow_gaps: true, ..Default::default() }).await,
-                "abc"
-            );
-        });
-    }
+    let mut settings = Settings::plain(1 << 20);
+    // The primary would otherwise have the frame copied from memory.
+    settings.chunkserver.store.cache_bytes = 0;
+    Story::on(settings).tell_each(0..2, async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "ab").await;
+        wait_for_drain().await;
+        replicas[1..].iter().for_each(|replica| replica.machine.pause());
+        let appender = client.appender(PATH).await.unwrap();
+        let _unacknowledged = cluster.append(&appender, vec![b'c'; 100_000].into()).await.unwrap();
+        sleep(SECOND / 20).await;
+        while_down(&replicas, || make_frame_unreadable(&replicas[0], &lease, 2));
+        sleep(30 * SECOND).await;
+        assert!(!client.call(&Status).await.unwrap().healthy);
+        let alarms = client.call(&Status).await.unwrap().alarms;
+        assert!(alarms.iter().any(|it| it.contains("`tallyfs repair give-up ")), "{alarms:?}");
+        give_up(&client).await;
+        sleep(10 * SECOND).await;
+        assert!(client.call(&Status).await.unwrap().healthy);
+        assert_eq!(read_with(&client, ReadOptions { allow_gaps: true, ..Default::default() }).await, "abc");
+    });
 }
 
 /// Leaves "ab" on all three disks and "cdef" on the first alone, and restarts them all.

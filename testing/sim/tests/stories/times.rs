@@ -7,10 +7,11 @@ use client::{AppendOptions, Bucket, Client, Error, ReadOptions, Reader, Split, S
 use protocol::level::Level;
 use protocol::{Sequence, TimeOfDay, WriterId};
 use runtime::{sleep, wall_time};
-use tallyfs_sim::{Cluster, Settings, Story};
+use tallyfs_sim::{Cluster, Settings, StoredCluster, Story};
 
 use crate::hidden_losses::reopened_seals::drain;
 use crate::hidden_losses::story::*;
+use crate::migration::stored;
 
 pub fn window(since: SystemTime, until: SystemTime) -> ReadOptions {
     ReadOptions { from: Start::Time(since), to: Some(Stop::Time(until)), ..Default::default() }
@@ -109,87 +110,38 @@ fn after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet() {
     });
 }
 
+/// The stored file has "abcde" and then "fghi", each followed by a noted time.
 #[test]
 fn records_from_before_the_upgrade_go_by_their_chunks_time_or_the_next_stamp() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level::OLDEST.into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
-        let mut times = vec![wall_time()];
-        for letters in ["abcde", "fghi", "j"] {
-            if letters == "j" {
-                let refusal = client.reader(PATH, window(times[0], times[1])).await.unwrap_err();
-                assert!(refusal.to_string().contains("upgrade finalize"), "{refusal}");
-                cluster.finalize().await.unwrap();
-                sleep(5 * SECOND).await;
-            }
-            append(cluster, &client, letters).await;
-            sleep(8 * SECOND).await;
-            times.push(quiet_moment().await);
-        }
+    stored("level-0-times").after(30 * SECOND).tell(async |cluster, client| {
+        let mut times = StoredCluster::load("level-0-times").times;
+        append(cluster, &client, "j").await;
+        sleep(8 * SECOND).await;
+        times.push(quiet_moment().await);
         for (pair, letters) in times.windows(2).zip(["abcd", "efgh", "ij"]) {
             assert_eq!(read_window(&client, pair[0], pair[1]).await, letters);
         }
     });
 }
 
-/// The chunk of "ab" has no stamp, and its row's time is after `middle`. So the stamped records behind it count as later too.
-#[test]
-fn a_trim_of_records_from_before_the_upgrade_moves_no_record_into_a_window_that_has_been_read() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level::OLDEST.into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
-        let began = wall_time();
-        sleep(10 * SECOND).await;
-        append(cluster, &client, "ab").await;
-        cluster.finalize().await.unwrap();
-        sleep(SECOND).await;
-        append(cluster, &client, "cd").await;
-        let middle = quiet_moment().await;
-        append(cluster, &client, "e").await;
-        sleep(8 * SECOND).await;
-        let end = quiet_moment().await;
-        assert_eq!(read_window(&client, began, middle).await, "");
-        assert_eq!(read_window(&client, middle, end).await, "abcde");
-        trim_the_first_chunk(&client).await;
-        assert_eq!(read_every_way(&client, middle, end, false).await, Err(Error::WindowTrimmed));
-        assert_eq!(read_every_way(&client, middle, end, true).await.unwrap(), "cde");
-        assert_eq!(read_every_way(&client, began, middle, true).await.unwrap(), "");
-        assert_eq!(read_every_way(&client, end, wall_time(), false).await.unwrap(), "");
-    });
-}
-
-/// Likewise, but the lease of "ab" is sealed late, since its servers are cut off from the coordinators during the finalizing.
+/// The stored file has "ab", with no stamp, in a lease that is sealed only after the migration.
 #[test]
 fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_window_that_has_been_read() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level::OLDEST.into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
-        let began = wall_time();
-        sleep(10 * SECOND).await;
-        let (unstamped, replicas) = append(cluster, &client, "ab").await;
-        let cutting_off = async {
-            while cluster.leaders_catalog().level() == Level::OLDEST {
-                sleep(SECOND / 10_000).await;
-            }
-            replicas.iter().for_each(|replica| stop_reports(cluster, replica));
-            sleep(6 * SECOND).await;
-            heal_and_lose_heartbeats(cluster);
-        };
-        tokio::join!(cluster.finalize(), cutting_off).0.unwrap();
-        while cluster.leaders_catalog().lease(unstamped.id).is_some() {
-            sleep(SECOND / 20).await;
-        }
+    stored("level-0-unstamped").tell(async |cluster, client| {
+        let began = StoredCluster::load("level-0-unstamped").times[0];
         append(cluster, &client, "cd").await;
         let middle = quiet_moment().await;
         append(cluster, &client, "e").await;
         sleep(8 * SECOND).await;
         let end = quiet_moment().await;
         let first = read_window(&client, began, middle).await;
+        assert_eq!(first.clone() + &read_window(&client, middle, end).await, "abcde");
         trim_the_first_chunk(&client).await;
         match read_every_way(&client, middle, end, false).await {
             Ok(second) => assert!((first + &second).ends_with("cde"), "stored records are in neither window"),
             Err(error) => assert_eq!(error, Error::WindowTrimmed),
         }
+        assert_eq!(read_every_way(&client, end, wall_time(), false).await.unwrap(), "");
     });
 }
 
@@ -480,14 +432,9 @@ fn a_window_is_told_of_its_trimmed_records() {
 }
 
 #[test]
-fn a_window_is_told_of_records_that_were_trimmed_before_the_upgrade_was_finalized() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level(1).into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
-        let steps = [(0, "ab"), (0, "cdef"), (0, "ghijklm"), (0, ""), (0, "no")];
-        let times = append_across_steps(cluster, &client, &steps).await;
-        sleep(700 * SECOND).await;
-        client.trim(PATH, &Stop::Time(times[4])).await.unwrap();
+fn a_window_is_told_of_records_that_level_1_trimmed() {
+    stored("level-1-trimmed-by-time").after(30 * SECOND).tell(async |cluster, client| {
+        let times = StoredCluster::load("level-1-trimmed-by-time").times;
         for _ in 0..2 {
             assert_eq!(read_every_way(&client, times[1], times[2], false).await, Err(Error::WindowTrimmed));
             assert_eq!(read_every_way(&client, times[4], times[5], false).await.unwrap(), "no");
@@ -501,15 +448,9 @@ fn a_window_is_told_of_records_that_were_trimmed_before_the_upgrade_was_finalize
 }
 
 #[test]
-fn a_trim_after_the_finalizing_also_dates_the_earlier_trims_of_a_narrow_file() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level(1).into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
-        append(cluster, &client, "abcdef").await;
-        sleep(700 * SECOND).await;
-        trim_the_first_chunk(&client).await;
-        let times = append_across_steps(cluster, &client, &[(0, "gh")]).await;
-        cluster.finalize().await.unwrap();
+fn a_trim_after_the_migration_also_dates_the_earlier_trims_of_a_narrow_file() {
+    stored("level-1-trimmed").after(30 * SECOND).tell(async |_, client| {
+        let times = StoredCluster::load("level-1-trimmed").times;
         client.trim(PATH, &Stop::Seek(protocol::Offset(2 * u64::from(CHUNK_BYTES)))).await.unwrap();
         assert_eq!(read(&client).await, ("gh".to_owned(), None));
         assert_eq!(read_every_way(&client, times[0], times[1], false).await.unwrap(), "gh");
@@ -558,7 +499,7 @@ fn a_window_of_a_wide_file_is_told_of_a_trim_though_older_records_are_left() {
 
 #[test]
 fn a_window_has_its_own_records_again_once_every_machines_clock_has_been_put_right() {
-    for level in [Level(1), Level(2)] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.cluster.level = level.into();
         Story::on(settings).damaging_disks().tell(async |cluster, client| {

@@ -3,7 +3,6 @@
 use std::slice::from_ref;
 
 use client::{Appender, Client, ConsumeOptions, Error, ReadOptions, Start, Stop};
-use protocol::level::Level;
 use protocol::{COMMITTED_RUNS_MAX, Offset, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Settings, Story};
@@ -163,19 +162,6 @@ fn a_seek_forgets_no_commit_below_its_place() {
 }
 
 #[test]
-fn a_receipt_has_the_form_that_0_2_0_parses_until_the_upgrade_is_finalized() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level(1).into();
-    Story::on(settings).tell(async |cluster, client| {
-        append(cluster, &client, "a").await;
-        let mut consumer = client.consumer("single", PATH, ConsumeOptions::default()).await.unwrap();
-        let receipt = consumer.next().await.unwrap().unwrap().receipt().to_string();
-        let fields: Result<Vec<_>, _> = receipt.split('-').map(|it| u64::from_str_radix(it, 16)).collect();
-        assert_eq!(fields.map(|it| it.len()), Ok(7), "{receipt}");
-    });
-}
-
-#[test]
 fn a_trim_keeps_a_failed_lease_for_a_consumer_that_has_more_writers_than_it_can_list() {
     Story::on(Settings::plain(1 << 20)).damaging_disks().tell(async |cluster, client| {
         for _ in 0..COMMITTED_RUNS_MAX {
@@ -245,20 +231,21 @@ fn a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend() {
 }
 
 #[test]
-fn a_consumer_that_committed_before_the_upgrade_was_finalized_stops_at_such_a_resend() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level(1).into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
-        let offset = store_b_twice(cluster, &client).await;
-        assert_eq!(consume(&client, "single", 2, false).await.unwrap(), "ab");
-        trim(cluster, &client, offset).await;
-        assert_eq!(consume(&client, "new", 9, false).await.unwrap(), "bc");
-        for _ in 0..2 {
-            assert_eq!(consume(&client, "single", 9, false).await, Err(Error::ConsumerMayRepeat { offset }));
-            cluster.finalize().await.unwrap();
-        }
-        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "bc");
-    });
+fn a_consumer_that_committed_at_level_1_stops_at_such_a_resend() {
+    crate::migration::stored("level-1-trimmed-first-copy").after(30 * SECOND).tell(
+        async |cluster, client| {
+            let offset = Offset(CHUNK_BYTES.into());
+            assert_eq!(consume(&client, "new", 9, false).await.unwrap(), "bc");
+            for _ in 0..2 {
+                assert_eq!(
+                    consume(&client, "single", 9, false).await,
+                    Err(Error::ConsumerMayRepeat { offset })
+                );
+                cluster.finalize().await.unwrap();
+            }
+            assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "bc");
+        },
+    );
 }
 
 #[test]

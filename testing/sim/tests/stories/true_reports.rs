@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use chunkserver::{Chunkserver, StartOptions};
 use client::{Client, Error, ReadOptions, Start};
-use protocol::level::Level;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{
     GetRepairInfo, GiveUp, Keep, ListServers, Mode, Retention, SetMode, Trim,
@@ -25,18 +24,7 @@ fn from_number(number: RecordNumber) -> ReadOptions {
 
 #[test]
 fn a_restored_lease_whose_first_chunks_were_trimmed_keeps_the_rest() {
-    expect_alarm_to_save_a_trimmed_lease(Level::NEWEST);
-}
-
-#[test]
-fn the_alarm_for_such_a_lease_says_if_the_upgrade_must_be_finalized() {
-    expect_alarm_to_save_a_trimmed_lease(Level(1));
-}
-
-fn expect_alarm_to_save_a_trimmed_lease(level: Level) {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = level.into();
-    Story::on(settings).damaging_disks().tell(async move |cluster, client| {
+    Story::on(Settings::plain(CHUNK_BYTES)).damaging_disks().tell(async move |cluster, client| {
         let (lease, _) = append(cluster, &client, "ab").await;
         let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
         append(cluster, &client, "cdefghijklmn").await;
@@ -55,8 +43,6 @@ fn expect_alarm_to_save_a_trimmed_lease(level: Level) {
             alarms.contains(&format!("trim {PATH} --before {start}")) && !alarms.contains("corrupt"),
             "{alarms}"
         );
-        assert_eq!(alarms.contains("`tallyfs upgrade finalize`"), level < Level::NEWEST, "{alarms}");
-        cluster.finalize().await.unwrap();
         let keep = Keep::Within(Retention::new(Some(SECOND), None));
         client.change(&Trim { path: PATH.parse().unwrap(), file: lease.id.file, keep }).await.unwrap();
         assert_eq!(client.trim(PATH, &client::Stop::Seek(start)).await, Ok(start));

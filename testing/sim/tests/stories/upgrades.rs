@@ -7,7 +7,7 @@ use std::time::Duration;
 use client::{Client, ReadOptions};
 use protocol::level::Level;
 use protocol::messages::recovery::{AcceptLoss, GetLoss};
-use protocol::messages::upgrade::{Finalize, GetUpgrade};
+use protocol::messages::upgrade::GetUpgrade;
 use runtime::sleep;
 use sim_runtime::DiskLatency;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
@@ -22,7 +22,7 @@ const DISK_STEP: Duration = Duration::from_micros(200);
 
 fn unfinalized() -> Story {
     let mut settings = Settings::plain(4096);
-    settings.cluster.level = Level::OLDEST.into();
+    settings.cluster.level = Level::OLDEST_RUNNING.into();
     settings.disk = DiskLatency { call: DISK_STEP..=DISK_STEP, sync: DISK_STEP..=DISK_STEP };
     settings.coordinator.consensus.snapshot_after_bytes = 2000;
     Story::on(settings).as_operator()
@@ -51,7 +51,7 @@ fn stored_level(node: &Node) -> Level {
     Level(of_coordinator.or_else(|| volume.with_durable(dir.join("identity"), |file| file[8] - 5)).unwrap())
 }
 
-fn stored_levels(cluster: &Cluster) -> BTreeSet<Level> {
+pub fn stored_levels(cluster: &Cluster) -> BTreeSet<Level> {
     cluster.nodes().map(|node| stored_level(node)).collect()
 }
 
@@ -67,7 +67,7 @@ fn finalizing_raises_every_directory_and_hands_the_open_leases_over() {
         append(cluster, &client, "abcde").await;
         let lease = || cluster.lease(cluster.files()[0].id).unwrap().id;
         let old_lease = lease();
-        assert_eq!(stored_levels(cluster), [Level::OLDEST].into());
+        assert_eq!(stored_levels(cluster), [Level::OLDEST_RUNNING].into());
 
         cluster.finalize().await.unwrap();
         sleep(3 * SECOND).await;
@@ -92,7 +92,7 @@ fn finalizing_waits_for_every_coordinator_but_not_for_a_server_that_is_down() {
         sleep(10 * SECOND).await;
         let error = cluster.finalize().await.unwrap_err().to_string();
         assert!(error.contains(&format!("{} didn't answer", coordinator.addr)), "{error}");
-        assert_eq!(cluster.level(), Level::OLDEST);
+        assert_eq!(cluster.level(), Level::OLDEST_RUNNING);
 
         coordinator.restart();
         sleep(3 * SECOND).await;
@@ -133,7 +133,11 @@ fn cut_power_at_each_step(victim: fn(&Cluster) -> Rc<Node>, draft: &'static str)
         })
     };
     let left_at = Vec::from_iter((0..12).map(cut_after));
-    assert_eq!([left_at[0], left_at[11]], [Level::OLDEST, Level::NEWEST], "the cuts span the migration");
+    assert_eq!(
+        [left_at[0], left_at[11]],
+        [Level::OLDEST_RUNNING, Level::NEWEST],
+        "the cuts span the migration"
+    );
 }
 
 #[test]
@@ -159,49 +163,12 @@ fn accepting_a_loss_raises_an_old_catalog_to_the_level_of_its_disks() {
 
         cluster.restore_coordinators(&images);
         sleep(15 * SECOND).await;
-        assert_eq!(client.call(&GetUpgrade).await.unwrap().level, Level::OLDEST);
+        assert_eq!(client.call(&GetUpgrade).await.unwrap().level, Level::OLDEST_RUNNING);
         let alarm = client.call(&GetLoss).await.unwrap().unwrap().alarm;
         client.change(&AcceptLoss { alarm, without_silent: false }).await.unwrap();
         assert_eq!(client.call(&GetUpgrade).await.unwrap().level, Level::NEWEST);
         sleep(15 * SECOND).await;
         assert_eq!(read(&client).await, "ab");
-    });
-}
-
-#[test]
-fn images_from_before_there_were_numbers_give_no_number_to_a_second_record() {
-    lose_the_first_numbers(Level::NEWEST);
-}
-
-#[test]
-fn images_from_before_level_1_numbered_the_records_give_no_number_to_a_second_record() {
-    lose_the_first_numbers(Level(1));
-}
-
-fn lose_the_first_numbers(level: Level) {
-    unfinalized().tell(async move |cluster, client| {
-        append(cluster, &client, "abcdefghijkl").await;
-        sleep(60 * SECOND).await;
-        let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
-        client.change(&Finalize { level }).await.unwrap();
-        sleep(5 * SECOND).await;
-        // Had this history trimmed the file before finalizing, these would name other records.
-        let given = client.numbers(PATH).await.unwrap();
-
-        cluster.restore_coordinators(&images);
-        sleep(15 * SECOND).await;
-        if level == Level::NEWEST {
-            let alarm = client.call(&GetLoss).await.unwrap().unwrap().alarm;
-            client.change(&AcceptLoss { alarm, without_silent: false }).await.unwrap();
-        } else {
-            cluster.accept_loss(&client).await;
-        }
-        sleep(15 * SECOND).await;
-        let numbers = client.numbers(PATH).await.unwrap();
-        assert!(
-            given.end <= numbers.start && numbers.start + 12 == numbers.end,
-            "{given:?}, and then {numbers:?}"
-        );
     });
 }
 

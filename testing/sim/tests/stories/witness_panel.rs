@@ -7,7 +7,7 @@ use protocol::level::{Added, Level};
 use protocol::messages::housekeeping::{DrainDisk, Forget, ListServers, Mode, SetMode};
 use runtime::sleep;
 use sim_runtime::{Hang, Image};
-use tallyfs_sim::{Cluster, Node, Settings, Story};
+use tallyfs_sim::{Cluster, Node, Settings, StoredCluster, Story};
 
 use crate::rolled_back_coordinators::{SECOND, expect_it_waited, has_lost_history, usual};
 use crate::witnesses::{
@@ -15,11 +15,7 @@ use crate::witnesses::{
 };
 
 fn at_level(level: Level, servers: usize) -> Story {
-    with_disks_at_level(level, vec![1; servers])
-}
-
-fn with_disks_at_level(level: Level, disks_by_server: Vec<usize>) -> Story {
-    let mut settings = Settings { disks_by_server, ..Settings::plain(1 << 20) };
+    let mut settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
     settings.cluster.level = level.into();
     Story::on(settings).after(5 * SECOND)
 }
@@ -69,18 +65,14 @@ fn drained_servers_give_their_places_on_the_panel_to_others() {
 
 #[test]
 fn drained_servers_leave_a_panel_that_nobody_else_can_join() {
+    retire_half_of(6, Level::OLDEST_RUNNING);
     retire_half_of(6, Level::NEWEST);
-}
-
-#[test]
-fn drained_servers_leave_the_panel_before_the_upgrade_is_finalized() {
-    retire_half_of(6, Level(1));
 }
 
 /// The old images know a panel of six, whose check does without two.
 #[test]
 fn a_panel_that_has_shrunk_hides_no_change_from_the_old_one() {
-    for level in [Level(1), Level::NEWEST] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         at_level(level, 6).tell(async |cluster, client| {
             let old = images_of(&cluster.coordinators);
             cut_power(&cluster.servers[3..]);
@@ -97,7 +89,7 @@ fn a_panel_that_has_shrunk_hides_no_change_from_the_old_one() {
 
 #[test]
 fn a_witness_at_a_new_address_is_heard_by_each_leader() {
-    for level in [Level(1), Level::NEWEST] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         at_level(level, 4).tell(async |cluster, client| {
             cut_power(&cluster.coordinators);
             cut_power(&cluster.servers);
@@ -245,13 +237,15 @@ fn drained_disks_are_not_waited_for_after_a_restart() {
     }
 }
 
+/// Four servers have two disks each, and the catalog names no panel.
+fn from_level_1(stored: &'static str) -> Story {
+    Story::on(Settings { disks_by_server: vec![2; 4], stored: Some(stored), ..Settings::plain(1 << 20) })
+}
+
 #[test]
-fn disks_that_went_earlier_are_not_waited_for_before_the_upgrade_is_finalized() {
-    with_disks_at_level(Level(1), vec![2; 4]).tell(async |cluster, client| {
+fn disks_that_went_before_the_migration_are_not_waited_for() {
+    from_level_1("level-1-two-disks-gone").tell(async |cluster, client| {
         restart_without_first_disks(&cluster.servers[..2]);
-        sleep(30 * SECOND).await;
-        cut_power(&cluster.coordinators);
-        restart(&cluster.coordinators);
         sleep(30 * SECOND).await;
         client.make_directory("/new").await.unwrap();
     });
@@ -259,10 +253,21 @@ fn disks_that_went_earlier_are_not_waited_for_before_the_upgrade_is_finalized() 
 
 /// The first leader mustn't leave the second to think that the disks went before the change.
 #[test]
-fn disks_that_go_with_the_history_are_waited_for_by_each_leader_before_the_upgrade_is_finalized() {
+fn disks_that_go_with_the_history_are_waited_for_by_each_leader_of_a_catalog_with_no_panel() {
     for is_forgotten in [false, true] {
-        with_disks_at_level(Level(1), vec![2; 4]).tell(async move |cluster, client| {
-            lose_a_change_beside_late_disks(cluster, &client, false).await;
+        from_level_1("level-1-two-disks").after(30 * SECOND).tell(async move |cluster, client| {
+            client.make_directory("/confirmed").await.unwrap();
+            sleep(SECOND / 10).await;
+            // Only the first disks have seen anything since the migration.
+            let stored = StoredCluster::load("level-1-two-disks");
+            cut_power(&cluster.servers);
+            for (server, images) in cluster.servers.iter().zip(stored.images_of(&cluster.servers)) {
+                server.disks[0].1.hang(Hang::AllCalls);
+                server.disks[1].1.restore(&images[1]);
+            }
+            cluster.restore_coordinators(&stored.images_of(&cluster.coordinators));
+            restart(&cluster.servers);
+            sleep(20 * SECOND).await;
             cut_power(&cluster.coordinators);
             restart(&cluster.coordinators);
             sleep(30 * SECOND).await;
@@ -285,7 +290,7 @@ fn disks_that_go_with_the_history_are_waited_for_by_each_leader_before_the_upgra
 
 #[test]
 fn a_running_server_that_is_held_back_is_not_forgotten() {
-    with_disks_at_level(Level(1), vec![2; 4]).tell(async |cluster, client| {
+    from_level_1("level-1-two-disks").tell(async |cluster, client| {
         cut_power(&cluster.coordinators);
         restart_without_first_disks(&cluster.servers[..2]);
         restart(&cluster.coordinators);
@@ -297,32 +302,6 @@ fn a_running_server_that_is_held_back_is_not_forgotten() {
             assert!(forget.disk.is_some(), "{forget:?}");
             let _ = client.change(&forget).await;
         }
-        client.make_directory("/new").await.unwrap();
-    });
-}
-
-#[test]
-fn changes_go_on_with_one_server_down_during_drains_before_the_upgrade_is_finalized() {
-    for servers in [5, 6, 12] {
-        at_level(Level(1), servers).tell(async move |cluster, client| {
-            drain(&client, &cluster.servers[..servers - 3]).await;
-            sleep(5 * SECOND).await;
-            cut_power(&cluster.servers[servers - 1..]);
-            sleep(10 * SECOND).await;
-            client.make_directory("/new").await.unwrap();
-        });
-    }
-}
-
-/// A catalog from after the first drain has a panel of five, and the three of those that are down would pass its check.
-#[test]
-fn one_of_three_draining_servers_does_not_stand_in_for_a_witness() {
-    at_level(Level(1), 6).tell(async |cluster, client| {
-        drain(&client, &cluster.servers[..3]).await;
-        cut_power(&cluster.servers[1..4]);
-        sleep(10 * SECOND).await;
-        client.make_directory("/new").await.unwrap_err();
-        cluster.servers[1].restart();
         client.make_directory("/new").await.unwrap();
     });
 }

@@ -152,7 +152,7 @@ async fn read_after_a_grant_that_three_saw(cluster: &Cluster, returning: &[Rc<No
 /// Every running node holds just what it would if the record had never been appended.
 #[test]
 fn a_leader_that_can_hear_no_witness_answers_nothing_and_names_the_servers_that_it_needs() {
-    for level in [Level(1), Level::NEWEST] {
+    for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
         let mut settings = Settings::plain(1 << 20);
         settings.cluster.level = level.into();
         Story::on(settings).tell(async |cluster, client| {

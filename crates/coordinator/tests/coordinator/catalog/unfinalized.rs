@@ -33,10 +33,13 @@ fn retention_drops_a_skipped_lease() {
 fn a_backup_that_lacks_a_commit_mark_needs_an_operators_word() {
     let (mut log, skipped) = with_a_skipped_lease();
     assert!(log.files_with_unreported_records().is_empty());
-    let mut finalized = log.clone();
-    finalized.apply(Command::Finalize(Level(1))).unwrap();
     log.catalog.mark_restored();
-    finalized.catalog.mark_restored();
+    log.apply(Command::Finalize(Level::OLDEST_RUNNING)).unwrap();
     assert_eq!(log.files_with_unreported_records(), [skipped.file].into());
+
+    let (mut finalized, skipped) = with_a_skipped_lease();
+    finalized.apply(Command::Finalize(Level(1))).unwrap();
+    finalized.grant(skipped.file);
+    finalized.catalog.mark_restored();
     assert!(finalized.files_with_unreported_records().is_empty());
 }

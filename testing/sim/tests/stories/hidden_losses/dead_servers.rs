@@ -2,10 +2,9 @@
 
 use std::rc::Rc;
 
-use protocol::level::Level;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop, Story, printed_forgets};
+use tallyfs_sim::{Cluster, Node, Stop, printed_forgets};
 
 use super::old_images::{Imaged, KNOWN_AGE, append_after_images};
 use super::story::*;
@@ -30,18 +29,6 @@ fn two_restarted_disks_seal_without_a_third_that_stays_down() {
             expect_a_healthy_file(&client, ALPHABET).await;
         });
     }
-}
-
-#[test]
-fn a_cluster_that_is_not_finalized_waits_for_the_third_disk() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = Level::OLDEST.into();
-    Story::on(settings).damaging_disks().tell_twins(async |cluster, client| {
-        let (_, servers) = append_unreported(cluster, &client).await;
-        cut_the_sites_power(cluster, &servers[2..], || {});
-        sleep(60 * SECOND).await;
-        expect_no_hidden_loss(&client).await;
-    });
 }
 
 /// The two are images from the last moment, so a seal without the third would be short.

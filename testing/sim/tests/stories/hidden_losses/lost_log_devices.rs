@@ -68,19 +68,6 @@ fn a_chunk_is_sealed_again_once_its_only_holder_has_lost_its_log_device() {
     });
 }
 
-/// A disk's first health check records its replicas' lengths. A frame below a recorded length is lost as a rotten one is.
-#[test]
-fn the_alarm_names_an_only_holder_that_had_recorded_the_frame_which_it_lost() {
-    Story::on(without_final_commit_marks(finalizing_late())).damaging_disks().tell(
-        async |cluster, client| {
-            lose_the_log_of_the_only_holder(cluster, &client).await;
-            give_up_as_the_alarm_says(&client).await;
-            expect_a_healthy_file_past_losses(&client, "abc").await;
-            assert!(read_between_losses(&client).await.len() > 1, "a reader passed the void in silence");
-        },
-    );
-}
-
 #[test]
 fn a_primary_that_loses_a_frame_beyond_its_last_commit_mark_needs_no_operator() {
     Story::on(finalizing_late()).damaging_disks().tell(async |cluster, client| {

@@ -23,12 +23,6 @@ pub fn usual() -> Story {
     Story::on(Settings::plain(CHUNK_BYTES)).damaging_disks()
 }
 
-/// Below level 2, no seal records that its primary gave a last commit mark.
-pub fn without_final_commit_marks(mut settings: Settings) -> Settings {
-    settings.cluster.level = protocol::level::Level(1).into();
-    settings
-}
-
 /// Appends a record for each letter, one at a time.
 pub async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
     let appender = client.appender(PATH).await.unwrap();

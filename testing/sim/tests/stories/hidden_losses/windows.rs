@@ -361,12 +361,6 @@ fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a cut record is read again")] // Known bug W720
-fn a_read_from_an_offset_repeats_no_cut_record_before_the_upgrade_is_finalized() {
-    read_through_a_second_seal(protocol::level::Level(1), true);
-}
-
 /// Nothing on the disks says that "c" was the last record to be acknowledged.
 #[test]
 fn a_reader_that_resumes_just_after_a_void_that_ends_its_lease_is_told_of_it() {

@@ -91,19 +91,6 @@ fn an_acknowledged_last_batch_that_returns_after_a_trim_raises_the_alarm() {
     });
 }
 
-#[test]
-fn until_the_upgrade_is_finalized_a_late_disk_raises_the_alarm_and_cursors_keep_their_format() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.cluster.level = protocol::level::Level::OLDEST.into();
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
-        let (late, _) = lose_acknowledged(cluster, &client, "cd").await;
-        late.mount().await;
-        assert!(!expect(&client, ReadOptions::default(), "ab").await.to_string().contains('r'));
-        assert!(!client.call(&Status).await.unwrap().healthy && has_short_seal(&client).await);
-        assert_eq!(String::from_iter(take_late_replicas(&late.0[0].0).await), "abcd");
-    });
-}
-
 /// The late disk is the one holder of the longer chunk, so the lease is sealed again from the others (S13).
 #[test]
 fn a_late_disk_that_dies_before_it_is_copied_takes_only_its_own_frames_with_it() {
