@@ -27,6 +27,8 @@ pub struct Provisional {
     pub is_commit_final: protocol::level::Since<2, bool>,
     /// Each Kafka producer's last batch in those chunks, once a holder has listed them.
     pub kafka_batches: protocol::level::Since<2, Option<crate::LastBatches>>,
+    /// Readers may have had the frames below this, though they weren't committed. A second seal that cuts one records a loss.
+    pub raised_mark: protocol::level::Since<3, Offset>,
 }
 
 impl Catalog {
@@ -36,6 +38,10 @@ impl Catalog {
 
     pub fn provisional_seals(&self) -> impl Iterator<Item = (LeaseId, &Provisional)> {
         self.provisional.iter()
+    }
+
+    pub fn provisional_leases_of(&self, file: FileId) -> impl Iterator<Item = LeaseId> {
+        self.provisional.of_file(file).map(|(lease, _)| lease)
     }
 
     /// Describes rows to a reader, with each one's holders in the order of `read_order`. Neighbours mostly share their
@@ -176,7 +182,7 @@ impl Catalog {
             leases.push(*lease);
         }
         leases.dedup();
-        leases.into_iter().filter_map(|lease| Some((lease.version, self.commit_mark(lease)?))).collect()
+        leases.into_iter().filter_map(|lease| Some((lease.version, self.readable_mark(lease)?))).collect()
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

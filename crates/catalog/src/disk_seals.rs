@@ -1,7 +1,7 @@
-//! The seals that rested on disks alone, and reopening one for a replica that turns up with more (S11).
+//! The seals that rested on disks alone, and the replicas that turn up with more (S11).
 //!
 //! Beyond the seal of a live replica nothing was acknowledged. But restarted replicas may all have been old images, and
-//! a disk that the seal did without may come back.
+//! a disk that the seal did without may come back. Below level 3 the seal is then reopened.
 
 use protocol::level::{Feature, Since};
 use protocol::messages::amendments::AmendmentKind;
@@ -22,8 +22,10 @@ pub struct DiskSeal {
     lease: Version,
     /// How many of the lease's three disks weren't destroyed.
     pub witnesses: u8,
-    /// `None` if the seal can't be reopened.
+    /// `None` if late disks aren't examined for it.
     end: Since<1, Option<SealEnd>>,
+    /// How far beyond its end a late disk's frames have been found to go.
+    pub found_until: Since<3, Offset>,
 }
 
 /// Where a lease's next frame would be, with what it takes to add that frame.
@@ -77,7 +79,7 @@ impl Catalog {
         *self.disk_seal(lease)?.end
     }
 
-    /// The end of a seal that can be reopened, which it can't once a trim has passed it.
+    /// The end of a seal from disks, unless a trim has passed it. Below level 3, such a seal can be reopened.
     pub fn reopenable_end(&self, lease: LeaseId) -> Option<SealEnd> {
         let start = self.file(lease.file)?.start;
         self.seal_end(lease).filter(|end| start <= self.chunk_size().start_of(end.index))
@@ -94,6 +96,9 @@ impl Catalog {
 
     /// Whether a seal lacks this offset, and could still be reopened to include it.
     pub(super) fn may_be_put_back(&self, file: FileId, offset: Offset) -> bool {
+        if self.has(Feature::FinalSeals) {
+            return false;
+        }
         let (Some(file), size) = (self.file(file), self.chunk_size()) else { return false };
         file.disk_seals.iter().filter_map(|seal| *seal.end).any(|end| {
             file.start <= size.start_of(end.index)
@@ -102,7 +107,7 @@ impl Catalog {
     }
 
     /// What a seal had of a trimmed chunk, if a replica of that chunk may have frames which no reader was ever given.
-    pub(super) fn sealed_part_of(&self, handle: Handle) -> Option<ChunkDigest> {
+    pub fn sealed_part_of(&self, handle: Handle) -> Option<ChunkDigest> {
         let end = self.seal_end(handle.lease).filter(|end| end.index <= handle.index)?;
         Some(if end.index == handle.index { end.digest } else { ChunkDigest::default() })
     }
@@ -112,6 +117,7 @@ impl Catalog {
     pub(super) fn note_disk_seal(&mut self, lease: LeaseId, witnesses: usize, end: Option<SealEnd>) {
         let end = end.filter(|_| self.has(Feature::Amendments));
         let chunk_size = self.chunk_size();
+        let found_until = self.disk_seal(lease).map(|seal| seal.found_until).unwrap_or_default();
         let file = self.file_mut(lease.file);
         let seals = &mut file.disk_seals;
         seals.retain(|seal| seal.lease != lease.version || seal.end.is_none());
@@ -122,12 +128,29 @@ impl Catalog {
         {
             seals.remove(oldest);
         }
-        seals.push(DiskSeal { lease: lease.version, witnesses: witnesses as u8, end: Since(end) });
+        seals.push(DiskSeal {
+            lease: lease.version,
+            witnesses: witnesses as u8,
+            end: Since(end),
+            found_until,
+        });
+    }
+
+    pub(super) fn note_late_frames(&mut self, lease: LeaseId, until: Offset) {
+        if self.disk_seal(lease).is_some() {
+            let seals = self.file_mut(lease.file).disk_seals.iter_mut();
+            for seal in seals.filter(|seal| seal.lease == lease.version) {
+                *seal.found_until = until.max(*seal.found_until);
+            }
+        }
     }
 
     /// The longer chunks are provisional, with the late disk as their one holder, and are finalized as any seal's are (S13).
     pub(super) fn reopen(&mut self, reopen: &Reopen) -> Result<(), Refusal> {
         let &Reopen { lease, end, disk, ref late } = reopen;
+        if self.has(Feature::FinalSeals) {
+            return Err(Refusal::Unavailable("no seal is reopened once the upgrade is finalized".to_owned()));
+        }
         if self.reopenable_end(lease) != Some(end) || !self.is_longer_seal(reopen) {
             return Err(Refusal::Unavailable(format!(
                 "those frames don't follow on from the seal of lease {lease}"
@@ -210,6 +233,7 @@ impl Catalog {
             version,
             commit: if late.was_committed { old_end + 1 } else { before.map_or(old_end, |seal| seal.commit) },
             is_commit_final: false.into(),
+            raised_mark: Default::default(),
         }
     }
 }

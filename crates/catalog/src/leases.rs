@@ -320,6 +320,7 @@ impl Catalog {
                     commit,
                     is_commit_final,
                     kafka_batches: None.into(),
+                    raised_mark: Default::default(),
                 },
             );
             self.changes.push(Change::Sealed(id));

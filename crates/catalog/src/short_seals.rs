@@ -1,8 +1,10 @@
-//! The seals from disks that a writer's commit mark has since proved to lack acknowledged records (S11).
+//! The seals from disks that a writer's commit mark or a late frame's tag has since proved to lack acknowledged records (S11).
 
 use std::ops::Range;
 
+use protocol::level::Feature;
 use protocol::messages::amendments::AmendmentKind;
+use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{LeaseId, Offset};
 
 use super::Catalog;
@@ -25,6 +27,13 @@ impl Catalog {
             .filter_map(|(lease, mark)| Some((*lease, self.missing_below(*lease, *mark)?)))
     }
 
+    /// Those whose missing records no late disk has brought back. The others have the alarm of that disk's quarantine.
+    pub fn short_seals_with_no_copy(&self) -> impl Iterator<Item = (LeaseId, Range<Offset>)> {
+        self.short_seals().filter(|(lease, missing)| {
+            self.disk_seal(*lease).is_none_or(|seal| *seal.found_until < missing.end)
+        })
+    }
+
     pub fn proves_new_loss(&self, lease: LeaseId, mark: Offset) -> bool {
         self.missing_below(lease, mark).is_some() && self.head.short_seals.get(&lease) < Some(&mark)
     }
@@ -32,8 +41,8 @@ impl Catalog {
     /// The leap must follow the seal's own records, which have numbers once it is final (T2).
     pub(crate) fn leap_if_short(&mut self, lease: LeaseId) {
         let missing = self.head.short_seals.get(&lease).and_then(|mark| self.missing_below(lease, *mark));
-        if missing.is_some() && self.provisional(lease).is_none() {
-            self.tally_short_seal(lease.file);
+        if let Some(end) = missing.and(self.seal_end(lease)) {
+            self.tally_short_seal(lease, ChunkOrdinal { chunk: end.index, ordinal: end.digest.records });
         }
     }
 
@@ -45,7 +54,12 @@ impl Catalog {
         *self.head.short_seals = self.short_seals().map(|(lease, missing)| (lease, missing.end)).collect();
         if self.head.short_seals.insert(lease, mark).is_none() {
             self.note_loss(lease.file);
-            self.leap_if_short(lease);
+            match self.provisional(lease).map(|seal| seal.version) {
+                None => self.leap_if_short(lease),
+                // All of the seal was committed, so a second seal that cuts any of it must record that loss too.
+                Some(version) if self.has(Feature::FinalSeals) => _ = self.raise_mark(lease, version),
+                Some(_) => {}
+            }
         }
         if self.head.short_seals.len() > SHORT_SEALS_MAX {
             self.head.short_seals.pop_first();

@@ -108,9 +108,25 @@ pub async fn inspect_frames(
         let layout = layouts.into_iter().find(|layout| layout.name == name);
         return inspect_replica(layout.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?, visit).await;
     }
+    inspect_frames_from(path, 0, visit).await
+}
+
+/// Like [`inspect_frames`], for the frames from `position` on in a file that needs no log. Damage before that doesn't matter.
+pub async fn inspect_frames_from(
+    path: &Path,
+    position: u32,
+    visit: impl FnMut(u32, &Header, &[u8]),
+) -> Result<ReplicaInspection, InspectError> {
+    let failed = |error| InspectError::Io { path: path.to_owned(), error };
+    let name = name_of(path).ok_or_else(|| InspectError::NotAReplica(path.to_owned()))?;
     let file = disk::open(path, Mode::Read).await.map_err(failed)?;
-    let length = file.length().await.map_err(failed)?.try_into().unwrap_or(u32::MAX);
-    let span = Span { handle: name.handle, position: 0, length, place: Place::File { has_gap: false } };
+    let length: u32 = file.length().await.map_err(failed)?.try_into().unwrap_or(u32::MAX);
+    let span = Span {
+        handle: name.handle,
+        position,
+        length: length.saturating_sub(position),
+        place: Place::File { has_gap: false },
+    };
     inspect_replica(
         ReplicaLayout { name, path: path.to_owned(), length, extents: Vec::new(), spans: vec![span] },
         visit,
@@ -167,8 +183,8 @@ pub async fn inspect_replica(
     let logged_bytes = extents.iter().map(|(extent, _)| extent.length).sum();
     let failed = |error| InspectError::Io { path: path.clone(), error };
     let file = disk::open(&path, Mode::Read).await.map_err(failed)?;
-    let (mut spans, mut walker, mut fault) =
-        (spans.into(), Walker::new(handle, ChunkDigest::default()), None);
+    let skipped = ChunkDigest { length: spans.first().map_or(0, |span| span.position), ..Default::default() };
+    let (mut spans, mut walker, mut fault) = (spans.into(), Walker::new(handle, skipped), None);
     while fault.is_none()
         && let taken @ [_, ..] = &span::take_for_one_turn(&mut spans, PIECE_BYTES)[..]
     {

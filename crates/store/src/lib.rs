@@ -49,7 +49,7 @@ pub use error::{OpenError, StoreError};
 pub use identity::{RECORD_BYTES as IDENTITY_RECORD_BYTES, disk_named_in};
 pub use inspect::{
     DiskInspection, InspectError, Inspection, ReplicaInspection, ReplicaLayout, inspect, inspect_frames,
-    inspect_layout, inspect_replica,
+    inspect_frames_from, inspect_layout, inspect_replica,
 };
 pub use inspect_pieces::{PieceInspection, inspect_piece, join_pieces, piece_at};
 pub use layout::{

@@ -367,6 +367,7 @@ impl LivenessPhase<'_> {
     async fn is_healthy(&self) -> Result<(), String> {
         let status = self.client.call(&Status).await.map_err(|error| error.to_string())?;
         self.take_coordinators_copies_away(&status.alarms).await;
+        self.take_late_replicas_away(&status.alarms).await;
         let permanent_faults = self.cluster.permanent_faults.borrow();
         if permanent_faults.is_empty() {
             return if status.healthy { Ok(()) } else { Err(status.alarms.join("; ")) };
@@ -395,6 +396,16 @@ impl LivenessPhase<'_> {
                 let identity = std::path::Path::new(copy).join("member");
                 let _ = node.machine.spawn(async move { runtime::disk::remove(&identity).await }).await;
             }
+        }
+    }
+
+    /// Does as the alarm says when a disk returns with more than its seal. That none of it was acknowledged is for the checkers
+    /// to show. Unless a disk has been harmed, or a seal may do without one, the cluster must need no such help.
+    async fn take_late_replicas_away(&self, alarms: &[String]) {
+        let is_excused = self.cluster.loss_budget.borrow().has_lost_any() || self.cluster.trusts_restarts();
+        if is_excused && alarms.iter().any(|alarm| alarm.contains("/quarantine/late_")) {
+            runtime::cover("an operator takes a late replica away");
+            self.cluster.empty_quarantines_of("late_").await;
         }
     }
 

@@ -70,6 +70,10 @@ impl LossBudget {
         self.has_damaged_log || self.rotten.contains_key(&handle)
     }
 
+    pub fn has_lost_any(&self) -> bool {
+        !self.servers.is_empty() || !self.rotten.is_empty()
+    }
+
     /// Counts two servers as lost, if nothing else has been.
     pub fn try_lose_only(&mut self, addrs: [&Addr; REPLICA_LOSSES_MAX]) -> bool {
         self.servers.is_empty()

@@ -118,6 +118,10 @@ pub enum Housekeeping {
 
     /// Takes the place of `Trim` and `Expire`, whose files keep no stamps.
     PlannedTrims(Added<3>, Vec<PlannedTrim>),
+    /// Lets readers have all of the provisional seal with this version, since no disk can take its third copy (S13).
+    RaiseMark(Added<3>, LeaseId, protocol::Version),
+    /// A disk has come back with the frames that a seal lacks, up to this offset (S11).
+    NoteLateFrames(Added<3>, LeaseId, protocol::Offset),
 }
 
 impl Catalog {
@@ -134,6 +138,8 @@ impl Catalog {
             }
             Housekeeping::FinalizeSeal { lease, rows } => self.finalize_seal(lease, &rows)?,
             Housekeeping::Reseal(reseal) => self.reseal(&reseal)?,
+            Housekeeping::RaiseMark(_, lease, version) => self.raise_mark(lease, version)?,
+            Housekeeping::NoteLateFrames(_, lease, until) => self.note_late_frames(lease, until),
             Housekeeping::AddLeaseCopy { lease, copy } => self.add_lease_copy(lease, copy)?,
 
             Housekeeping::Trim { file, keep, chunks_max } => return self.trim(file, keep, chunks_max),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::stale_command;
 use crate::denials;
-use crate::{Catalog, Change, DiskNumber, DiskState, Row};
+use crate::{Catalog, Change, DiskNumber, DiskState, Provisional, Row};
 
 /// Seals a chunk again, after all its holders were lost, or have lost its end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,18 +45,56 @@ impl Catalog {
     }
 
     /// The highest commit mark of a lease whose end isn't final yet.
-    pub(crate) fn commit_mark(&self, lease: LeaseId) -> Option<Offset> {
+    fn commit_mark(&self, lease: LeaseId) -> Option<Offset> {
         self.lease(lease).map(|grant| grant.commit).or_else(|| Some(self.provisional(lease)?.commit))
     }
 
-    /// Whether a provisional seal has its primary's last commit mark. A second seal never ends below that, and so has every
-    /// acknowledged record, whichever disks it does without.
+    /// How far a lease whose end isn't final may be read.
+    pub(crate) fn readable_mark(&self, lease: LeaseId) -> Option<Offset> {
+        self.commit_mark(lease).max(self.provisional(lease).map(|seal| *seal.raised_mark))
+    }
+
+    /// Whether a provisional seal has frames that readers may not have yet.
+    pub fn ends_beyond_mark(&self, lease: LeaseId) -> bool {
+        self.readable_mark(lease) < self.provisional_end(lease)
+    }
+
+    fn provisional_end(&self, lease: LeaseId) -> Option<Offset> {
+        let last = self.provisional_rows(lease).pop()?;
+        Some(self.chunk_size().end_of(last.index, &last.digest()))
+    }
+
+    fn has_raised_mark(&self, lease: LeaseId) -> bool {
+        self.provisional(lease).is_some_and(|seal| seal.commit < *seal.raised_mark)
+    }
+
+    pub(crate) fn raise_mark(&mut self, lease: LeaseId, version: Version) -> Result<(), Refusal> {
+        let seal = self.provisional(lease).filter(|seal| seal.version == version).cloned();
+        let seal = seal.ok_or_else(|| stale_command("the seal has changed"))?;
+        let raised_mark = self.provisional_end(lease).unwrap_or_default().into();
+        self.provisional.insert(lease, Provisional { raised_mark, ..seal });
+        Ok(())
+    }
+
+    /// A second seal is ending this chunk after `kept`. Readers that had more of it must not take its resends for new records.
+    fn lower_raised_mark(&mut self, handle: Handle, kept: &ChunkDigest) {
+        let end = self.chunk_size().end_of(handle.index, kept);
+        if let Some(seal) = self.provisional(handle.lease).filter(|seal| end < *seal.raised_mark).cloned() {
+            self.provisional.insert(handle.lease, Provisional { raised_mark: end.into(), ..seal });
+            self.note_acknowledged_loss(handle, kept);
+        }
+    }
+
+    /// Whether nothing beyond a provisional seal's commit mark was acknowledged or read. A second seal never ends below that
+    /// mark, and so loses nothing, whichever disks it does without.
     pub fn is_commit_final(&self, lease: LeaseId) -> bool {
-        self.provisional(lease).is_some_and(|seal| *seal.is_commit_final) && !self.is_abandoned(lease)
+        self.provisional(lease).is_some_and(|seal| *seal.is_commit_final)
+            && !self.is_abandoned(lease)
+            && !self.has_raised_mark(lease)
     }
 
     /// Whether the other two disks may seal a lease again while this one is away. Without a final commit mark, that takes a
-    /// seal that can be reopened, so that whatever is cut comes back with the disk.
+    /// seal whose late disks are examined, so that whatever is cut is found when the disk returns (S11).
     pub fn can_reseal_without(&self, lease: LeaseId, away: DiskNumber) -> bool {
         let (own, copies) = (self.own_disks(lease), self.lease_copies(lease));
         if !own.contains(&away) {
@@ -66,6 +104,7 @@ impl Catalog {
         let can_be_mended = self.reopenable_end(lease).is_some()
             && self.disk_seal(lease).is_some_and(|seal| seal.witnesses >= 2)
             && !self.is_abandoned(lease)
+            && !self.has_raised_mark(lease)
             && denials::can_do_without_third(others.map(|disk| self.source(lease, *disk)));
         self.is_commit_final(lease) || can_be_mended
     }
@@ -122,6 +161,7 @@ impl Catalog {
             let (rows, size) = (self.provisional_rows(lease), self.chunk_size());
             let until = size.start_of(rows.last().map_or(handle.index, |row| row.index) + 1);
             let old_end = rows.last().map(|row| size.end_of(row.index, &row.digest()));
+            self.lower_raised_mark(handle, &digest);
             self.note_cut(handle, &digest, old_end.unwrap_or_default());
             self.note_cut_batches(lease.file, size.end_of(handle.index, &digest)..until);
             let mut asked = self.own_disks(lease).into_iter().zip(reseal.verified);
@@ -159,10 +199,16 @@ impl Catalog {
             return Err(stale_command("a chunk's holders changed after they confirmed it"));
         }
         self.defer_retention_for_final_seal(lease);
+        let leaps_in_place = self.has(Feature::LossRanges);
+        if leaps_in_place {
+            self.leap_if_short(lease);
+        }
         self.provisional.finalize(lease);
         self.follow_windows(lease.file);
         self.number_file(lease.file);
-        self.leap_if_short(lease);
+        if !leaps_in_place {
+            self.leap_if_short(lease);
+        }
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use protocol::level::Feature;
-use protocol::messages::numbers::ChunkOrdinal;
+use protocol::messages::numbers::{ChunkOrdinal, LeapCause};
 use protocol::{ChunkIndex, FileId, LeaseId, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +100,12 @@ impl Catalog {
 
     /// The same for a frame that may have been acknowledged, at which readers must stop even if it had no number.
     pub(crate) fn tally_lost_frame(&mut self, lease: LeaseId, place: ChunkOrdinal) {
-        self.tell_tally(lease.file, |tally, file, _| tally.give_up_and_leap(lease.version, place, file));
+        let leaps_in_place = self.has(Feature::LossRanges);
+        self.tell_tally(lease.file, |tally, file, _| {
+            if !(leaps_in_place && tally.defer_leap(lease.version, place, LeapCause::GivenUp)) {
+                tally.give_up_and_leap(lease.version, place, file);
+            }
+        });
         self.number_file(lease.file);
     }
 
@@ -125,9 +130,14 @@ impl Catalog {
         self.tell_tally(id.file, |tally, file, work| tally.trim_start(id.version, until, file, work));
     }
 
-    pub(crate) fn tally_short_seal(&mut self, file: FileId) {
-        self.tell_tally(file, |tally, _, _| tally.warn_of_loss());
-        self.number_file(file);
+    pub(crate) fn tally_short_seal(&mut self, lease: LeaseId, end: ChunkOrdinal) {
+        let leaps_in_place = self.has(Feature::LossRanges);
+        self.tell_tally(lease.file, |tally, _, _| {
+            if !(leaps_in_place && tally.defer_leap(lease.version, end, LeapCause::DestroyedLease)) {
+                tally.warn_of_loss();
+            }
+        });
+        self.number_file(lease.file);
     }
 
     pub(crate) fn tally_lost_entries(&mut self, file: FileId, entries: u32) {

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use protocol::level::Since;
 use protocol::messages::numbers::{ChunkOrdinal, FileNumbers, Leap, LeapCause, LiveLease, Run};
 use protocol::{ChunkIndex, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,16 @@ pub struct Tally {
     unsettled: Vec<Unsettled>,
     leaps: Vec<Leap>,
     pub(super) runs: Runs,
+    /// The losses that numbering has yet to reach, in order (T5).
+    losses_ahead: Since<3, Vec<LossAhead>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct LossAhead {
+    lease: Version,
+    /// The first record after the loss.
+    place: ChunkOrdinal,
+    cause: LeapCause,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -121,7 +132,7 @@ impl Tally {
                 Some(nth) => self.resume(nth, file),
                 None if work.steps_left == 0 => break,
                 None => {
-                    let Some((lease, first)) = file.lease_after(self.begun, self.frontier) else { break };
+                    let Some((lease, first)) = self.next_waiting(file) else { break };
                     if !self.in_turn().all(|earlier| is_followed && file.overlaps(first, earlier.lease)) {
                         break;
                     }
@@ -150,6 +161,13 @@ impl Tally {
         self.begun = lease;
         self.unsettled.push(Unsettled { lease, next: ChunkOrdinal::start_of(first), turn });
         self.unsettled.len() - 1
+    }
+
+    /// A lease that has lost all its chunks still takes its turn, to leap.
+    fn next_waiting(&self, file: &impl FileView) -> Option<(Version, ChunkIndex)> {
+        let with_losses = self.losses_ahead.iter().map(|loss| (loss.lease, loss.place.chunk));
+        let with_losses = with_losses.filter(|(lease, _)| self.begun < *lease);
+        file.lease_after(self.begun, self.frontier).into_iter().chain(with_losses).min()
     }
 
     fn next_late_lease(&self, file: &impl FileView) -> Option<usize> {
@@ -207,6 +225,9 @@ impl Tally {
     }
 
     fn settle(&mut self, nth: usize, work: &mut Work) {
+        while let Some(loss) = self.take_loss_through(self.unsettled[nth].lease, ChunkOrdinal::MAX) {
+            self.leap_once(loss.cause);
+        }
         match self.unsettled[nth].turn {
             Turn::Exclusive { lacks_a_disk: true, .. } => self.leap(LeapCause::AbsentDisk, 1),
             Turn::Exclusive { .. } => work.ended_bases.push((self.unsettled[nth].lease, self.next)),
@@ -222,8 +243,24 @@ impl Tally {
         if end < self.unsettled[nth].next {
             self.renumber_from(nth, ChunkOrdinal::start_of(chunk.index), file);
         }
+        while let Some(loss) = self.take_loss_through(chunk.lease, end) {
+            self.number_until(nth, loss.place, file);
+            self.leap_once(loss.cause);
+        }
         self.number_until(nth, end, file);
         self.pass_chunk(nth, chunk.index);
+    }
+
+    fn take_loss_through(&mut self, lease: Version, last: ChunkOrdinal) -> Option<LossAhead> {
+        let nth = self.losses_ahead.iter().position(|loss| loss.lease == lease && loss.place <= last)?;
+        Some(self.losses_ahead.remove(nth))
+    }
+
+    /// Losses with no record between them share a leap.
+    fn leap_once(&mut self, cause: LeapCause) {
+        if !self.leaps.last().is_some_and(|leap| leap.cause == cause && leap.numbers.end == self.next) {
+            self.leap(cause, 1);
+        }
     }
 
     fn pass_chunk(&mut self, nth: usize, index: ChunkIndex) {
@@ -312,10 +349,20 @@ impl Tally {
     /// Like [`Self::give_up`], but it stops numbered readers even if no number is withdrawn.
     pub fn give_up_and_leap(&mut self, lease: Version, place: ChunkOrdinal, file: &impl FileView) {
         self.give_up(lease, place, file);
-        let is_latest = |leap: &Leap| leap.cause == LeapCause::GivenUp && leap.numbers.end == self.next;
-        if !self.leaps.last().is_some_and(is_latest) {
-            self.leap(LeapCause::GivenUp, 1);
+        self.leap_once(LeapCause::GivenUp);
+    }
+
+    /// Has the numbers leap when they reach a loss at `place`, so that none lies between the loss and its leap. Returns false,
+    /// and does nothing, if they have reached it already.
+    pub fn defer_leap(&mut self, lease: Version, place: ChunkOrdinal, cause: LeapCause) -> bool {
+        let next = self.position_of(lease).map(|nth| self.unsettled[nth].next);
+        let is_ahead = next.map_or(self.begun < lease, |next| next < place);
+        let loss = LossAhead { lease, place, cause };
+        if is_ahead && !self.losses_ahead.contains(&loss) {
+            self.losses_ahead.push(loss);
+            self.losses_ahead.sort_by_key(|loss| loss.place);
         }
+        is_ahead
     }
 
     /// Stops numbered readers, since a seal has been shown to lack acknowledged records.
@@ -372,6 +419,7 @@ impl Tally {
         if let Some(nth) = self.leap_over_trim(lease, file, work) {
             self.unsettled.remove(nth);
         }
+        self.losses_ahead.retain(|loss| loss.lease != lease);
         self.trim_runs(limit, u64::MAX, file);
     }
 
@@ -401,6 +449,12 @@ impl Tally {
             return self.position_of(lease);
         }
         let (_, first) = file.lease_after(self.begun, self.frontier)?;
+        while let Some(emptied) =
+            self.losses_ahead.iter().find(|loss| self.begun < loss.lease && loss.lease < lease)
+        {
+            let loss = self.take_loss_through(emptied.lease, ChunkOrdinal::MAX)?;
+            self.leap_once(loss.cause);
+        }
         Some(self.begin(lease, first, file))
     }
 
@@ -441,6 +495,7 @@ impl Tally {
             begun: Version(u32::MAX),
             frontier: ChunkIndex(u32::MAX),
             unsettled: Vec::new(),
+            losses_ahead: Since::default(),
             ..self.clone()
         }
     }
@@ -486,9 +541,10 @@ impl Tally {
         &self.leaps
     }
 
-    /// The lease that has a base, whether or not it is still open.
+    /// The lease that has a base, whether or not it is still open, unless a loss in it keeps anyone from counting on.
     pub fn lease_with_base(&self) -> Option<LiveLease> {
-        self.exclusive().map(|(it, reserved)| LiveLease {
+        let is_whole = |lease| self.losses_ahead.iter().all(|loss| loss.lease != lease);
+        self.exclusive().filter(|(it, _)| is_whole(it.lease)).map(|(it, reserved)| LiveLease {
             lease: it.lease,
             base: reserved.start,
             next: it.next,

@@ -30,6 +30,7 @@ mod last_reader;
 mod lease_stream;
 mod lease_watch;
 mod locate;
+mod loose_frames;
 mod merge;
 mod numbered;
 mod offset_set;

@@ -1,8 +1,8 @@
 //! Finalizing a provisional seal: bringing the lease's last chunks to three holders at the seal's version (S11, S13).
 //!
-//! Nobody can read such a chunk until a holder has adopted it, and readers can't trust it against duplicates
-//! until three have. So this waits for no grace period or budget, but only lets the next lease's appends go first,
-//! and takes turns at the disks that it copies from.
+//! Nobody can read such a chunk until a holder has adopted it, or its uncommitted end until three have. So this
+//! waits for no grace period or budget, and takes turns at the disks that it copies from. A seal that nobody is waiting for
+//! also lets the next lease's appends go first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -12,9 +12,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::inventory::Item;
-use protocol::level::Feature;
+use protocol::level::{Added, Feature};
 use protocol::messages::chunkserver_control::Leg;
-use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
+use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Incarnation, LeaseId, Version};
 use rpc::CallError;
 
 use super::adoptions::{AdoptReply, Adoptions};
@@ -39,11 +39,7 @@ const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(5);
 const LONE_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
-    let start = |lease| {
-        if leader.repair.pending_seals.lock().begin(lease) {
-            leader.spawn(keep_finalizing(leader.clone(), lease));
-        }
-    };
+    let start = |lease| start(&leader, lease, false);
     let mut gave_way: Option<runtime::Instant> = None;
     let mut seals = leader.seals.subscribe();
     loop {
@@ -61,21 +57,22 @@ pub async fn finalize_loop(leader: Arc<Leader>) {
     }
 }
 
-/// The leases whose seals are being finalized, each with the reason that its last attempt failed.
-#[derive(Default)]
-pub struct PendingSeals(BTreeMap<LeaseId, Option<String>>);
-
-impl PendingSeals {
-    fn begin(&mut self, lease: LeaseId) -> bool {
-        let is_new = !self.0.contains_key(&lease);
-        self.0.entry(lease).or_default();
-        is_new
+fn start(leader: &Arc<Leader>, lease: LeaseId, is_awaited: bool) {
+    let mut pending = leader.repair.pending_seals.lock();
+    let is_new = pending.begin(lease);
+    if is_awaited {
+        pending.note_awaited(lease);
     }
+    drop(pending);
+    if is_new {
+        leader.spawn(keep_finalizing(leader.clone(), lease));
+    }
+}
 
-    /// A seal that a trim or a purge has ended is held up by nothing, though its task may have yet to notice.
-    pub fn stuck_reasons<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = &'a String> {
-        let current = self.0.iter().filter(|(lease, _)| catalog.provisional(**lease).is_some());
-        current.filter_map(|(_, reason)| reason.as_ref())
+/// Somebody is waiting for this file's provisional seals, so they are finalized with no delay, and ahead of the others.
+pub fn hurry_seals(leader: &Arc<Leader>, file: FileId) {
+    for lease in leader.read(|catalog| Vec::from_iter(catalog.provisional_leases_of(file))) {
+        start(leader, lease, true);
     }
 }
 
@@ -105,12 +102,22 @@ impl UnlistedCopies {
 async fn keep_finalizing(leader: Arc<Leader>, lease: LeaseId) {
     loop {
         // Kafka's producers can append nothing until the seal is final (K2).
-        if !leader.read(|catalog| catalog.has_kafka_writers(lease.file)) {
-            runtime::sleep(leader.config.repair.finalize_delay).await;
-        } else if leader.read(|catalog| catalog.has(Feature::KnownCuts)) {
-            leader.spawn(leader.clone().keep_listing_provisional_batches(lease));
+        if leader.read(|catalog| catalog.has_kafka_writers(lease.file)) {
+            leader.repair.pending_seals.lock().note_awaited(lease);
+            if leader.read(|catalog| catalog.has(Feature::KnownCuts)) {
+                leader.spawn(leader.clone().keep_listing_provisional_batches(lease));
+            }
         }
-        let permit = leader.repair.starting_seals.acquire().await;
+        let awaited = leader.repair.pending_seals.lock().until_awaited(lease);
+        let in_turn = async {
+            runtime::sleep(leader.config.repair.finalize_delay).await;
+            leader.repair.starting_seals.acquire().await
+        };
+        let permit = tokio::select! {
+            biased;
+            () = awaited => leader.repair.starting_awaited_seals.acquire().await,
+            permit = in_turn => permit,
+        };
         let mut finalizing = Box::pin(finalize_seal(leader.clone(), lease));
         // A seal that is stuck, or has much to copy, mustn't keep the others' chunks from being read.
         let patience =
@@ -134,9 +141,9 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     let timeouts = runtime::Backoff::new(config.adopt_timeout, config.request_timeout);
     let backoff = runtime::Backoff::new(config.tick_interval / 8, config.retry_interval / 2);
     let mut failures = 0;
-    while let Some((lease_disks, rows)) =
-        leader.read(|catalog| Some((catalog.provisional(lease)?.disks, catalog.provisional_rows(lease))))
-    {
+    while let Some((lease_disks, version, rows)) = leader.read(|catalog| {
+        catalog.provisional(lease).map(|seal| (seal.disks, seal.version, catalog.provisional_rows(lease)))
+    }) {
         chunks.retain(|index, chunk| {
             rows.iter().any(|row| (row.index, row.version) == (*index, chunk.version))
         });
@@ -163,12 +170,30 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
         }
         // An attempt that failed because its chunks were dropped says nothing about those that are left.
         let is_current = leader.read(|it| chunks.values().all(|chunk| it.row_of(chunk.handle).is_some()));
-        leader.repair.pending_seals.lock().0.insert(lease, stuck_reason.filter(|_| is_current));
+        leader.repair.pending_seals.lock().note_stuck(lease, stuck_reason.filter(|_| is_current));
+        if chunks.values().any(|chunk| chunk.lacks_target)
+            && chunks.values().all(|chunk| !chunk.confirmed.is_empty())
+        {
+            raise_mark(&leader, lease, version).await;
+        }
         join_all(chunks.values_mut().map(|chunk| chunk.look_for_unreadable_frame(&leader))).await;
         runtime::sleep(runtime::jitter(backoff.delay(failures))).await;
         failures += 1;
     }
-    leader.repair.pending_seals.lock().0.remove(&lease);
+    leader.repair.pending_seals.lock().end(lease);
+}
+
+/// Keeps a cluster readable while it has no disk for a third copy. Losing the frames that this lets readers have would stop
+/// every later reader, so it is done only for somebody who is waiting.
+async fn raise_mark(leader: &Arc<Leader>, lease: LeaseId, version: Version) {
+    let is_awaited = leader.repair.pending_seals.lock().is_awaited(lease);
+    if is_awaited
+        && leader.read(|catalog| catalog.has(Feature::FinalSeals) && catalog.ends_beyond_mark(lease))
+    {
+        runtime::cover("a seal's mark is raised for want of a third disk");
+        // After a refusal, the next attempt to finalize the seal tries again.
+        let _ = propose(leader, Housekeeping::RaiseMark(Added, lease, version)).await;
+    }
 }
 
 /// The recovery of one provisional chunk, at one version. It is only in memory: a new leader asks the disks again.
@@ -192,6 +217,8 @@ struct ChunkRecovery {
     /// How the partial replicas last added up to the seal. Empty until a copy has failed without it.
     route: Vec<Leg>,
     failed_target: Option<DiskNumber>,
+    /// No disk could take the latest copy that was wanted.
+    lacks_target: bool,
     /// The targets of copies that failed. One whose reply was only lost has the whole chunk, and may be the last that does.
     doubtful_targets: BTreeSet<DiskNumber>,
     failed_copies: u32,
@@ -216,6 +243,7 @@ impl ChunkRecovery {
             should_try_merge: false,
             route: Vec::new(),
             failed_target: None,
+            lacks_target: false,
             doubtful_targets: BTreeSet::new(),
             failed_copies: 0,
             down: None,
@@ -408,6 +436,7 @@ impl ChunkRecovery {
         let mut sources =
             if self.confirmed.is_empty() { row.holders.iter().collect() } else { self.confirmed.clone() };
         sources.retain(is_up);
+        let is_awaited = leader.repair.pending_seals.lock().is_awaited(self.handle.lease);
         // A source that is suspected, or far slower than another, isn't worth a shorter queue.
         let registry = leader.registry.read();
         let best = sources.iter().map(|disk| registry.read_order(*disk)).min();
@@ -415,8 +444,11 @@ impl ChunkRecovery {
             let (is_suspected, slowness) = registry.read_order(*disk);
             best.is_some_and(|best| is_suspected == best.0 && slowness <= best.1.saturating_mul(2))
         });
-        let kind =
-            if Redundancy::REPLICAS.is_urgent(sound_count) { DemandKind::LastCopy } else { DemandKind::Seal };
+        let kind = match is_awaited {
+            _ if Redundancy::REPLICAS.is_urgent(sound_count) => DemandKind::LastCopy,
+            true => DemandKind::AwaitedSeal,
+            false => DemandKind::Seal,
+        };
         Demand { sources, bytes: row.digest().length.into(), kind }
     }
 
@@ -481,6 +513,7 @@ impl ChunkRecovery {
             sources.sort_by_key(|disk| (Some(*disk) != source, registry.read_order(*disk)));
             (target, sources)
         });
+        self.lacks_target = target.is_none();
         let target = target.ok_or(NO_TARGET)?;
         let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);

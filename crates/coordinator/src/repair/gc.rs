@@ -11,7 +11,7 @@ use super::budget::Transfer;
 use super::disk_status::{DiskStatusTable, Liveness};
 use super::piece_health::PieceHealth;
 use super::priority::ChunkHealth;
-use super::{chunkserver_calls, long_calls, propose, reopen};
+use super::{chunkserver_calls, late_disks, long_calls, propose};
 use crate::catalog::{Catalog, DiskNumber, Form, Housekeeping, ReplicaState, Row};
 use crate::service::Leader;
 
@@ -107,7 +107,7 @@ pub async fn discard_parts(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[I
     drop(catalog);
     let mut handles = Vec::new();
     for Item { handle, .. } in replicas {
-        if reopen::check_seal(leader, disk, handle).await.is_ok() {
+        if late_disks::check_seal(leader, disk, handle).await.is_ok() {
             handles.push(handle);
         }
     }

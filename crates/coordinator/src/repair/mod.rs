@@ -27,11 +27,13 @@ pub mod disk_status;
 mod driver;
 mod finalize_seals;
 mod gc;
+mod late_disks;
 mod lease_copies;
 pub(crate) mod long_calls;
 mod maintenance;
 mod manager;
 pub(crate) mod operator;
+mod pending_seals;
 mod piece_calls;
 mod piece_health;
 mod plan;
@@ -39,7 +41,6 @@ mod priority;
 mod rebalance;
 mod reconcile;
 mod reconcile_pieces;
-mod reopen;
 mod scan;
 mod scrub;
 mod shares;
@@ -64,8 +65,9 @@ use self::boot::Boot;
 use self::budget::Transfer;
 pub use self::config::Config;
 use self::disk_status::{DiskStatusTable, LivenessClocks};
-use self::finalize_seals::PendingSeals;
+pub(crate) use self::finalize_seals::hurry_seals;
 use self::manager::{DemandId, RepairManager};
+use self::pending_seals::PendingSeals;
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
@@ -90,6 +92,7 @@ pub(crate) struct Repair {
     pending_seals: Mutex<PendingSeals>,
     unlisted_copies: Mutex<finalize_seals::UnlistedCopies>,
     starting_seals: Semaphore,
+    starting_awaited_seals: Semaphore,
     manager: Mutex<RepairManager>,
     manager_changed: Notify,
     /// The tasks whose demands the manager has yet to grant.
@@ -120,6 +123,7 @@ impl Repair {
             pending_seals: Mutex::default(),
             unlisted_copies: Mutex::default(),
             starting_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
+            starting_awaited_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
             manager: Mutex::new(RepairManager::new(limits)),
             manager_changed: Notify::new(),
             demanders: Mutex::default(),

@@ -49,6 +49,9 @@ impl Leader {
                 runtime::timeout(LONG_POLL, changed).await.map_err(|_| Refusal::InDoubt)?;
             }
         }
+        if layout.chunks.iter().any(|chunk| chunk.provisional) {
+            crate::repair::hurry_seals(&self, locate.file);
+        }
         if let LayoutTail::Unsealed { lease, verified, .. } = &mut layout.tail {
             let manager = self.leases.manager();
             let chunks = manager.verified_chunks(*lease).iter();

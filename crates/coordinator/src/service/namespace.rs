@@ -10,7 +10,7 @@ use protocol::messages::namespace::{
 use protocol::{ChunkSize, FileId, FilePath, Refusal, TokenId};
 
 use super::changes::nonce_reused;
-use super::{Leader, alarms};
+use super::{Leader, late_records};
 use crate::catalog::{Answer, Catalog, Command};
 
 impl Leader {
@@ -78,11 +78,11 @@ impl Leader {
         let limit = self.config.entries_per_page;
         let mut page = self.query(move |catalog| catalog.list_files(&list, limit)).await??;
         let (catalog, registry) = self.catalog_and_registry();
-        for (addr, late) in alarms::late_replicas(&catalog, &registry) {
+        for (holder, late) in late_records::late_replicas(&catalog, &registry) {
             let file = late.handle.lease.file;
             let is_listed = page.files.binary_search_by_key(&file, |(id, _)| *id).is_ok();
-            if is_listed && alarms::is_likely_loss(&catalog, late) {
-                page.short_seals.insert(file, (late.handle.index, addr));
+            if is_listed && late_records::is_alarming(&catalog, late) {
+                page.short_seals.insert(file, (late.handle.index, holder.addr));
             }
         }
         Ok(page)

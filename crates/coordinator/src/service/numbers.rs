@@ -122,6 +122,7 @@ impl Leader {
             if answer.is_some() || runtime::now() >= deadline {
                 return self.await_witnesses_of_order(file).await.map(|()| answer);
             }
+            crate::repair::hurry_seals(self, file);
             let progress = async {
                 self.hasten_numbering(file).await;
                 changed.await;

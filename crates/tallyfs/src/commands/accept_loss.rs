@@ -12,6 +12,8 @@ This gives up, for good, every decision that the coordinators no longer have.
   - A file keeps the records that it had, and those of the lease that it had open. Later records leave it, \
 acknowledged or not.
   - Their chunks are kept on the servers' disks, as quarantine/lost_*, until you delete them.
+  - A Kafka group that is younger than the backup loses its offsets, and is reset by its `auto.offset.reset`. With \
+`latest` it skips records, so set its offsets before you start its members.
 If a newer backup or coordinator's directory exists anywhere, restore that instead.";
 
 /// Carry on after a restore, or after the alarm that history has been lost

@@ -1,7 +1,8 @@
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use client::{Offset, Record};
 use protocol::frame::{Header, Kind};
 use protocol::pack::unpack;
 use serde_json::{Value, json};
@@ -9,7 +10,8 @@ use store::{DiskInspection, Inspection, PieceInspection, ReplicaInspection, Repl
 
 use crate::Global;
 use crate::exit::Exit;
-use crate::output::{self, say, show};
+use crate::output::{self, Unwritable, say, show};
+use crate::records::{Format, Printer};
 use crate::units::{show_bytes, show_count};
 
 const PREVIEW_BYTES: usize = 40;
@@ -25,6 +27,9 @@ pub struct Inspect {
     /// List every frame, as is done anyway for one file. With --json, that is a line each, with its data
     #[arg(long)]
     frames: bool,
+    /// Print only the records of one replica's file, from this position on, as `append --format json` takes them
+    #[arg(long, value_name = "POSITION", conflicts_with = "frames")]
+    records_from: Option<u32>,
     /// Join the given pieces into a replica's file in this directory, and inspect that
     #[arg(long, value_name = "DIR")]
     join: Option<PathBuf>,
@@ -43,6 +48,9 @@ impl Inspect {
         let path = path.canonicalize().with_context(|| format!("can't read {}", path.display()))?;
         if path.extension().is_some_and(|it| it == "partial") && store::replica_at(&path).is_none() {
             say!("{} is apart from its disk's log, which may have more of its frames.", path.display());
+        }
+        if let Some(position) = self.records_from {
+            return print_records(&path, position).await;
         }
         let inspection = store::inspect(&path).await?;
         let (replicas, pieces) = match &inspection {
@@ -132,6 +140,34 @@ fn print_replicas(replicas: &[ReplicaInspection]) -> Result<()> {
             ]
         });
     output::listing(["HANDLE", "VERSION", "LENGTH", "IN LOG", "RECORDS", "CHECKSUM", "STATE"], rows)
+}
+
+/// Each record's `offset` is its position in the chunk.
+async fn print_records(path: &Path, from: u32) -> Result<()> {
+    ensure!(
+        path.extension().is_none_or(|it| it != "partial"),
+        "--records-from takes a whole replica's file, and some of this one's frames are in its disk's log; use --frames"
+    );
+    let (mut printer, mut printed, mut undecodable) = (Printer::new(Format::Json, false), Ok(()), None);
+    let visit = |position, header: &Header, payload: &[u8]| {
+        if printed.is_err() {
+            return;
+        }
+        match Record::all_in_frame(Offset(u64::from(position)), *header, payload.to_vec().into()) {
+            Ok(records) => printed = records.iter().try_for_each(|record| printer.print(record)),
+            Err(error) => _ = undecodable.get_or_insert(error),
+        }
+    };
+    let replica = store::inspect_frames_from(path, from, visit).await?;
+    printed.map_err(Unwritable)?;
+    printer.flush()?;
+    if let Some(fault) = replica.fault {
+        bail!(
+            "the records end at position {}, where a frame is torn or damaged: {fault}",
+            replica.digest.length
+        );
+    }
+    Ok(undecodable.map_or(Ok(()), Err)?)
 }
 
 /// `layout` spares it a reading of the log.

@@ -1,4 +1,4 @@
-//! A disk that is mounted only after its lease has been sealed without it, so that the seal is reopened (S11).
+//! A disk that is mounted only after its lease has been sealed without it, and so has frames beyond the seal (S11).
 
 use super::Nemesis;
 use crate::node::Stop;

@@ -76,7 +76,8 @@ fn numbers_go_on_without_a_leap_through_a_failover_and_a_power_cut() {
 /// Two disks go back to before "c" while the third is away, so the seal lacks records whose numbers their writer knows.
 #[test]
 fn the_numbers_of_an_absent_disks_records_go_to_no_others() {
-    tell(async |cluster, client| {
+    at_level_2(tallyfs_sim::Settings::plain(CHUNK_BYTES)).tell_twins(async |cluster, client| {
+        cluster.keep_checking_numbers();
         let (_, replicas) = append(cluster, &client, "ab").await;
         sleep(2 * SECOND).await;
         replicas.iter().for_each(|replica| stop_reports(cluster, replica));

@@ -58,7 +58,7 @@ fn the_log_of_a_dead_disk_stays_until_the_disk_is_forgotten() {
 }
 
 #[test]
-fn a_log_that_a_seal_did_without_is_kept_and_brings_its_records_back() {
+fn a_log_that_a_seal_did_without_is_kept_and_gives_its_records_to_an_operator() {
     with_log_devices().judging_losses().forgetting_what_is_gone().tell(async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "ab").await;
         let images = [servers[1].images(), servers[2].images()];
@@ -74,6 +74,6 @@ fn a_log_that_a_seal_did_without_is_kept_and_brings_its_records_back() {
         sleep(120 * SECOND).await;
         assert!(cluster.leaders_catalog().lease(lease.id).is_none());
         while_down(&servers[..1], || volume.restore(&real));
-        expect_a_healthy_file(&client, "abc").await;
+        crate::hidden_losses::final_seals::expect_late_records(cluster, &client, "ab", "c", false).await;
     });
 }

@@ -19,13 +19,15 @@ const BYTES_PER_PERMIT: u64 = 256 << 10;
 pub enum DemandKind {
     /// One more failure could lose the chunk. No other seal's copy starts at a disk while it has one of these.
     LastCopy,
+    /// A reader or a writer is waiting for the seal. No copy of a seal that nobody awaits starts at a disk that has one of these.
+    AwaitedSeal,
     Seal,
     /// This may be a last copy too. It waits for the budget during its turn, so seals mustn't wait for it.
     UnsealedLease,
 }
 
 impl DemandKind {
-    const ALL: [Self; 3] = [Self::LastCopy, Self::Seal, Self::UnsealedLease];
+    const ALL: [Self; 4] = [Self::LastCopy, Self::AwaitedSeal, Self::Seal, Self::UnsealedLease];
 }
 
 /// A copy that needs a turn at a source.
@@ -93,14 +95,14 @@ impl Demands {
 
     /// How many copies of large chunks the seals' copies from a disk amount to.
     pub fn load_of(&self, disk: DiskNumber) -> u32 {
-        (self.taken(disk, DemandKind::LastCopy) + self.taken(disk, DemandKind::Seal)) / PERMITS_PER_COPY_MAX
+        self.taken_ahead_of(disk, DemandKind::UnsealedLease) / PERMITS_PER_COPY_MAX
     }
 
     fn next_at(&self, disk: DiskNumber) -> Option<DemandId> {
         DemandKind::ALL.into_iter().find_map(|kind| {
             let mut queue = self.waiting.range((disk, kind, DemandId(0))..=(disk, kind, self.last_id));
             let &(.., id) = queue.next()?;
-            if kind == DemandKind::Seal && self.taken(disk, DemandKind::LastCopy) > 0 {
+            if kind != DemandKind::UnsealedLease && self.taken_ahead_of(disk, kind) > 0 {
                 runtime::cover("a seal's copy gives way to a last copy");
                 return None;
             }
@@ -114,6 +116,10 @@ impl Demands {
         self.changed.extend(&demand.sources);
     }
 
+    fn taken_ahead_of(&self, disk: DiskNumber, kind: DemandKind) -> u32 {
+        DemandKind::ALL.into_iter().filter(|it| *it < kind).map(|it| self.taken(disk, it)).sum()
+    }
+
     fn taken(&self, disk: DiskNumber, kind: DemandKind) -> u32 {
         self.permits_taken.get(&(disk, kind)).copied().unwrap_or(0)
     }
@@ -121,7 +127,7 @@ impl Demands {
 
 #[cfg(test)]
 mod tests {
-    use super::DemandKind::{LastCopy, Seal, UnsealedLease};
+    use super::DemandKind::{AwaitedSeal, LastCopy, Seal, UnsealedLease};
     use super::*;
 
     fn demand(demands: &mut Demands, kind: DemandKind, sources: &[u32]) -> DemandId {
@@ -142,6 +148,18 @@ mod tests {
         assert_eq!(grants(demands), [(either, 2)]);
         demands.remove(ids[0]);
         assert_eq!(grants(demands), [(ids[4], 1)]);
+    }
+
+    #[test]
+    fn an_awaited_seal_passes_the_queue_of_other_seals_and_holds_it_back() {
+        let demands = &mut Demands::default();
+        let seals = [(); 5].map(|()| demand(demands, Seal, &[1]));
+        grants(demands);
+        let awaited = demand(demands, AwaitedSeal, &[1]);
+        demands.remove(seals[0]);
+        assert_eq!(grants(demands), [(awaited, 1)]);
+        demands.remove(awaited);
+        assert_eq!(grants(demands), [(seals[4], 1)]);
     }
 
     #[test]

@@ -32,7 +32,10 @@ fn stored() -> Claim {
 
 impl Attempts {
     fn new() -> Self {
-        let mut log = Log::new(3, 3);
+        Self::on(Log::new(3, 3))
+    }
+
+    fn on(mut log: Log) -> Self {
         let file = log.create("/file");
         Self { lease: log.grant(file), log, token: None }
     }
@@ -251,7 +254,7 @@ fn a_lost_batch_stays_lost_however_many_marks_and_losses_follow() {
 /// Readers know a copy by its writer and sequence, so a retry that has other ones is delivered as well.
 #[test]
 fn a_batch_that_is_cut_retried_and_put_back_is_read_once() {
-    let mut it = Attempts::new();
+    let mut it = Attempts::on(Log::at_level_2(3, 3));
     let (lease, disk) = (it.lease, it.log.lease(it.lease).unwrap().disks[2]);
     it.claim(1);
     it.finish(1, true);

@@ -86,7 +86,7 @@ fn the_nearest_rule_decides_a_chunks_form_and_the_trash_changes_none() {
 
 #[test]
 fn a_chunk_that_a_seal_could_still_change_is_not_coded() {
-    let mut log = Log::new(12, 4);
+    let mut log = Log::at_level_2(12, 4);
     let file = log.create("/f");
     log.set_coding("/", Some(CodingRule::After(Duration::ZERO))).unwrap();
     let reopen = seal_from_disks(&mut log, file);

@@ -27,7 +27,7 @@ pub fn seal_from_disks(log: &mut Log, file: FileId) -> Reopen {
 
 #[test]
 fn a_seal_can_be_reopened_once_however_many_have_followed_it() {
-    let mut log = Log::new(4, 4);
+    let mut log = Log::at_level_2(4, 4);
     let file = log.create("/f");
     let reopen = seal_from_disks(&mut log, file);
     (0..1000).for_each(|_| _ = seal_from_disks(&mut log, file));
@@ -44,7 +44,7 @@ fn a_seal_can_be_reopened_once_however_many_have_followed_it() {
 
 #[test]
 fn a_reopening_that_has_a_hole_or_leaves_its_range_changes_nothing() {
-    let mut log = Log::new(4, 4);
+    let mut log = Log::at_level_2(4, 4);
     let file = log.create("/f");
     let reopen = seal_from_disks(&mut log, file);
     let before = log.locate(file, 0);
@@ -54,4 +54,14 @@ fn a_reopening_that_has_a_hole_or_leaves_its_range_changes_nothing() {
         log.apply(Command::Reopen(Added, Reopen { late, ..reopen.clone() })).unwrap_err();
         assert_eq!(log.locate(file, 0), before);
     }
+}
+
+#[test]
+fn no_seal_is_reopened_at_level_3() {
+    let mut log = Log::new(4, 4);
+    let file = log.create("/f");
+    let reopen = seal_from_disks(&mut log, file);
+    let before = log.locate(file, 0);
+    log.apply(Command::Reopen(Added, reopen)).unwrap_err();
+    assert_eq!(log.locate(file, 0), before);
 }

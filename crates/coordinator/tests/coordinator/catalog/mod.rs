@@ -71,6 +71,15 @@ impl Log {
         Self::with(Settings::default(), servers, racks)
     }
 
+    /// Only below level 3 can a seal be reopened.
+    fn at_level_2(servers: u64, racks: u64) -> Self {
+        Self::with(
+            Settings { level: protocol::level::Level(2).into(), ..Settings::default() },
+            servers,
+            racks,
+        )
+    }
+
     fn with(settings: Settings, servers: u64, racks: u64) -> Self {
         let mut log = Self { catalog: Catalog::default(), entries: 0 };
         let settings = Settings { chunk_size: (CHUNK as u32).try_into().unwrap(), ..settings };

@@ -126,7 +126,10 @@ pub fn narrow_file() -> (Log, FileId, LeaseId) {
 
 /// Its two leases begin at chunks 0 and 10.
 pub fn wide_file() -> (Log, FileId, [LeaseId; 2]) {
-    let mut log = Log::new(6, 3);
+    wide_file_in(Log::new(6, 3))
+}
+
+pub fn wide_file_in(mut log: Log) -> (Log, FileId, [LeaseId; 2]) {
     let file = log.create("/file");
     log.set_width("/file", 2, 3).unwrap();
     log.grant_after(LeaseId { file, version: Version(0) }).unwrap();
@@ -266,6 +269,49 @@ fn giving_up_on_a_frame_withdraws_the_numbers_from_there_on() {
     assert_eq!(log.tally(file), "0..2 0:0, 5..500000 GivenUp, 500000..500004 0:2");
 }
 
+fn give_up_after(log: &mut Log, lease: LeaseId, end: u64) {
+    let chunk = ChunkIndex((end / CHUNK) as u32);
+    let prefix = records(chunk, end).pop().unwrap_or_default();
+    log.apply(Command::NoteAcknowledgedLoss(Added, lease.handle(chunk), prefix)).unwrap();
+}
+
+#[test]
+fn numbers_leap_when_they_reach_a_loss_and_not_before() {
+    let (mut log, file, lease) = narrow_file();
+    log.report_to(lease, 200);
+    log.skip(lease);
+    give_up_after(&mut log, lease, 1300);
+    give_up_after(&mut log, lease, 1500);
+    assert_eq!(log.tally(file), "0..2 0:0");
+    log.seal_at(lease, 1600, SealedBy::ThreeDisks);
+    log.finalize_seal(lease);
+    assert_eq!(
+        log.tally(file),
+        "0..10 0:0, 10..13 1:0, 13..500000 GivenUp, 500000..500002 1:3, 500002..500003 GivenUp, 500003..500004 1:5"
+    );
+}
+
+#[test]
+fn a_waiting_lease_that_loses_all_its_records_leaps_in_its_turn() {
+    let (mut log, file, [first, second]) = wide_file();
+    log.skip(second);
+    give_up_after(&mut log, second, 10 * CHUNK);
+    log.seal_at(second, 10 * CHUNK, SealedBy::ThreeDisks);
+    log.release_at(first, 1000);
+    assert_eq!(log.tally(file), "0..10 0:0, 10..11 GivenUp");
+}
+
+#[test]
+fn a_seal_that_proves_short_before_it_is_final_leaps_at_its_own_end() {
+    let (mut log, file, first) = narrow_file();
+    log.seal_at(first, 300, SealedBy::ThreeDisks);
+    let second = log.grant(file);
+    log.report_to(second, 500_200);
+    log.apply(Command::NoteShortSeal(Added, first, Offset(400))).unwrap();
+    log.finalize_seal(first);
+    assert_eq!(log.tally(file), "0..3 0:0, 3..500000 DestroyedLease, 500000..500002 500:0");
+}
+
 #[test]
 fn only_a_seal_without_one_of_its_disks_keeps_its_numbers_free() {
     for (by, next_base) in
@@ -281,7 +327,9 @@ fn only_a_seal_without_one_of_its_disks_keeps_its_numbers_free() {
 
 #[test]
 fn a_reopened_seals_records_are_numbered_at_the_end_once_no_lease_has_a_base() {
-    let (mut log, file, first) = narrow_file();
+    let mut log = Log::at_level_2(6, 3);
+    let file = log.create("/file");
+    let first = log.grant(file);
     log.seal_at(first, 300, SealedBy::ThreeDisks);
     log.finalize_seal(first);
     let second = log.grant(file);

@@ -6,7 +6,7 @@ use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::snapshots::{CreateSnapshot, ListSnapshotFiles, RemoveSnapshot};
 use tallyfs_coordinator::catalog::Numbering;
 
-use super::numbers::{SealedBy, narrow_file, wide_file};
+use super::numbers::{SealedBy, narrow_file, wide_file_in};
 use super::snapshots::Snapshot;
 use super::*;
 
@@ -186,7 +186,7 @@ proptest! {
     fn nothing_changes_a_snapshot_and_nothing_is_left_of_it_after_its_removal(
         steps in prop::collection::vec((0..27_u8, 0..24_usize, 0..24_u64), 0..250),
     ) {
-        let (mut log, file, _) = wide_file();
+        let (mut log, file, _) = wide_file_in(if steps.len() % 2 == 0 { Log::new(6, 3) } else { Log::at_level_2(6, 3) });
         let (mut taken, mut saved) = (Vec::new(), Snapshot::default());
         for (nth, step) in steps.into_iter().enumerate() {
             let name = nth.to_string();

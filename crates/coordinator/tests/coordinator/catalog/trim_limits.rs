@@ -33,7 +33,7 @@ fn a_trim_cuts_a_failed_lease_only_before_the_resend_window() {
 
 #[test]
 fn a_trim_spares_records_that_have_come_back_until_they_are_numbered() {
-    let mut log = Log::new(4, 4);
+    let mut log = Log::at_level_2(4, 4);
     let file = log.create("/file");
     let reopen = seal_from_disks(&mut log, file);
     log.apply(Command::Reopen(Added, reopen)).unwrap();

@@ -2,21 +2,19 @@
 
 use std::rc::Rc;
 
-use client::Client;
+use protocol::ReplicaSlot;
 use protocol::frame::HEADER_BYTES;
-use protocol::level::Added;
 use protocol::messages::admin::Status;
-use protocol::messages::amendments::{AmendmentKind, ListAmendments};
 use protocol::messages::housekeeping::Forget;
-use protocol::{Offset, ReplicaSlot};
 use runtime::sleep;
 use tallyfs_sim::{Settings, Stop, Story};
 
+use crate::hidden_losses::final_seals::expect_late_records;
 use crate::hidden_losses::story::*;
 
 /// Until they return, nothing tells the leader that the two empty disks aren't replacements, or that the third is an old image.
 #[test]
-fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back() {
+fn two_disks_that_return_after_a_seal_from_an_old_image_keep_their_records_and_prove_the_loss() {
     usual().tell_twins(async |cluster, client| {
         let (_, replicas, old) = append_after_an_image(cluster, &client).await;
         let (late, images) = (&replicas[1..], [replicas[1].images(), replicas[2].images()]);
@@ -27,7 +25,7 @@ fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back
         heal_and_lose_heartbeats(cluster);
         sleep(60 * SECOND).await;
         while_down(late, || late.iter().zip(&images).for_each(|(server, images)| server.restore(images)));
-        expect_a_healthy_file(&client, ALPHABET).await;
+        expect_late_records(cluster, &client, "ab", &ALPHABET[2..], true).await;
     });
 }
 
@@ -47,22 +45,10 @@ fn a_seal_that_rests_on_disks_alone_gives_no_offset_out_again() {
     });
 }
 
-/// Expects these letters, nothing for an operator to do, and a reopening that tells readers whether it proved a loss.
-async fn expect_reopened(client: &Client, letters: &str, is_proved: bool) {
-    expect_a_healthy_file(client, letters).await;
-    let status = client.call(&Status).await.unwrap();
-    assert!(status.healthy && (status.late_replicas, status.under_replicated) == (0, 0), "{status:?}");
-    let file = client.stat(PATH).await.unwrap().id;
-    let [amendment] = client.call(&ListAmendments { file, added: Added }).await.unwrap().try_into().unwrap();
-    assert!(
-        matches!(amendment.kind, AmendmentKind::Reopened { was_committed, .. } if was_committed == is_proved)
-    );
-}
-
 /// The lease is sealed after "ab", from old images and empty disks. Then some of its real disks return. With three
 /// servers the short chunk is about to be copied onto them, and with six they are about to discard their replicas.
 #[test]
-fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_brings_its_records_back() {
+fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_keeps_its_records_for_an_operator() {
     for (servers, old_images, returning) in
         [(3, 1, 1..3), (6, 1, 1..3), (6, 1, 0..1), (6, 2, 2..3), (6, 3, 0..1)]
     {
@@ -86,14 +72,14 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_brings_its_records
             while_down(back, || {});
             sleep(60 * SECOND).await;
 
-            expect_reopened(&client, ALPHABET, true).await;
+            expect_late_records(cluster, &client, "ab", &ALPHABET[2..], true).await;
         });
     }
 }
 
 /// Only the primary has "c", which its writer sends again. After a power cut its disk and some other are mounted late.
 #[test]
-fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operator() {
+fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_stops_no_reader() {
     for late in 1..=2 {
         usual().tell_twins(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
@@ -108,14 +94,14 @@ fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operato
             sent.await.unwrap();
             sleep(60 * SECOND).await;
             while_down(late, || late.iter().zip(&real).for_each(|(server, images)| server.restore(images)));
-            expect_reopened(&client, "abc", false).await;
+            expect_late_records(cluster, &client, "abc", "c", false).await;
         });
     }
 }
 
 /// Two disks have frames that the third never got, in three chunks. They are mounted late, so the third seals the lease.
 #[test]
-fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_alarm() {
+fn two_disks_that_return_with_many_frames_that_were_never_committed_stop_no_reader() {
     usual().tell_twins(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "ab").await;
         let appender = client.appender(PATH).await.unwrap();
@@ -134,8 +120,7 @@ fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_ala
         futures::future::try_join_all(sent).await.unwrap();
         sleep(60 * SECOND).await;
         while_down(late, || late.iter().zip(&real).for_each(|(server, images)| server.restore(images)));
-        expect_reopened(&client, &ALPHABET[..10], false).await;
-        assert_eq!(client.read_at(PATH, Offset(u64::from(CHUNK_BYTES) + 1000)).await.unwrap().data[0], b'f');
+        expect_late_records(cluster, &client, &ALPHABET[..10], &ALPHABET[2..10], false).await;
     });
 }
 
@@ -157,14 +142,14 @@ fn one_frame_after_the_first_that_a_seal_lacks_proves_the_loss() {
             sleep(60 * SECOND).await;
             while_down(&replicas[1..2], || replicas[1].restore(&real));
             sleep(60 * SECOND).await;
-            expect_reopened(&client, &format!("a{lost}"), is_proved).await;
+            expect_late_records(cluster, &client, "a", lost, is_proved).await;
         });
     }
 }
 
 /// The lease is sealed from a copy of an old image, after all three of its disks have been forgotten.
 #[test]
-fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_brings_its_records_back() {
+fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_keeps_its_records_for_an_operator() {
     Story::on(Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) })
         .damaging_disks()
         .tell(async |cluster, client| {
@@ -176,7 +161,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_brings_its_record
             sleep(60 * SECOND).await;
             replicas[1].restart();
             sleep(60 * SECOND).await;
-            expect_reopened(&client, ALPHABET, true).await;
+            expect_late_records(cluster, &client, "ab", &ALPHABET[2..], true).await;
         });
 }
 

@@ -2,6 +2,7 @@
 
 mod cut_files;
 mod dead_servers;
+pub mod final_seals;
 mod giving_up;
 mod hidden_ends;
 mod late_disks;

@@ -23,6 +23,12 @@ pub fn usual() -> Story {
     Story::on(Settings::plain(CHUNK_BYTES)).damaging_disks()
 }
 
+/// At level 2, seals are reopened, and a loss's leap is made at once.
+pub fn at_level_2(mut settings: Settings) -> Story {
+    settings.cluster.level = protocol::level::Level(2).into();
+    Story::on(settings).damaging_disks()
+}
+
 /// Appends a record for each letter, one at a time.
 pub async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
     let appender = client.appender(PATH).await.unwrap();

@@ -195,7 +195,12 @@ fn is_in_time(story: &Story, delay: Duration) -> bool {
         }
         outage.return_real_disk(1);
         append(cluster, &client, "!").await;
-        expect_a_healthy_file(&client, &format!("{ALPHABET}!")).await;
+        match is_held {
+            true => expect_a_healthy_file(&client, &format!("{ALPHABET}!")).await,
+            false => {
+                super::final_seals::expect_late_records(cluster, &client, "ab!", &ALPHABET[2..], true).await
+            }
+        }
         outcome.send(is_held).unwrap();
     });
     was_in_time.recv().unwrap()

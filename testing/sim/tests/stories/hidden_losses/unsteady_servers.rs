@@ -8,6 +8,7 @@ use protocol::frame::HEADER_BYTES;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Stop};
 
+use super::final_seals::expect_late_records;
 use super::old_images::{Imaged, KNOWN_AGE, append_after_images};
 use super::reopened_seals::{drain, following};
 use super::story::*;
@@ -51,7 +52,7 @@ fn a_disk_that_answers_its_fence_and_dies_is_not_waited_for() {
 
 #[test]
 fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away() {
-    usual().tell_twins(async |cluster, client| {
+    at_level_2(tallyfs_sim::Settings::plain(CHUNK_BYTES)).tell_twins(async |cluster, client| {
         let (_, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
         cluster.take_for_dead(&late);
         others.iter().for_each(|server| server.restart());
@@ -78,7 +79,7 @@ fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away(
 }
 
 #[test]
-fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator() {
+fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_leaves_the_file_readable() {
     usual().tell_twins(async |cluster, client| {
         let (lease, servers) = cut_with_a_frame_in_flight(cluster, &client).await;
         servers.iter().for_each(|server| server.restart());
@@ -88,7 +89,7 @@ fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator(
         sleep(45 * SECOND).await;
         assert_eq!(read(&client).await, ("ab".to_owned(), None));
         servers[0].restart();
-        expect_a_healthy_file(&client, "abc").await;
+        expect_late_records(cluster, &client, "ab", "c", false).await;
     });
 }
 
@@ -124,7 +125,7 @@ fn a_late_disk_that_has_rotted_below_the_seal_still_gives_its_last_frame() {
         sleep(60 * SECOND).await;
         rot(&late, lease.id.handle(lease.first), 0);
         late.restart();
-        expect_a_healthy_file(&client, "abc").await;
+        expect_late_records(cluster, &client, "ab", "c", false).await;
     });
 }
 

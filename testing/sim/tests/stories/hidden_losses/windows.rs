@@ -106,7 +106,7 @@ fn a_window_that_starts_after_the_last_record_of_old_images_fails() {
     });
 }
 
-/// Gives up on "n", whose lease had reported only "ab". So its leap comes before "c". Returns a time just before "j".
+/// Gives up on "n", whose lease had reported only "ab". Below level 3 its leap comes before "c". Returns a time just before "j".
 async fn lose_a_record_far_beyond_its_leap(cluster: &Cluster, client: &Client) -> SystemTime {
     let (lease, replicas) = append(cluster, client, "ab").await;
     sleep(2 * SECOND).await;
@@ -144,7 +144,7 @@ async fn expect_no_loss_by_number(client: &Client, from: Start, letters: &str) {
 
 #[test]
 fn a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it() {
-    usual().tell(async |cluster, client| {
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
         let time = lose_a_record_far_beyond_its_leap(cluster, &client).await;
         expect_a_loss_by_number(&client, Start::Time(time), "jklmo").await;
         let last = ReadOptions { from: Start::Last(3), number_order: true, ..ReadOptions::default() };
@@ -158,7 +158,7 @@ fn a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it() {
 
 #[test]
 fn a_trim_that_passes_a_leap_but_not_its_loss_leaves_new_readers_stopped() {
-    usual().tell(async |cluster, client| {
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
         lose_a_record_far_beyond_its_leap(cluster, &client).await;
         let chunks = |count: u32| Stop::Seek(protocol::Offset((count * CHUNK_BYTES).into()));
         client.trim(PATH, &chunks(2)).await.unwrap();
@@ -179,7 +179,7 @@ async fn kafka_connection(cluster: &Rc<Cluster>) -> KafkaConnection {
 #[test]
 fn kafka_gives_no_offset_for_a_time_if_a_consumer_would_pass_a_loss_from_there() {
     let ms = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as i64;
-    usual().tell(async move |cluster, client| {
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell(async move |cluster, client| {
         let earlier = quiet_time().await;
         let time = lose_a_record_far_beyond_its_leap(cluster, &client).await;
         let later = quiet_time().await;
@@ -195,7 +195,7 @@ fn kafka_gives_no_offset_for_a_time_if_a_consumer_would_pass_a_loss_from_there()
 #[test]
 fn kafkas_earliest_offset_stays_at_a_leap_until_its_loss_is_trimmed() {
     const EARLIEST: i64 = -2;
-    usual().tell(async |cluster, client| {
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
         lose_a_record_far_beyond_its_leap(cluster, &client).await;
         let chunks = |count: u32| Stop::Seek(protocol::Offset((count * CHUNK_BYTES).into()));
         client.trim(PATH, &chunks(2)).await.unwrap();
@@ -210,15 +210,23 @@ fn kafkas_earliest_offset_stays_at_a_leap_until_its_loss_is_trimmed() {
     });
 }
 
-/// It starts at the number of "l".
 #[test]
-#[should_panic(expected = "passes the loss")] // Known bug W440
-fn a_read_from_a_bare_number_between_a_leap_and_its_loss_is_told() {
+fn a_read_from_any_number_before_a_loss_stops_just_there() {
     usual().tell(async |cluster, client| {
-        lose_a_record_far_beyond_its_leap(cluster, &client).await;
-        let from = Start::Number(protocol::RecordNumber(client.numbers(PATH).await.unwrap().end.0 - 3));
-        let (letters, error) = read_with(&client, ReadOptions { from, ..ReadOptions::default() }).await;
-        assert!(error.is_some(), "a reader passes the loss, and gets {letters}");
+        cluster.keep_checking_numbers();
+        let time = lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        let before = "abcdefghijklm";
+        let numbers =
+            (0..=before.len()).map(|nth| (Start::Number(protocol::RecordNumber(nth as u64)), &before[nth..]));
+        let end = client.numbers(PATH).await.unwrap().end;
+        for (from, expected) in numbers.chain([(Start::Time(time), "jklm"), (Start::Last(3), "lm")]) {
+            let (letters, error) =
+                read_with(&client, ReadOptions { from, number_order: true, ..Default::default() }).await;
+            let is_told =
+                matches!(error, Some(Error::Leapt { from, to, .. }) if from.0 == 13 && to + 1 == end);
+            assert!(letters == expected && is_told, "a reader gets {letters}, and {error:?}");
+        }
+        expect_no_loss_by_number(&client, Start::Last(1), "o").await;
     });
 }
 

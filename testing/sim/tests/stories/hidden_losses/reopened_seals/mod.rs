@@ -1,4 +1,4 @@
-//! What readers see when a seal is reopened behind them (S11, S16).
+//! What readers see when a seal is reopened behind them, which happens only below level 3 (S11, S16).
 
 mod batches;
 mod cursors;
@@ -17,7 +17,6 @@ use protocol::messages::admin::Status;
 use protocol::messages::batches::{BatchId, ClaimBatch, FirstRecord};
 use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::layout::ListLeases;
-use protocol::messages::namespace::ListFiles;
 use protocol::messages::width::{Bucket, WidthLimits};
 use protocol::{Fingerprint, Offset, Sequence, WriterId};
 use runtime::sleep;
@@ -54,7 +53,7 @@ impl LateDisks {
 fn eager() -> Story {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.chunkserver.replication.eager_bytes = 1;
-    Story::on(settings).damaging_disks()
+    at_level_2(settings)
 }
 
 fn record(letter: u8) -> client::Bytes {
@@ -92,7 +91,7 @@ pub async fn cut_with_letters_in_flight(
 }
 
 /// After "ab", these letters are acknowledged. One disk then goes back to before them, and the others are mounted late.
-async fn lose_acknowledged(cluster: &Cluster, client: &Client, letters: &str) -> (LateDisks, Appender) {
+pub async fn lose_acknowledged(cluster: &Cluster, client: &Client, letters: &str) -> (LateDisks, Appender) {
     let (_, replicas) = append(cluster, client, "ab").await;
     let (old, appender) = (replicas[2].images(), client.appender(PATH).await.unwrap());
     replicas.iter().for_each(|replica| stop_reports(cluster, replica));

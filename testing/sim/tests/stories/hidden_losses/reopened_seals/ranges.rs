@@ -47,7 +47,7 @@ fn a_catch_up_can_stop_and_resume_within_a_pack() {
     for (are_resent, before, after) in [(true, "abcdz", ""), (false, "abz", "cd")] {
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.client.pack_bytes = 256 << 10;
-        Story::on(settings).damaging_disks().tell_twins(async move |cluster, client| {
+        at_level_2(settings).tell_twins(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cd", are_resent).await;
             append(cluster, &client, "z").await;
             let cursor = expect(&client, ReadOptions::default(), before).await;

@@ -33,62 +33,36 @@ fn retention_gives_readers_time_for_what_was_put_back() {
     });
 }
 
-/// Moves a server's `late_` files out of quarantine, as `status` says to, and gives the letters in them.
-async fn take_late_replicas(server: &Node) -> BTreeSet<char> {
-    let (mut letters, volume) = (BTreeSet::new(), &server.disks[0].1);
-    for (path, _) in volume.files().into_iter().filter(|(path, _)| path.to_str().unwrap().contains("/late_"))
-    {
-        let bytes = volume.read(&path).unwrap();
-        letters.extend(bytes.chunks_exact(FRAME_BYTES).map(|frame| char::from(frame[HEADER_BYTES])));
-        server.machine.run(async move { runtime::disk::remove(&path).await.unwrap() }).await;
-    }
-    letters
-}
-
-/// Whether `fsck` is told that the file's seal has lost records.
-async fn has_short_seal(client: &Client) -> bool {
-    let node = client.stat(PATH).await.unwrap().id;
-    let list = ListFiles { path: PATH.parse().unwrap(), node, from: node };
-    client.call(&list).await.unwrap().short_seals.contains_key(&node)
-}
-
 #[test]
-fn a_disk_that_returns_after_its_seal_was_trimmed_keeps_its_records_and_proof_raises_the_alarm() {
-    for (lost, is_proved) in [("c", false), ("cd", true)] {
+fn a_disk_that_returns_after_its_seal_was_trimmed_keeps_its_records_and_raises_the_alarm() {
+    for lost in ["c", "cd"] {
         eager().tell_twins(async move |cluster, client| {
             let (late, _) = lose_acknowledged(cluster, &client, lost).await;
             client.trim(PATH, &client::Stop::Offset(Offset(CHUNK_BYTES.into()))).await.unwrap();
             late.mount().await;
-            let status = client.call(&Status).await.unwrap();
-            assert_eq!((status.late_replicas, status.healthy), (2, !is_proved), "{status:?}");
-            let said = if is_proved { &status.alarms } else { &status.notices };
-            assert!(
-                said.iter()
-                    .any(|it| it.contains(PATH) && it.contains("`tallyfs inspect /disk0/quarantine/late_"))
-            );
-            assert_eq!(has_short_seal(&client).await, is_proved);
-            for (server, _) in &late.0 {
-                assert_eq!(String::from_iter(take_late_replicas(server).await), format!("ab{lost}"));
-            }
-            sleep(60 * SECOND).await;
-            let status = client.call(&Status).await.unwrap();
-            assert!(
-                status.healthy && status.late_replicas == 0 && !has_short_seal(&client).await,
-                "{status:?}"
-            );
+            crate::hidden_losses::final_seals::expect_late_records(cluster, &client, "", lost, false).await;
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "a lost batch is only a notice")] // Known bug L29
-fn an_acknowledged_last_batch_that_returns_after_a_trim_raises_the_alarm() {
-    eager().tell(async |cluster, client| {
-        let (late, _) = lose_acknowledged(cluster, &client, "c").await;
-        client.trim(PATH, &client::Stop::Offset(Offset(CHUNK_BYTES.into()))).await.unwrap();
-        late.mount().await;
-        assert!(!client.call(&Status).await.unwrap().healthy, "a lost batch is only a notice");
-    });
+fn a_seal_that_was_reopened_before_the_upgrade_reads_the_same_after_it() {
+    for (are_resent, by_offset, by_number) in [(true, "abcdez", "abcdez"), (false, "abcdez", "abzcde")] {
+        eager().trusting_restarts().as_operator().tell(async move |cluster, client| {
+            let late = cut_with_letters_in_flight(cluster, &client, "cde", are_resent).await;
+            append(cluster, &client, "z").await;
+            late.mount().await;
+            for is_upgraded in [false, true] {
+                expect(&client, ReadOptions::default(), by_offset).await;
+                expect_by_number(&client, by_number).await;
+                if !is_upgraded {
+                    cluster.finalize().await.unwrap();
+                    sleep(10 * SECOND).await;
+                }
+            }
+            assert!(cluster.level().has(protocol::level::Feature::FinalSeals));
+        });
+    }
 }
 
 /// The late disk is the one holder of the longer chunk, so the lease is sealed again from the others (S13).

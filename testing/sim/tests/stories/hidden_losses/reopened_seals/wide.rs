@@ -27,7 +27,7 @@ async fn read_sequences(client: &Client, options: ReadOptions, mut read: Sequenc
 fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.client.cursor_writers = 3;
-    Story::on(settings).damaging_disks().twins().iter().for_each(follow_through_four_reopenings);
+    at_level_2(settings).twins().iter().for_each(follow_through_four_reopenings);
 }
 
 fn follow_through_four_reopenings(story: &Story) {
