@@ -88,7 +88,7 @@ pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
 pub use consumers::{ConsumerPlace, ConsumerStep, RangeClaim};
 pub use cuts::LastBatches;
-pub use disk_seals::Reopen;
+pub use disk_seals::{Reopen, SealEnd};
 pub use failover_stats::STORM_WINDOW;
 pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{
