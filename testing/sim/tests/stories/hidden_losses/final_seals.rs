@@ -163,7 +163,8 @@ fn a_second_seal_that_cuts_what_a_raised_mark_let_readers_have_records_a_loss() 
             while is_read && mark_of(&client, &lease).await != Some(Offset(3000)) {
                 sleep(SECOND).await;
             }
-            while_down(&servers, || servers[..2].iter().for_each(|server| server.disks[0].1.wipe()));
+            while_down(&servers[..2], || servers[..2].iter().for_each(|server| server.disks[0].1.wipe()));
+            servers[2].restart();
             sleep(60 * SECOND).await;
             let (letters, error) = read(&client).await;
             assert_eq!((letters.as_str(), error.is_some()), ("ab", is_read), "{error:?}");

@@ -99,11 +99,11 @@ fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_stops_no_reader(
     }
 }
 
-/// Two disks have frames that the third never got, in three chunks. They are mounted late, so the third seals the lease.
+/// Two disks have frames that the third never got, in several chunks. They are mounted late, so the third seals the lease.
 #[test]
 fn two_disks_that_return_with_many_frames_that_were_never_committed_stop_no_reader() {
     usual().tell_twins(async |cluster, client| {
-        let (_, replicas) = append(cluster, &client, "ab").await;
+        let (lease, replicas) = append(cluster, &client, "ab").await;
         let appender = client.appender(PATH).await.unwrap();
         let machines = replicas.each_ref().map(|replica| replica.machine.clone());
         cluster.world.network().partition(&machines[..2], &machines[2..]);
@@ -114,13 +114,16 @@ fn two_disks_that_return_with_many_frames_that_were_never_committed_stop_no_read
             );
             sleep(SECOND / 200).await;
         }
+        let stored = (0..).map_while(|nth| replicas[0].stored_replica(lease.id.handle(lease.first + nth)));
+        let stored_count: usize = stored.map(|replica| replica.length / FRAME_BYTES).sum();
+        assert!(stored_count > 4, "the frames don't reach a second chunk");
         let (late, real) = (&replicas[..2], replicas.each_ref().map(|replica| replica.images()));
         while_down(&replicas, || late.iter().for_each(|server| server.disks[0].1.wipe()));
         heal_and_lose_heartbeats(cluster);
         futures::future::try_join_all(sent).await.unwrap();
         sleep(60 * SECOND).await;
         while_down(late, || late.iter().zip(&real).for_each(|(server, images)| server.restore(images)));
-        expect_late_records(cluster, &client, &ALPHABET[..10], &ALPHABET[2..10], false).await;
+        expect_late_records(cluster, &client, &ALPHABET[..10], &ALPHABET[2..stored_count], false).await;
     });
 }
 
