@@ -1,13 +1,16 @@
-"""What the command line, Python and the gateway tell readers of a reopened seal, an accepted loss and a wait for a seal."""
+"""What the command line, Python and the gateway tell readers of a late disk, an accepted loss and a wait for a seal."""
 
 import contextlib
 import json
+import os
 import re
+import shlex
 import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow
 import pytest
 import tallyfs
 from harness import BINARY, TIMEOUT, eventually, running, tool
@@ -30,34 +33,38 @@ class Consumers:
     def get(self, query=""):
         return self.operator.cluster.gateway.request("GET", f"/v1/files{PATH}?cursor={self.cursor}{query}")
 
-    def expect_a_stop(self, error, words, then):
-        """Each fails with these words, and then gets these records by allowing repeats."""
-        ended = self.operator.attempt(*self.cat)
-        assert (ended.returncode, ended.stdout) == (1, b"") and re.search(words, ended.stderr.decode())
-        with pytest.raises(error, match=words):
-            next(self.fs.read(PATH, cursor=self.cursor))
-        reply = self.get()
-        assert reply.status == 410 and re.search(words, reply.text)
+    def expect_a_loss(self, start, caplog):
+        """Each fails even if it allows repeats, and goes on if it allows gaps, naming the range."""
+        words, warning = rf"between offsets {start} and \d+, .* gaps allowed", rf"passed offsets {start} to \d+, "
+        for allow_repeats in [False, True]:
+            ended = self.operator.attempt(*self.cat, *["--allow-repeats"] * allow_repeats)
+            assert (ended.returncode, ended.stdout) == (1, b"") and re.search(words, ended.stderr.decode())
+            with pytest.raises(tallyfs.Lost, match=words):
+                next(self.fs.read(PATH, cursor=self.cursor, allow_repeats=allow_repeats))
+            reply = self.get("&allow_repeats=true" * allow_repeats)
+            assert reply.status == 410 and re.search(words, reply.text)
 
-        assert self.operator.run(*self.cat, "--allow-repeats").split() == then
+        ended = self.operator.attempt(*self.cat, "--allow-gaps")
+        assert (ended.returncode, ended.stdout) == (0, b"") and re.search(warning, ended.stderr.decode())
         assert self.operator.run(*self.cat) == b""
-        reader = self.fs.read(PATH, cursor=self.cursor, allow_repeats=True)
-        assert [record.data for record in reader] == then
+        reader = self.fs.read(PATH, cursor=self.cursor, allow_gaps=True)
+        assert list(reader) == [] and re.search(warning, caplog.text)
         assert list(self.fs.read(PATH, cursor=reader.cursor)) == []
-        assert self.get("&allow_repeats=true").text.encode().split() == then
-        self.cursor = json.loads(self.get("&allow_repeats=true&format=json&cursors=true").text.split()[-1])["cursor"]
+        lines = [json.loads(line) for line in self.get("&allow_gaps=true&format=json&cursors=true").text.splitlines()]
+        assert any(re.search(warning, line.get("gap", "")) for line in lines)
+        self.cursor = lines[-1]["cursor"]
         reply = self.get()
         assert (reply.status, reply.text) == (200, "")
 
 
-def test_consumers_are_told_of_records_that_were_put_back_and_can_get_them():
+def test_consumers_are_told_of_a_late_disks_records_and_the_alarms_command_copies_them(caplog, capfd):
     with Operator.of_new_cluster(servers=3) as operator:
         out = tallyfs.connect(operator.cluster.addrs).appender(PATH)
         out.append(b"a").result()
         old, *late = [operator.node(addr)["dir"] for addr in operator.servers]
         with operator.cluster.paused(*operator.coordinators):
             tool("cp", "-a", old, f"{old}.image")
-            offsets = [out.append(record).result() for record in [b"b", b"c"]]
+            offsets = [out.append(record, key=b"key").result() for record in [b"b", b"c"]]
             operator.cluster.signal(signal.SIGSTOP, *operator.servers)
             operator.stop(*operator.coordinators, *operator.servers)
             shutil.rmtree(old)
@@ -71,17 +78,30 @@ def test_consumers_are_told_of_records_that_were_put_back_and_can_get_them():
         operator.destroy(operator.servers[1])
         shutil.move(f"{late[0]}.unmounted", late[0])
         operator.start(operator.servers[1])
-        eventually("the records are back", lambda: operator.cluster.lines(PATH) == [b"a", b"b", b"c", b"z"])
-        consumers.expect_a_stop(tallyfs.Missed, f"between offsets {offsets[0]} and {offsets[1] + 49} ", [b"b", b"c"])
+        [alarm] = eventually("an alarm", lambda: [it for it in operator.json("status").get("alarms", []) if "`tallyfs inspect" in it])
+        assert operator.attempt("status").returncode == 3
+        command, fs = alarm.split("`")[1], consumers.fs
+        environment = os.environ | {"TALLYFS_CLUSTER": operator.cluster.addrs}
+        subprocess.run(["bash", "-o", "pipefail", "-c", command.replace("tallyfs ", f"{BINARY} ")], env=environment, check=True)
+        words = shlex.split(command)
+        assert [(it.key, it.data) for it in fs.read(words[words.index("append") + 1])] == [(b"key", b"b"), (b"key", b"c")]
+        os.remove(words[2])
+        eventually("the alarm ends", lambda: operator.attempt("status").returncode == 0)
+
+        consumers.expect_a_loss(offsets[0], caplog)
+        assert pyarrow.table(fs.scan(PATH, allow_gaps=True))["data"].to_pylist() == [b"a", b"z"]
+        assert f"passed offsets {offsets[0]} to " in capfd.readouterr().err
+        assert [it.data for batch in fs.consumer("job", PATH, allow_gaps=True) for it in batch] == [b"a", b"z"]
+        assert "passed numbers " in caplog.text
 
 
-def test_consumers_are_told_once_of_an_accepted_loss_even_if_no_record_follows():
+def test_consumers_are_told_once_of_an_accepted_loss_even_if_no_record_follows(caplog):
     with Operator.of_new_cluster(servers=3) as operator:
         operator.run("append", PATH, input=b"a\n")
         consumers, backup = Consumers(operator, [b"a"]), operator.back_up()
         operator.lose_coordinators_and_restore(backup)
         eventually("a new reader gets no error", lambda: operator.attempt("cat", PATH).returncode == 0)
-        consumers.expect_a_stop(tallyfs.Lost, r"between offsets \d+ and \d+, .* repeats allowed", [])
+        consumers.expect_a_loss(r"\d+", caplog)
 
 
 def test_followers_say_that_they_are_waiting_for_a_seal_to_find_their_start(caplog):

@@ -236,8 +236,8 @@ def test_every_reply_of_the_gateway_tells_of_a_pack_that_cant_be_decoded(with_fa
 @pytest.mark.parametrize(
     "command, consent",
     [
-        ("cat /file {flag}", "--allow-repeats"),
-        ("cat /file {flag} --cursor {directory}/place{flag}", "--allow-repeats"),
+        ("cat /file {flag}", "--allow-gaps"),
+        ("cat /file {flag} --cursor {directory}/place{flag}", "--allow-gaps"),
         ("consume job{flag} /file {flag} -- cat", "--allow-gaps"),
     ],
 )
@@ -256,4 +256,4 @@ def test_python_gives_the_other_records_and_then_raises_for_such_a_pack(with_fau
         pyarrow.table(fs.scan("/file"))
     with pytest.raises(tallyfs.Error, match="stored wrongly"):
         records.extend(record.data for record in fs.read("/file"))
-    assert pyarrow.table(fs.scan("/file", allow_repeats=True))["data"].to_pylist() == records == [b"before", b"after"]
+    assert pyarrow.table(fs.scan("/file", allow_gaps=True))["data"].to_pylist() == records == [b"before", b"after"]

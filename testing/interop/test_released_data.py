@@ -103,7 +103,7 @@ def check_records_and_cursors(cluster, expected, reports_a_loss=False):
         if reports_a_loss:
             ended = cluster.attempt("cat", cursor["path"], *options)
             assert (ended.returncode, ended.stdout) == (1, "") and "accepted a loss" in ended.stderr
-            options.append("--allow-repeats")
+            options.append("--allow-gaps")
         assert_same_records(cursor["path"], read(cluster, cursor["path"], *options), unread)
         assert read(cluster, cursor["path"], "--cursor", copy) == []
 

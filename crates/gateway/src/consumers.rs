@@ -21,6 +21,7 @@ use serde_json::Value;
 
 use crate::Shared;
 use crate::failure::Failure;
+use crate::passed_gaps::PassedGaps;
 use crate::quota::Claim;
 use crate::read::Format;
 use crate::request::{NoParameters, OwnSite, Parameters, Target};
@@ -59,11 +60,13 @@ pub async fn next_batch(
     Parameters(options): Parameters<Options>,
 ) -> Result<Response, Failure> {
     let read_claim = shared.reads.claim(session.owner, 1)?;
+    let (on_gap, mut gaps) = PassedGaps::channel(path.clone());
     let consume_options = ConsumeOptions {
         shared: options.shared,
         batch_records: options.batch.unwrap_or(ConsumeOptions::default().batch_records),
         batch_bytes: BATCH_BYTES,
         allow_gaps: options.allow_gaps,
+        on_gap,
         give_up_after: shared.config.timeout,
         ..ConsumeOptions::default()
     };
@@ -72,7 +75,9 @@ pub async fn next_batch(
     let wait = Duration::from_secs(options.wait.into()).min(shared.config.timeout / 2);
     let batch = deadline.run("reading the batch", consumer.poll(wait)).await;
     consumer.close().await;
-    let Some(batch) = batch? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
+    let Some(batch) = batch? else {
+        return Ok((StatusCode::NO_CONTENT, gaps.take_headers()).into_response());
+    };
 
     let (warning, body) = match prepare(&shared, &session, &batch, options.format).await {
         Ok(prepared) => prepared,
@@ -105,7 +110,8 @@ pub async fn next_batch(
     let pieces = stream::iter([Ok(body.first)]).chain(rest).inspect(move |_| {
         let _until_sent = &held;
     });
-    Ok((format.headers(), headers, length, warning, Body::from_stream(pieces)).into_response())
+    Ok((format.headers(), headers, length, warning, gaps.take_headers(), Body::from_stream(pieces))
+        .into_response())
 }
 
 struct BatchBody {

@@ -13,6 +13,7 @@ mod label;
 mod list;
 mod metrics;
 mod otlp;
+mod passed_gaps;
 mod producers;
 mod quota;
 mod read;

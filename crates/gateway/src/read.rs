@@ -18,6 +18,7 @@ use serde::Deserialize;
 
 use crate::Shared;
 use crate::failure::Failure;
+use crate::passed_gaps::PassedGaps;
 use crate::quota::Claim;
 use crate::reply_encoding::Encoding;
 use crate::request::{Parameters, Target};
@@ -181,7 +182,8 @@ pub async fn handle(
     if at.is_some() && options != (Options { at, format, ..Options::default() }) {
         return Err(Failure::bad("'at' gives one record, and takes no other parameter but 'format'"));
     }
-    let options = options.into_read_options(shared.config.timeout)?;
+    let (on_gap, gaps) = PassedGaps::channel(path.clone());
+    let options = ReadOptions { on_gap, ..options.into_read_options(shared.config.timeout)? };
     // A space is harmless only before a line of JSON, so a tail that has an end doesn't get one.
     let sends_keepalives = follow && format == Format::Json && (cursors || options.to.is_none());
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
@@ -206,6 +208,7 @@ pub async fn handle(
         shared,
         reader,
         seal_watch,
+        gaps,
         token_ended,
         format,
         cursors,
@@ -225,6 +228,7 @@ pub async fn handle(
     };
     // A reader that has no records yet still needs a place to come back to.
     let first = first.or_else(|| cursors.then(|| pieces.cursor_line().into_bytes()));
+    let gaps = pieces.gaps.take_headers();
     let encoding =
         Encoding::accepted_by(&request_headers).filter(|_| first.as_deref().is_none_or(is_worth_compressing));
     let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next_or_keepalive().await {
@@ -242,7 +246,7 @@ pub async fn handle(
         None => Body::from_stream(pieces),
     };
     let encoding = encoding.map(|encoding| [(header::CONTENT_ENCODING, encoding.name())]);
-    Ok((headers, warning, encoding, body).into_response())
+    Ok((headers, warning, gaps, encoding, body).into_response())
 }
 
 /// A reply that counts against the gateway's memory until it has been sent.
@@ -274,6 +278,7 @@ struct Pieces {
     shared: Arc<Shared>,
     reader: Reader,
     seal_watch: SealWatch,
+    gaps: PassedGaps,
     /// A task, since the token must be watched while the client isn't reading, too.
     token_ended: Task<Failure>,
     format: Format,
@@ -304,6 +309,9 @@ impl Pieces {
             None => loop {
                 tokio::select! {
                     failure = &mut self.token_ended => return Err(failure),
+                    line = self.gaps.next_line(), if self.follow && self.format == Format::Json => {
+                        return Ok(Some(line.into_bytes()));
+                    }
                     record = self.reader.next() => match record {
                         Err(skipped @ Error::Undecodable { .. }) => {
                             if let Some(line) = self.report(skipped) {
@@ -327,11 +335,11 @@ impl Pieces {
                 }
             },
         };
-        let Some(first) = first else {
+        let mut piece = if self.format == Format::Json { self.gaps.take_lines() } else { Vec::new() };
+        if first.is_none() && piece.is_empty() {
             return self.unreported.take().map_or(Ok(None), |(skipped, _)| Err(skipped.into()));
-        };
-        let mut piece = Vec::new();
-        self.format.write(&first, &mut piece);
+        }
+        first.inspect(|first| self.format.write(first, &mut piece));
         while piece.len() < PIECE_BYTES
             && let Some(record) = self.reader.next_ready()
         {

@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyIterator, PyTuple};
 
 use crate::errors::raise;
+use crate::gaps::PassedGaps;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::read::Record;
 use crate::receipt::{CallSite, Receipt};
@@ -22,6 +23,7 @@ struct State {
     consumer: tokio::sync::Mutex<client::Consumer>,
     /// A batch that didn't [reach the caller](crate::receipt). The next one's commit would cover it.
     put_back: Mutex<Option<Arc<client::Batch>>>,
+    gaps: PassedGaps,
 }
 
 /// Runs `work` on a value, unless this is a forked child.
@@ -52,13 +54,21 @@ pub fn open_consumer(
     arguments: Arguments,
 ) -> PyResult<Consumer> {
     let Arguments { shared, batch, follow, allow_gaps } = arguments;
+    let gaps = PassedGaps::default();
     let consumer = session.run(py, async |client| {
         let (batch_records, give_up_after) = (batch.try_into().unwrap_or(0), client.config().timeout);
-        let options =
-            ConsumeOptions { shared, batch_records, follow, allow_gaps, give_up_after, ..Default::default() };
+        let options = ConsumeOptions {
+            shared,
+            batch_records,
+            follow,
+            allow_gaps,
+            on_gap: gaps.on_gap(),
+            give_up_after,
+            ..Default::default()
+        };
         client.consumer(name, path, options).await
     })?;
-    let state = State { consumer: consumer.into(), put_back: Mutex::default() };
+    let state = State { consumer: consumer.into(), put_back: Mutex::default(), gaps };
     Ok(Consumer(Arc::new(ProcessLocal::new(ProcessRuntime::current(py)?, state))))
 }
 
@@ -121,6 +131,8 @@ impl Consumer {
                 None => Ok(state.consumer.lock().await.next().await?.map(Arc::new)),
             }
         })?;
+        let state = self.0.get().expect("this process made it");
+        state.gaps.log(py).inspect_err(|_| *lock(&state.put_back) = next.clone())?;
         let Some(next) = next else { return Ok(None) };
         let records = PyTuple::new(py, next.records.iter().map(|record| Record::of(py, record)))?.unbind();
         let origin = site.map(|site| (site.leave(py, || ()), Arc::downgrade(&self.0)));

@@ -9,6 +9,7 @@ mod consume;
 mod errors;
 mod exit;
 mod found_file;
+mod gaps;
 mod interrupts;
 mod process;
 mod read;

@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 
 use crate::errors::raise;
+use crate::gaps::PassedGaps;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::receipt::{CallSite, Receipt};
 
@@ -25,6 +26,8 @@ type SharedState = ProcessLocal<Mutex<State>>;
 struct State {
     reader: client::Reader,
     seal_watch: client::SealWatch,
+    /// `None` unless the read allows gaps.
+    gaps: Option<PassedGaps>,
     /// The main thread's latest record, which is put back if it doesn't [reach the caller](crate::receipt).
     latest: Option<(Receipt, Given)>,
     put_back: Option<Box<Taken>>,
@@ -84,7 +87,7 @@ fn seal_warning(wait: Error) -> String {
     format!("waiting for a seal, since {wait}")
 }
 
-fn logger(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+pub fn logger(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
     py.import("logging")?.call_method1("getLogger", ("tallyfs",))
 }
 
@@ -93,8 +96,11 @@ impl Reader {
         py: Python<'_>,
         client: &client::Client,
         path: &str,
-        options: client::ReadOptions,
+        mut options: client::ReadOptions,
     ) -> PyResult<Self> {
+        let gaps = PassedGaps::default();
+        options.on_gap = gaps.on_gap();
+        let gaps = options.allow_gaps.then_some(gaps);
         let runtime = ProcessRuntime::current(py)?;
         let new_wait = Cell::new(None);
         let mut opening = pin!(client.reader_with_warnings(path, options, |wait| new_wait.set(Some(wait))));
@@ -106,15 +112,15 @@ impl Reader {
                 }
             })?;
             match step {
-                ControlFlow::Break(opened) => return Self::new(py, opened.map_err(raise)?),
+                ControlFlow::Break(opened) => return Self::new(py, opened.map_err(raise)?, gaps),
                 ControlFlow::Continue(wait) => logger(py)?.call_method1("warning", (seal_warning(wait),))?,
             };
         }
     }
 
-    pub fn new(py: Python<'_>, reader: client::Reader) -> PyResult<Self> {
+    pub fn new(py: Python<'_>, reader: client::Reader, gaps: Option<PassedGaps>) -> PyResult<Self> {
         let state =
-            Mutex::new(State { seal_watch: reader.seal_watch(), reader, latest: None, put_back: None });
+            Mutex::new(State { seal_watch: reader.seal_watch(), reader, gaps, latest: None, put_back: None });
         Ok(Self(Arc::new(ProcessLocal::new(ProcessRuntime::current(py)?, state))))
     }
 }
@@ -137,6 +143,10 @@ impl Reader {
                     Poll::Ready(Err(skipped @ Error::Undecodable { .. })) => Some(skipped.to_string()),
                     Poll::Ready(_) => None,
                 };
+                if warning.is_none() && !matches!(polled, Poll::Ready(Ok(Some((_, Given::Taken(_)))))) {
+                    // A record that was only peeked at is still the next one.
+                    warning = state.gaps.as_ref().and_then(PassedGaps::take);
+                }
                 if warning.is_some() {
                     return Poll::Ready(Ok(None));
                 }

@@ -16,6 +16,7 @@ use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
 
 use crate::columns::Columns;
+use crate::gaps::print_gaps;
 use crate::interrupts::{InterruptWatch, is_main_thread, raise_at_call};
 use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock, process_id};
 
@@ -96,10 +97,11 @@ async fn produce(
     let mut outcome = Ok(());
     for part in parts {
         let (mut reader, path) = match part {
-            Part::Split(split) => (client.read_split(&split).await?, split.path),
-            Part::Read(FoundFile { path, opened }, options) => {
-                (client.reader_of(opened, &path, *options).await?, path)
-            }
+            Part::Split(split) => (client.read_split_reporting(&split, print_gaps()).await?, split.path),
+            Part::Read(FoundFile { path, opened }, options) => (
+                client.reader_of(opened, &path, ReadOptions { on_gap: print_gaps(), ..*options }).await?,
+                path,
+            ),
         };
         while read_batch(&mut reader, &mut records).await? {
             _ = sender.send(Ok(Some(columns.batch(&records, &path)))).await;

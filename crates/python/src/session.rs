@@ -16,6 +16,7 @@ use crate::append::Appender;
 use crate::columns::Columns;
 use crate::errors::{raise, seconds};
 use crate::found_file::{file_text, parse_file};
+use crate::gaps::PassedGaps;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::read::{Reader, Record};
 use crate::scan::{self, Part};
@@ -175,7 +176,9 @@ impl Session {
 
     fn read_split(&self, py: Python<'_>, split: &str) -> PyResult<Reader> {
         let split = parse_split(split)?;
-        Reader::new(py, self.run(py, async |client| client.read_split(&split).await)?)
+        let gaps = PassedGaps::default();
+        let reader = self.run(py, async |client| client.read_split_reporting(&split, gaps.on_gap()).await)?;
+        Reader::new(py, reader, split.allow_gaps.then_some(gaps))
     }
 
     fn scan<'py>(
@@ -205,17 +208,9 @@ impl Session {
         &self,
         py: Python<'py>,
         file: &str,
-        cursor: String,
-        stop_cursor: String,
-        allow_repeats: bool,
+        arguments: ReadArguments,
         columns: Vec<String>,
     ) -> PyResult<Bound<'py, PyCapsule>> {
-        let arguments = ReadArguments {
-            cursor: Some(cursor),
-            stop_cursor: Some(stop_cursor),
-            allow_repeats,
-            ..ReadArguments::default()
-        };
         let part =
             Part::Read(parse_file(file)?, Box::new(arguments.into_options(self.timeout).map_err(raise)?));
         let runtime = ProcessRuntime::current(py)?;
@@ -298,7 +293,7 @@ impl Session {
 }
 
 /// The arguments of `FileSystem.read`, which has refused those that conflict.
-#[derive(Default, FromPyObject)]
+#[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 pub struct ReadArguments {
     #[pyo3(default)]
@@ -334,6 +329,8 @@ pub struct ReadArguments {
     frames: bool,
     #[pyo3(default)]
     allow_repeats: bool,
+    #[pyo3(default)]
+    allow_gaps: bool,
 }
 
 impl ReadArguments {
@@ -356,6 +353,7 @@ impl ReadArguments {
             number_order,
             frames,
             allow_repeats,
+            allow_gaps,
         } = self;
         let from = match (start.map(Offset), last, cursor) {
             (Some(offset), ..) if seek => Start::Seek(offset),
@@ -382,6 +380,7 @@ impl ReadArguments {
             number_order,
             frames,
             allow_repeats,
+            allow_gaps,
             give_up_after,
             skip_trimmed_below: RecordNumber(skip_trimmed_below),
             delivered_from: Offset(delivered_from),

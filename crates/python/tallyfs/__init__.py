@@ -107,6 +107,7 @@ class FileSystem:
         number_order: bool = False,
         frames: bool = False,
         allow_repeats: bool = False,
+        allow_gaps: bool = False,
         snapshot: str | None = None,
     ) -> Reader:
         """The records of a file or a split, each once.
@@ -115,6 +116,7 @@ class FileSystem:
         reader's `cursor`; and up to its end, or the offset `stop`, or another reader's `stop_cursor`, or with `follow`
         for ever. `frames` shows duplicates and padding too. `allow_repeats` gives a resent record where the reader
         would otherwise fail because it can't tell whether that is a repeat, or because it is out of its writer's order.
+        `allow_gaps` implies that, and also goes on past lost and trimmed records, with a logged warning for each range.
 
         Where the file was wide, `start` and `stop` raise `AmbiguousOffset`, and `seek` takes them all the same. Resuming
         with `seek` misses records, unless the offset came from a follower with `offset_order`.
@@ -132,15 +134,15 @@ class FileSystem:
         flags = dict(follow=follow, seek=seek, offset_order=offset_order, number_order=number_order, frames=frames)
         if isinstance(source, Split):
             if snapshot is not None or any(flags.values()) or any(place is not None for place in places.values()):
-                raise Invalid("a split is read whole, with no options but allow_repeats")
-            return fs._session.read_split(source._text(allow_repeats))
+                raise Invalid("a split is read whole, with no options but allow_repeats and allow_gaps")
+            return fs._session.read_split(source._text(_allowed(allow_repeats, allow_gaps)))
         if (start, last, cursor, from_number, since).count(None) < 4:
             raise Invalid("give only one of start, last, cursor, from_number and since")
         if (stop, stop_cursor, to_number, until).count(None) < 3:
             raise Invalid("give only one of stop, stop_cursor, to_number and until")
         if seek and start is None and stop is None:
             raise Invalid("seek needs start or stop")
-        reader = fs._session.read(source, {**places, **flags, "allow_repeats": allow_repeats})
+        reader = fs._session.read(source, {**places, **flags, "allow_repeats": allow_repeats, "allow_gaps": allow_gaps})
         if (cursor, from_number, to_number, since, until) == (None,) * 5 and not number_order:
             fs._warn_of_order(source)
         return reader
@@ -207,6 +209,7 @@ class FileSystem:
         number_order: bool = False,
         columns: Iterable[str] | None = None,
         allow_repeats: bool = False,
+        allow_gaps: bool = False,
         snapshot: str | None = None,
     ) -> Scan:
         """A file or a directory as it is now, or a split, for anything that takes an Arrow stream.
@@ -221,7 +224,7 @@ class FileSystem:
         fs._session.check_columns(list(names))
         if isinstance(source, Split):
             if snapshot is not None or cursor is not None or numbers or times or number_order:
-                raise Invalid("a split is read whole, with no options but allow_repeats and columns")
+                raise Invalid("a split is read whole, with no options but allow_repeats, allow_gaps and columns")
             splits, is_numbered = [source], source.from_number is not None
         elif cursor is None:
             is_numbered = bool(numbers) or number_order or "number" in names
@@ -230,10 +233,10 @@ class FileSystem:
             raise Invalid("a scan from a cursor takes its place and its order from that, and not from numbers or times")
         else:
             file, end = fs._session.end_cursor(source, cursor)
-            return Scan(fs, (), end, (file, cursor), allow_repeats, names)
+            return Scan(fs, (), end, (file, cursor), _allowed(allow_repeats, allow_gaps), names)
         if columns is None and is_numbered:
             names += ("number",)
-        return Scan(fs, tuple(splits), _allow_repeats=allow_repeats, columns=names)
+        return Scan(fs, tuple(splits), _allowed=_allowed(allow_repeats, allow_gaps), columns=names)
 
     def stat(self, path: str) -> Entry:
         """Describes a file or directory."""
@@ -332,6 +335,11 @@ class FileSystem:
         session.remove(path, recursive, id)
 
 
+def _allowed(allow_repeats: bool, allow_gaps: bool) -> tuple[str, ...]:
+    """The names of those of the two options that are set."""
+    return ("allow_repeats",) * bool(allow_repeats) + ("allow_gaps",) * bool(allow_gaps)
+
+
 def _numbers(from_number: int | None, to_number: int | None) -> dict[str, int]:
     """Checks the bounds of a numbered read, and returns those that were given."""
     given = {name: number for name, number in [("from_number", from_number), ("to_number", to_number)] if number is not None}
@@ -372,8 +380,8 @@ class Split:
     def _file(self) -> int:
         return int(json.loads(self._json)["file"])
 
-    def _text(self, allow_repeats: bool) -> str:
-        return json.dumps({**json.loads(self._json), "allow_repeats": True}) if allow_repeats else self._json
+    def _text(self, allowed: tuple[str, ...]) -> str:
+        return json.dumps(json.loads(self._json) | dict.fromkeys(allowed, True)) if allowed else self._json
 
 
 @dataclass(frozen=True)
@@ -386,7 +394,7 @@ class Scan:
     """Where it ends, if it began at a cursor."""
     _since: tuple[str, str] | None = field(default=None, repr=False)
     """The file and the cursor that it began at."""
-    _allow_repeats: bool = field(default=False, repr=False)
+    _allowed: tuple[str, ...] = field(default=(), repr=False)
     columns: tuple[str, ...] = _COLUMNS
 
     @property
@@ -398,8 +406,10 @@ class Scan:
 
     def __arrow_c_stream__(self, requested_schema: object | None = None) -> object:
         if self._since and self._end:
-            return self.fs._session.scan_between(*self._since, self._end, self._allow_repeats, list(self.columns))
-        return self.fs._session.scan([split._text(self._allow_repeats) for split in self.splits], list(self.columns))
+            file, cursor = self._since
+            arguments = {"cursor": cursor, "stop_cursor": self._end, "number_order": False, **dict.fromkeys(self._allowed, True)}
+            return self.fs._session.scan_between(file, arguments, list(self.columns))
+        return self.fs._session.scan([split._text(self._allowed) for split in self.splits], list(self.columns))
 
 
 @dataclass(frozen=True)

@@ -46,7 +46,7 @@ class Missed(Error):
 
 
 class Lost(Error):
-    """An operator has accepted a loss of records. Make the same read once with `allow_repeats` to go on."""
+    """An operator has accepted a loss of records. Make the same read once with `allow_gaps` to go on."""
 
 
 class Unhealthy(Error):

@@ -436,7 +436,7 @@ fn an_operator_gives_up_on_a_frame_that_no_disk_can_read() {
 
     let (went_ahead, said) = tallyfs(&format!("{command} --yes"));
     assert!(went_ahead, "{said}");
-    eventually("$T status && $T cat /log --allow-repeats", "first\nsecond\n");
+    eventually("$T status && $T cat /log --allow-gaps 2>/dev/null", "first\nsecond\n");
     let (is_whole, said) = tallyfs("$T cat /log");
     assert!(!is_whole && said.contains("first\n") && said.contains("accepted a loss"), "{said}");
     let kept: Vec<_> = entries(store::QUARANTINE)

@@ -44,13 +44,13 @@ def give_up_a_frame(p, case, reported=False):
         c.servers[1].restore(image)
     c.start()
     whole, given = give_up_when_told(c)
-    plain, rest = read(c, "/f"), read(c, "/f", "--allow-repeats")
+    plain, rest = read(c, "/f"), read(c, "/f", "--allow-gaps")
     what = f"of 20 acknowledged records, number 3 is lost as {case}. After {given}"
     p.expect(70, given, f"{what}, no alarm has named a command")
     p.expect(67, whole, f"{what}, the cluster isn't whole in 60 s")
     p.expect(26, plain == (1, [0, 1, 2]), f"{what}, cat gives {plain}")
     for promise in (4, 114):
-        p.expect(promise, rest == (0, [n for n in range(20) if n != 3]), f"{what}, `cat --allow-repeats` gives {rest}")
+        p.expect(promise, rest == (0, [n for n in range(20) if n != 3]), f"{what}, `cat --allow-gaps` gives {rest}")
     c.discard()
 
 
@@ -70,7 +70,7 @@ def expect_one_error(p, c):
         p.expect(26, got == (1, []), f"the {attempt} read from a cursor that is older than `accept-loss` gives {got}")
     status = c.http("GET", "/v1/files/f?cursor=" + (c.root / "k").read_text().strip()).status
     p.expect(59, status == 410, f"a cursor that is older than `accept-loss` gets {status}")
-    got = read(c, "/f", "--cursor", "k", "--allow-repeats")
+    got = read(c, "/f", "--cursor", "k", "--allow-gaps")
     p.expect(79, got == (0, [0, 1, 2]), f"a saved cursor that allows repeats gives {got}")
     fill(c, "/f", 2, 100)
     p.expect(79, (got := read(c, "/f", "--cursor", "k")) == (0, [0, 1]), f"once past the gap, a saved cursor gives {got}")
@@ -92,7 +92,7 @@ def backup(p):
     p.expect(79, (got := read(c, "/f")) == (0, list(range(40))), f"after a restore: {got}")
     fill(c, "/f", 3)
     got = read(c, "/f", "--cursor", "spare")
-    p.limit(79, got == (0, [0, 1, 2]), f"by choice, a saved cursor carries on only with `--allow-repeats`. Without, it gives {got}")
+    p.limit(79, got == (0, [0, 1, 2]), f"by choice, a saved cursor carries on only with `--allow-gaps`. Without, it gives {got}")
     expect_one_error(p, c)
     resume(c)
     p.expect(79, until(lambda: c.cli("status").rc == 0, 30), "unhealthy 30 s after everything was resumed")
@@ -217,7 +217,7 @@ def giving_up_a_pack(p):
     c.start()
     whole, given = give_up_when_told(c)
     before["/f"] = [r for r in before["/f"] if r["writer"] != unlucky or r["seq"] // 10 != 1]
-    for path, count, args in (("/f", 70, ["--allow-repeats"]), ("/other", 40, [])):
+    for path, count, args in (("/f", 70, ["--allow-gaps"]), ("/other", 40, [])):
         r = c.cli("cat", path, "--format", "json", *args)
         what = f"after {given}, cat {path} exits {r.rc} with {len(parse(r.out))} records, where {count} were sound"
         p.expect(114, whole and r.rc == 0 and parse(r.out) == before[path] and len(before[path]) == count, what)

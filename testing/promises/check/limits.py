@@ -1,5 +1,7 @@
 """Both sides of each limit that is proven. Beyond one, a miss is reported by `limit`. On its near side, the promise must hold."""
 import json
+import os
+import shlex
 import signal
 import time
 
@@ -34,24 +36,33 @@ def expect_late_records(p, c, case, appender, bring_back):
     follower = Follower(c, "/f")
     assert read(c, "/f", "--cursor", "k") == (0, [*range(10), 0]) and follower.wait(11, 30) is None
     bring_back()
-    until(lambda: read(c, "/f") == (0, [*TWENTY, 0]), 60, 1)
-    p.expect(2, (got := read(c, "/f")) == (0, [*TWENTY, 0]), f"{case}. After 60 s, cat gives {got}")
-    r = c.cli("cat", "/f", "--at", appender.sent[19][4])
-    p.expect(1, r.out == appender.record(19) + b"\n", f"{case}. `cat --at` the last one's offset exits {r.rc}: {r.err}")
+
+    def alarms():
+        return [it for it in c.json("status").get("alarms", []) if "`tallyfs inspect " in it]
+
+    p.expect(137, until(alarms, 60, 1) and c.cli("status").rc == 3, f"{case}. After 60 s, {c.cli('status').out[-600:]}")
+    copied = set()
+    while found := alarms():
+        inspect, append = (shlex.split(part)[1:] for part in found[0].split("`")[1].split(" | "))
+        c.must(*append, stdin=c.must(*inspect))
+        copied |= set(read(c, append[1])[1])
+        os.remove(inspect[1])
+        assert until(lambda: found[0] not in alarms(), 60), "an alarm outlasts its file"
+    p.expect(137, copied == set(range(10, 20)), f"{case}. The alarms' commands copy {copied}")
+    p.expect(137, (got := read(c, "/f")) == (1, [*range(10)]), f"{case}. A new reader gets {got}")
+    p.expect(137, (got := read(c, "/f", "--allow-gaps")) == (0, [*range(10), 0]), f"{case}. With `--allow-gaps`, cat gives {got}")
     status = c.http("GET", "/v1/files/f?cursor=" + (c.root / "k").read_text().strip()).status
     p.expect(59, status == 410, f"{case}. A cursor that had passed them gets {status}")
-    for attempt in ("first", "second"):
-        got = read(c, "/f", "--cursor", "k")
-        p.expect(29, got == (1, []), f"{case}. The {attempt} read from a cursor that had passed them gives {got}")
-    rc, got = read(c, "/f", "--cursor", "k", "--allow-repeats")
-    p.expect(29, rc == 0 and set(got) >= set(range(10, 20)), f"{case}. With `--allow-repeats`, that cursor gives {rc, got}")
-    p.expect(29, (got := read(c, "/f", "--cursor", "k")) == (0, []), f"{case}. Having gone back, that cursor gives {got}")
+    for flags in ([], [], ["--allow-repeats"]):
+        got = read(c, "/f", "--cursor", "k", *flags)
+        p.expect(29, got == (1, []), f"{case}. With {flags}, a cursor that had passed them gives {got}")
+    for flags in (["--allow-gaps"], []):
+        got = read(c, "/f", "--cursor", "k", *flags)
+        p.expect(29, got == (0, []), f"{case}. With {flags}, that cursor then gives {got}")
     healthy = until(lambda: c.clean() and c.cli("status").rc == 0, 60)
-    copies = sum(bool(node.holding([appender.record(19)])) for node in c.servers)
-    p.expect(67, healthy and copies >= 3, f"{case}. After 60 s, {copies} disks have the last, and {c.cli('status').out[-600:]}")
+    p.expect(67, healthy, f"{case}. 60 s after the records were copied, {c.cli('status').out[-600:]}")
     rc = follower.wait(21, 120)
-    is_told = rc == 1 and "--allow-repeats" in follower.stderr.read_text()
-    p.expect(28, is_told or len(set(follower.got)) == 21, f"{case}. After 120 s, a follower has {len(follower.got)} of 21: {rc}")
+    p.expect(28, rc == 1 and "--allow-gaps" in follower.stderr.read_text(), f"{case}. After 120 s, a follower has {follower.got}: {rc}")
     follower.process.kill()
 
 

@@ -18,7 +18,7 @@ class BatchReader(DataSourceReader):
     """
 
     def __init__(self, options: Options, schema: StructType) -> None:
-        options.refuse("a batch read", "allow_gaps", "batch_bytes")
+        options.refuse("a batch read", "batch_bytes")
         self.options = options
         self.schema = schema
         self.fs = options.connect()
@@ -35,4 +35,4 @@ class BatchReader(DataSourceReader):
         return [InputPartition(split) for split in splits]
 
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
-        return read_partition(self.fs, partition, self.schema, self.options.allow_repeats)
+        return read_partition(self.fs, partition, self.schema, self.options)

@@ -9,6 +9,7 @@ from pyspark.sql.types import ArrayType, BinaryType, DataType, LongType, StringT
 
 from .. import FileSystem
 from ..errors import Invalid
+from ._options import Options
 
 _HEADER = StructType([StructField("key", StringType()), StructField("value", BinaryType())])
 
@@ -42,13 +43,13 @@ def check_schema(schema: StructType) -> StructType:
 
 
 def read_partition(
-    fs: FileSystem, partition: InputPartition | None, schema: StructType, allow_repeats: bool
+    fs: FileSystem, partition: InputPartition | None, schema: StructType, options: Options
 ) -> Iterator[pyarrow.RecordBatch]:
     """Reads the split that is the partition's value. Where a plan has no partitions, Spark makes up an empty one."""
     if partition is None or partition.value is None:
         return
     arrow_schema = to_arrow_schema(schema, timezone="UTC")
-    scan = fs.scan(partition.value, columns=schema.names, allow_repeats=allow_repeats)
+    scan = fs.scan(partition.value, columns=schema.names, allow_repeats=options.allow_repeats, allow_gaps=options.allow_gaps)
     with pyarrow.RecordBatchReader.from_stream(scan) as batches:
         for batch in batches:
             # Spark has no unsigned integers. A view keeps their bits, and copies nothing.

@@ -3,6 +3,7 @@
 Each batch is a range of numbers in each file, so a batch that is replayed from a checkpoint has the same records.
 """
 
+import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -153,7 +154,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         return [InputPartition(split) for of_file in splits.values() for split in of_file]
 
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
-        return read_partition(self.fs, partition, self.schema, self.options.allow_repeats)
+        return read_partition(self.fs, partition, self.schema, self.options)
 
     def _files(self, offset: Offset) -> tuple[list[_File], Offset]:
         """The files that are at the path or have been there, and the offset that follows if none has anything new."""
@@ -241,12 +242,11 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         bounds |= {"from_number": start, "skip_trimmed_below": trimmed_below, "delivered_from": origin}
         splits = file.splits(bounds, target_bytes)
         # The splits pass every trim until now. A trim of a wide file may move only its start.
-        if start < trimmed_below and not self.options.allow_gaps:
-            if batch.known_trims.get(file.id, 0) < trimmed_below or origin < file.start_offset():
-                raise Trimmed(
-                    f"{file.path} was trimmed up to number {trimmed_below}, and this stream had only reached {start}; "
-                    "set the option allow_gaps to go on without those records"
-                )
+        if start < trimmed_below and (batch.known_trims.get(file.id, 0) < trimmed_below or origin < file.start_offset()):
+            gap = f"{file.path} was trimmed up to number {trimmed_below}, and this stream had only reached {start}"
+            if not self.options.allow_gaps:
+                raise Trimmed(f"{gap}; set the option allow_gaps to go on without those records")
+            print(f"tallyfs: {gap}", file=sys.stderr)
         return splits
 
 

@@ -174,7 +174,7 @@ fn a_cursor_from_the_lost_history_carries_on_and_what_was_trimmed_since_can_be_t
     cluster.tallyfs("accept-loss --yes").run().ok();
     cluster.tallyfs("append /log").feed("after\n").ok();
     assert!(cluster.tallyfs(&tail).run().fails(1, "has accepted a loss").stdout.is_empty());
-    assert_eq!(cluster.tallyfs(&format!("{tail} --allow-repeats")).run().ok(), "after\n");
+    assert_eq!(cluster.tallyfs(&format!("{tail} --allow-gaps")).run().ok(), "after\n");
     assert_eq!(cluster.tallyfs(&tail).run().ok(), "");
     await_alarm(&cluster, "no copy within reach");
     assert!(String::from_utf8_lossy(&cluster.tallyfs("fsck").run().stdout).contains("/log"));
