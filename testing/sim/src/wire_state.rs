@@ -73,6 +73,8 @@ pub(crate) struct FileWireState {
     pub has_unguarded_trim: bool,
     /// The offsets of the frames that an operator has given up on.
     pub given_up: BTreeSet<Offset>,
+    /// The chunks that a layout has shown as provisional, and so whose marks may have been raised.
+    pub provisional_chunks: BTreeSet<ChunkIndex>,
     /// Those that were given up on before the cluster had amendments, so that no reader can be told of them.
     pub given_up_untold: BTreeSet<Offset>,
     /// Where each run of voids begins on the disks, once the liveness phase has read them.

@@ -97,6 +97,9 @@ pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt)
 
 /// The coordinator never gives an old version of a chunk, nor an old end of a file.
 pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate, layout: &Layout) {
+    if layout.amended.0.0 > 0 {
+        super::raised_marks::note_losses(cluster, locate.file);
+    }
     let mut wire_state = cluster.wire_state.borrow_mut();
     let (file, now) = (wire_state.file(locate.file), cluster.world.now());
     file.starts.entry(layout.start).or_insert(now);
@@ -110,6 +113,7 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
         );
     }
     for chunk in &layout.chunks {
+        file.provisional_chunks.extend(chunk.provisional.then_some(chunk.handle.index));
         let newest = file.versions.entry(chunk.handle.index).or_insert((chunk.version, now));
         let is_stale = chunk.version < newest.0 && newest.1 < exchange.asked_at;
         require!(
