@@ -198,6 +198,8 @@ pub enum Command {
     AddProducerIdBlock(Added<3>, TokenId),
     RenewToken(protocol::messages::tokens::RenewToken),
     RetireSecrets(protocol::messages::tokens::RetireSecrets),
+    /// The file may get records whose times are this far ahead of their stamps (K8).
+    NoteTimeLead(Added<3>, FileId, Duration),
 }
 
 impl Command {
@@ -421,6 +423,7 @@ impl Catalog {
                 self.note_provisional_batches(lease, version, batches);
             }
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
+            Command::NoteTimeLead(_, file, lead) => self.note_time_lead(file, lead)?,
             Command::AddProducerIdBlock(_, token) => return Ok(self.add_producer_id_block(token)),
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,
             Command::SaveRoster(request) => self.save_roster(request)?,

@@ -56,6 +56,7 @@ mod sizes;
 mod snapshot;
 mod suspensions;
 pub mod tallies;
+mod time_leads;
 mod times;
 mod token_secrets;
 mod tokens;
@@ -180,6 +181,7 @@ pub struct Catalog {
     trash_origins: rules::Rules<housekeeping::undeleted_rules::TrashOrigin, { snapshot::TRASH_ORIGIN }>,
     width_rules: rules::Rules<WidthLimits, { snapshot::WIDTH_RULE }>,
     revisions: revisions::Revisions,
+    time_leads: time_leads::TimeLeads,
     tokens: tokens::Tokens,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,

@@ -62,6 +62,7 @@ pub const PRODUCER_ID_BLOCK: u8 = 130;
 pub const RETIREMENT: u8 = 131;
 pub const KAFKA_END: u8 = 76;
 pub const TOPIC_DIRECTORY: u8 = 77;
+pub const TIME_LEADS: u8 = 132;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const VERDICT: u8 = 57;
@@ -102,6 +103,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.verdicts), &mut parts);
         Table::save(catalog.of(|it| &it.tallies), &mut parts);
         Table::save(catalog.of(|it| &it.consumers), &mut parts);
+        Table::save(catalog.of(|it| &it.time_leads), &mut parts);
         Table::save(catalog.of(|it| &it.tokens), &mut parts);
         parts.add_value(BYTE_SETTINGS, catalog.of(|it| &it.byte_settings));
         Table::save(catalog.of(|it| &it.byte_rules), &mut parts);
@@ -168,6 +170,7 @@ impl Catalog {
             TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
             VERDICT => self.verdicts.restore(id, bytes)?,
             CONSUMER => self.consumers.restore(id, bytes)?,
+            TIME_LEADS => self.time_leads.restore(id, bytes)?,
             TOKEN | WRITER_KEY | RETIREMENT => self.tokens.restore(id, bytes)?,
             BYTE_SETTINGS => self.byte_settings = bytes.decode()?,
             BYTE_RULE => self.byte_rules.restore(id, bytes)?,

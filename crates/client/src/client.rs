@@ -47,6 +47,7 @@ pub(crate) struct Shared {
     pub control: Pool,
     pub identity: Identity,
     pub senders: FileSenders,
+    pub lead_permits: parking_lot::Mutex<crate::time_leads::LeadPermits>,
     pub primary_checks: WeakMap<Incarnation, PrimaryCheck>,
     pub replica_selector: ReplicaSelector,
 }
@@ -132,6 +133,7 @@ impl Client {
             None => identity,
         };
         let shared = Shared {
+            lead_permits: Default::default(),
             config,
             coordinators,
             file_tokens,

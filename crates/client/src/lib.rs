@@ -92,6 +92,7 @@ mod locations;
 mod parse_time;
 mod read;
 mod snapshots;
+mod time_leads;
 mod trash;
 mod width;
 

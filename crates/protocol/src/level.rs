@@ -337,6 +337,10 @@ pub enum Feature {
     /// A token can have several secrets, and retire the older ones.
     #[error("renewing tokens")]
     TokenRenewals,
+
+    /// The catalog knows how far the times of each file's records are ahead of their stamps (K8).
+    #[error("searching for records whose times are ahead")]
+    TimeLeads,
 }
 
 impl Feature {
@@ -404,6 +408,7 @@ impl Feature {
             | Self::LossRanges
             | Self::OrderlyTrims
             | Self::EndedTopics
+            | Self::TimeLeads
             | Self::TokenRenewals
             | Self::ProducerIdBlocks => Level(3),
         }

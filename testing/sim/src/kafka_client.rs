@@ -126,6 +126,10 @@ impl KafkaClaim {
     pub const NONE: Self = Self { id: -1, epoch: -1, sequence: -1 };
 
     pub fn batch(self, values: impl IntoIterator<Item = Bytes>) -> Bytes {
+        self.batch_at(1_000_000_000_000, values)
+    }
+
+    pub fn batch_at(self, timestamp: i64, values: impl IntoIterator<Item = Bytes>) -> Bytes {
         let record = |(nth, value): (i32, Bytes)| Record {
             transactional: false,
             control: false,
@@ -136,7 +140,7 @@ impl KafkaClaim {
             timestamp_type: TimestampType::Creation,
             offset: nth.into(),
             sequence: self.sequence.wrapping_add(nth),
-            timestamp: 1_000_000_000_000,
+            timestamp,
             key: None,
             value: Some(value),
             headers: Default::default(),

@@ -11,6 +11,9 @@ impl Appender {
     /// Like [`append_record`](Self::append_record), for any record that Kafka's port takes.
     #[doc(hidden)]
     pub async fn append_copy(&self, record: NewRecord<'_>, fields: KafkaFields<'_>) -> Result<Ack, Error> {
+        if let Some(time_ms) = fields.time_ms {
+            self.sender.client.declare_record_time(self.opened.file, time_ms).await?;
+        }
         let limit = self.chunk_size().max_payload_bytes();
         let bytes = 1 + record.packed_bytes_max() + fields.packed_bytes_max();
         if bytes <= limit {

@@ -10,10 +10,12 @@ use protocol::messages::batches::FinishBatch;
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::consumers::{GetLagReport, RenewClaim};
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers};
+use protocol::messages::kafka_batches::NewProducerId;
 use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach, DeclareRetryTime};
 use protocol::messages::namespace::{Open, Stat};
 use protocol::messages::quotas::GetQuotas;
 use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss, ReadBackup};
+use protocol::messages::time_leads::DeclareRecordTime;
 use protocol::messages::topics::RegisterGateway;
 use protocol::messages::traffic::GetTraffic;
 use protocol::messages::upgrade::GetUpgrade;
@@ -64,6 +66,7 @@ impl Rule {
             _ if R::IS_READ_ONLY || any.downcast_ref().is_some_and(|it: &Open| it.create.is_none()) => {
                 Self::Read
             }
+            NewProducerId::METHOD | DeclareRecordTime::METHOD => Self::Read,
             RenewClaim::METHOD | RegisterGateway::METHOD => Self::Read,
             _ => Self::Change,
         }

@@ -63,6 +63,8 @@ impl Leader {
         if unused.is_empty() {
             let added = self.propose_change(Command::AddProducerIdBlock(Added, token)).await?;
             let Answer::ProducerIds(_, block) = added else { unreachable!("a block's answer is its ids") };
+            // A history that lost this entry could give its index to another block (S19).
+            self.await_witnesses().await?;
             // A producer that outlives its cluster is then unlikely to meet its own id in the next one.
             *unused = block.start + runtime::random() % ((block.end - block.start) / 2)..block.end;
         }

@@ -11,7 +11,9 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
+use protocol::level::{Added, Feature};
 use protocol::messages::numbers::{Leap, LeapCause};
+use protocol::messages::time_leads::{FREE_LEAD, ListTimeLeads, TimeLead};
 use protocol::{RecordNumber, pack};
 
 use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
@@ -23,8 +25,8 @@ use crate::{Context, errors};
 
 const LATEST: i64 = -1;
 pub const EARLIEST: i64 = -2;
-/// How far ahead of the cluster's clock a record's time may be, for a search of a large partition to find it.
-const CLOCK_SLACK: Duration = Duration::from_secs(3);
+/// How far a record's time may be ahead of its stamp, with no lead logged. A primary's clock is within 2 s of the leader's (T10).
+const CLOCK_SLACK: Duration = FREE_LEAD.saturating_add(Duration::from_secs(2));
 /// A partition of up to this size is searched from its start, which is right whatever times its records have.
 const SMALL_PARTITION_BYTES: u64 = 16 << 20;
 /// After this long a search fails, with an error that clients retry. Java's waits as long by default.
@@ -109,11 +111,11 @@ async fn find(
 /// follow that, and a job that ended there would lack them.
 async fn search(session: &Session, partition: &Partition, time_ms: i64) -> Result<Found, Error> {
     let (client, Partition { path, opened, offsets, .. }) = (&session.client, partition);
-    let time = (SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms as u64)).min(runtime::wall_time());
-    let by_stamp =
-        client.number_at_time_of(opened.clone(), (time - CLOCK_SLACK).max(SystemTime::UNIX_EPOCH)).await?;
-    let found = search_stored(session, partition, time_ms, by_stamp).await?;
-    let passed = by_stamp..found.map_or(RecordNumber(u64::MAX), |(number, _)| number);
+    let time = Duration::from_millis(time_ms as u64);
+    let by_stamp = first_stamped_near(session, partition, time).await?;
+    let from = by_stamp.min(first_that_may_lead_to(session, partition, time).await?);
+    let found = search_stored(session, partition, time_ms, from, by_stamp).await?;
+    let passed = from..found.map_or(RecordNumber(u64::MAX), |(number, _)| number);
     let Some(Leap { numbers, cause }) =
         first_leap_among(client, opened, passed, LeapCause::stops_readers).await?
     else {
@@ -127,12 +129,50 @@ async fn search(session: &Session, partition: &Partition, time_ms: i64) -> Resul
     Err(Error::Leapt { from: numbers.start, to: numbers.end, cause })
 }
 
-/// Only the cluster's stamps are indexed. A record is stamped after its producer has made it, so the search reads on from
-/// the first stamp at that time.
+/// The first record whose stamp is at most [`CLOCK_SLACK`] before a time since 1970, or before now if that is earlier.
+async fn first_stamped_near(
+    session: &Session,
+    partition: &Partition,
+    time: Duration,
+) -> Result<RecordNumber, Error> {
+    let time = (SystemTime::UNIX_EPOCH + time).min(runtime::wall_time());
+    let earliest = (time - CLOCK_SLACK).max(SystemTime::UNIX_EPOCH);
+    session.client.number_at_time_of(partition.opened.clone(), earliest).await
+}
+
+/// K8: the first record that may have this time or a later one, by the leads that the file's writers have logged.
+async fn first_that_may_lead_to(
+    session: &Session,
+    partition: &Partition,
+    time: Duration,
+) -> Result<RecordNumber, Error> {
+    let mut first = RecordNumber(u64::MAX);
+    if !session.topics.look_up_feature(Feature::TimeLeads).await? {
+        return Ok(first);
+    }
+    let client = &session.client;
+    for TimeLead { lead, from, until } in
+        client.call(&ListTimeLeads { added: Added, file: partition.opened.file }).await?
+    {
+        let [from, until] = [from, until].map(|it| Duration::from_micros(it.0));
+        let earliest = time.saturating_sub(lead).max(from);
+        // Once the period's records have been trimmed, one that was years ahead costs later searches nothing.
+        let is_trimmed = SystemTime::UNIX_EPOCH + until < runtime::wall_time()
+            && first_stamped_near(session, partition, until).await?
+                <= client.catalog_numbers_of(partition.opened.clone()).await?.first;
+        if earliest <= until && !is_trimmed {
+            first = first.min(first_stamped_near(session, partition, earliest).await?);
+        }
+    }
+    Ok(first)
+}
+
+/// Only the cluster's stamps are indexed, so this reads on from the first record whose stamp allows that time.
 async fn search_stored(
     Session { client, unpackers, .. }: &Session,
     Partition { path, opened, .. }: &Partition,
     time_ms: i64,
+    from: RecordNumber,
     by_stamp: RecordNumber,
 ) -> Result<Found, Error> {
     let start = log_start(client, opened).await?;
@@ -140,7 +180,7 @@ async fn search_stored(
     let is_small =
         client.stat(path.as_str()).await?.file.is_none_or(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);
     let options = ReadOptions {
-        from: Start::Number(if is_small { start } else { start.max(by_stamp) }),
+        from: Start::Number(if is_small { start } else { start.max(from) }),
         allow_gaps: true,
         on_gap: client::OnGap::new(|_| ()),
         skip_trimmed_below: RecordNumber(u64::MAX),

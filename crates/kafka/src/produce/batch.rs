@@ -26,6 +26,7 @@ pub struct Batch {
     pub payload: Bytes,
     /// That of the payload.
     pub checksum: u32,
+    pub latest_time_ms: i64,
     pub needs_level_2: bool,
 }
 
@@ -89,7 +90,14 @@ impl Batch {
         // Some producers leave the latest time out, and Kafka works it out too.
         let times = Times { max_ms: contents.latest_time_ms.unwrap_or(times.max_ms), ..times };
         let payload = pack::payload_of(records, Some(times), rest);
-        Ok(Self { producer, pack, checksum: crc(&payload), payload, needs_level_2: contents.needs_level_2 })
+        Ok(Self {
+            producer,
+            pack,
+            checksum: crc(&payload),
+            payload,
+            latest_time_ms: times.max_ms,
+            needs_level_2: contents.needs_level_2,
+        })
     }
 
     /// Whether a stored frame has the same keys, values and headers, whatever its times and compression.

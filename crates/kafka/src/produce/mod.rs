@@ -194,6 +194,13 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                         not_finalized(Feature::BinaryHeaderNames).to_string(),
                     ));
                 }
+                let declared =
+                    context.session.client.declare_record_time(file.file, batch.latest_time_ms).await;
+                context
+                    .session
+                    .topics
+                    .unless_moved(&binding, declared.map_err(|it| errors::for_topic(&it)))
+                    .await?;
                 let records = batch.pack.records;
                 let (answer, outcome) = oneshot::channel();
                 let submission = Submission {

@@ -12,6 +12,7 @@
 //! | [`consumers`] | client | coordinator | 250… |
 //! | [`kafka_rosters`] | gateway | coordinator | 280… |
 //! | [`kafka_batches`] | gateway, and then the leader | leader, and then chunkserver | 290…, 330, 880 |
+//! | [`time_leads`] | client | coordinator | 292, 293 |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
@@ -99,6 +100,7 @@ pub mod recovery;
 pub mod relay;
 pub mod replication;
 pub mod snapshots;
+pub mod time_leads;
 pub mod tokens;
 pub mod topics;
 pub mod traffic;
@@ -155,6 +157,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     replication::visit(visitor);
     visitor.visit::<replication::Fetch>();
     snapshots::visit(visitor);
+    time_leads::visit(visitor);
     tokens::visit(visitor);
     traffic::visit(visitor);
     housekeeping::visit(visitor);

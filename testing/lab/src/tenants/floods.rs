@@ -43,6 +43,7 @@ use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
+use protocol::messages::time_leads::{DeclareRecordTime, ListTimeLeads};
 use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId};
 use protocol::messages::topics::{
     AddPartitions, CreateTopic, ForgetGroup, GetOffsetLeft, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
@@ -174,6 +175,11 @@ pub fn all() -> Result<Vec<Flood>> {
             let (lease, writer) = (lease(it).id, protocol::WriterId(runtime::random()));
             it.call(FindBatches { added: Default::default(), lease, writer, from: Default::default(), producer: None.into() }).await
         };
+        DeclareRecordTime => {
+            let time_ms = (runtime::random() >> (1 + runtime::random() % 24)).cast_signed();
+            it.call(DeclareRecordTime { added: Added, file: any_file(it), time_ms }).await
+        };
+        ListTimeLeads => it.call(ListTimeLeads { added: Added, file: data_file(it) }).await;
         NewProducerId => it.call(NewProducerId(Added)).await;
         FindEarlierBatches => {
             it.call(FindEarlierBatches { added: Added, file: data_file(it), writer: protocol::WriterId(runtime::random()) }).await

@@ -33,6 +33,7 @@ mod kafka_refusals;
 mod kafka_replaced_topics;
 mod kafka_returned_files;
 mod kafka_seals;
+mod kafka_times;
 mod kafka_tokens;
 mod kafka_topics;
 mod kafka_trims;

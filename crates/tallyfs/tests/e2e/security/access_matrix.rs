@@ -69,6 +69,8 @@ fn needs(method: u16) -> Needs {
         775 => Needs::ReadSomewhere,
         225 | 226 => Needs::AppendSomewhere,
         290 => Needs::AppendTarget,
+        292 => Needs::AppendTarget,
+        293 => Needs::ReadTarget,
         291 => Needs::AnyRightSomewhere,
         330 => Needs::Coordinator,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,

@@ -1,0 +1,55 @@
+//! Client to coordinator: how far the times that writers give their records may be ahead of the cluster's stamps (K8).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::level::Added;
+use crate::{FileId, Rights, TimeOfDay};
+
+requests! {
+    292: DeclareRecordTime => LeadPermit, |it| File(Rights::APPEND, it.file), repeatable "it only makes searches begin earlier";
+    293: ListTimeLeads => Vec<TimeLead>, |it| File(Rights::READ, it.file), reads 2 << 10;
+}
+
+/// A record's time may be this far ahead of the leader's clock with nothing logged.
+pub const FREE_LEAD: Duration = Duration::from_secs(1);
+
+/// A writer is about to append a record with this time, which no permit of its covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeclareRecordTime {
+    pub added: Added<3>,
+    pub file: FileId,
+    pub time_ms: i64,
+}
+
+/// Lets a writer append records that are ahead of the leader's clock by up to [`FREE_LEAD`], or in one file by up to `lead`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeadPermit {
+    pub now: TimeOfDay,
+    pub lead: Duration,
+}
+
+impl LeadPermit {
+    pub const LIFETIME: Duration = Duration::from_secs(10 * 60);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListTimeLeads {
+    pub added: Added<3>,
+    pub file: FileId,
+}
+
+/// Records that were stamped in some period may have times up to `lead` ahead of their stamps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeLead {
+    /// It is a power of two, in seconds.
+    pub lead: Duration,
+    pub from: TimeOfDay,
+    pub until: TimeOfDay,
+}
+
+/// How far a record's time is ahead of the clock.
+pub fn lead_of(time_ms: i64, now: TimeOfDay) -> Duration {
+    Duration::from_millis(time_ms.try_into().unwrap_or(0)).saturating_sub(Duration::from_micros(now.0))
+}

@@ -1,0 +1,74 @@
+//! A search by time in a large partition, some of whose records are ahead of the cluster's clock (K8).
+
+use std::rc::Rc;
+use std::time::SystemTime;
+
+use client::Client;
+use protocol::RecordNumber;
+use protocol::pack::{KafkaFields, NewRecord};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, KafkaClaim, Settings, Stop, Story};
+
+use crate::hidden_losses::story::{PATH, SECOND};
+use crate::kafka_produce::{Gateway, tell_as};
+
+/// The partition begins with this many records, which make it too large to be searched from its start.
+const FILLERS: u64 = 36;
+
+fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+    let start = Story::on(Settings { clients: 2, ..Settings::plain(4 << 20) });
+    tell_as(start, async |cluster, client, mut gateways| {
+        for _ in 0..FILLERS {
+            gateways[0]
+                .produce(KafkaClaim::NONE.batch_at(now_ms(), [vec![b'.'; 600_000].into()]))
+                .await
+                .unwrap();
+        }
+        sleep(10 * SECOND).await;
+        assert!(client.stat(PATH).await.unwrap().file.unwrap().stored_bytes() > 16 << 20);
+        assert_eq!(cluster.leaders_catalog().time_leads(cluster.files()[0].id), []);
+        story(cluster, client, gateways).await;
+    });
+}
+
+fn now_ms() -> i64 {
+    runtime::wall_time().duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as i64
+}
+
+async fn produce_at(gateway: &mut Gateway, time_ms: i64) -> RecordNumber {
+    gateway.produce(KafkaClaim::NONE.batch_at(time_ms, ["x".into()])).await.unwrap().unwrap()
+}
+
+#[test]
+fn a_search_finds_the_first_record_from_its_time_on_however_far_ahead_that_was() {
+    tell(async |cluster, _, [mut producer, mut searcher]| {
+        // The gateway's clock is as fast as a producer's.
+        cluster.clients[0].machine.step_wall_time(10);
+        let mut records = Vec::new();
+        for lead_s in [0, 10, 0, 2, 45, 10, 0, 3600, 0, i64::MAX / 2000, 0] {
+            let time_ms = now_ms() + lead_s * 1000;
+            records.push((produce_at(&mut producer, time_ms).await, time_ms));
+            sleep(5 * SECOND).await;
+        }
+        cluster.leader().stop(Stop::Crash);
+        sleep(100 * SECOND).await;
+        for time_ms in records.iter().flat_map(|(_, time_ms)| [time_ms - 1, *time_ms, time_ms + 1]) {
+            let first =
+                records.iter().find(|(_, its)| *its >= time_ms).map_or(RecordNumber(u64::MAX), |it| it.0);
+            assert_eq!(searcher.0.list_offset(time_ms).await.unwrap(), Ok(first), "{time_ms}");
+        }
+    });
+}
+
+#[test]
+fn a_search_finds_a_native_copy_whose_time_was_ahead() {
+    tell(async |_, client, [mut searcher, _]| {
+        let time_ms = now_ms() + 20_000;
+        let appender = client.appender(PATH).await.unwrap();
+        let fields = KafkaFields { time_ms: Some(time_ms), ..KafkaFields::default() };
+        appender.append_copy(NewRecord::of(b"x"), fields).await.unwrap().await.unwrap();
+        sleep(30 * SECOND).await;
+        produce_at(&mut searcher, now_ms()).await;
+        assert_eq!(searcher.0.list_offset(time_ms).await.unwrap(), Ok(RecordNumber(FILLERS)));
+    });
+}
