@@ -200,6 +200,7 @@ pub enum Command {
     RetireSecrets(protocol::messages::tokens::RetireSecrets),
     /// The file may get records whose times are this far ahead of their stamps (K8).
     NoteTimeLead(Added<3>, FileId, Duration),
+    SetKafkaConfigs(protocol::messages::kafka_configs::SetKafkaConfigs),
 }
 
 impl Command {
@@ -424,6 +425,7 @@ impl Catalog {
             }
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
             Command::NoteTimeLead(_, file, lead) => self.note_time_lead(file, lead)?,
+            Command::SetKafkaConfigs(request) => self.set_kafka_configs(request)?,
             Command::AddProducerIdBlock(_, token) => return Ok(self.add_producer_id_block(token)),
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,
             Command::SaveRoster(request) => self.save_roster(request)?,

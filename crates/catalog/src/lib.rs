@@ -23,6 +23,7 @@ mod failover_stats;
 mod grants;
 mod housekeeping;
 mod kafka_beginnings;
+mod kafka_configs;
 mod kafka_departures;
 mod kafka_ends;
 mod kafka_offsets;
@@ -182,6 +183,7 @@ pub struct Catalog {
     width_rules: rules::Rules<WidthLimits, { snapshot::WIDTH_RULE }>,
     revisions: revisions::Revisions,
     time_leads: time_leads::TimeLeads,
+    kafka_configs: kafka_configs::ConfigTable,
     tokens: tokens::Tokens,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,

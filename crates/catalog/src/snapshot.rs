@@ -63,6 +63,7 @@ pub const RETIREMENT: u8 = 131;
 pub const KAFKA_END: u8 = 76;
 pub const TOPIC_DIRECTORY: u8 = 77;
 pub const TIME_LEADS: u8 = 132;
+pub const KAFKA_CONFIGS: u8 = 133;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const VERDICT: u8 = 57;
@@ -104,6 +105,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.tallies), &mut parts);
         Table::save(catalog.of(|it| &it.consumers), &mut parts);
         Table::save(catalog.of(|it| &it.time_leads), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_configs), &mut parts);
         Table::save(catalog.of(|it| &it.tokens), &mut parts);
         parts.add_value(BYTE_SETTINGS, catalog.of(|it| &it.byte_settings));
         Table::save(catalog.of(|it| &it.byte_rules), &mut parts);
@@ -171,6 +173,7 @@ impl Catalog {
             VERDICT => self.verdicts.restore(id, bytes)?,
             CONSUMER => self.consumers.restore(id, bytes)?,
             TIME_LEADS => self.time_leads.restore(id, bytes)?,
+            KAFKA_CONFIGS => self.kafka_configs.restore(id, bytes)?,
             TOKEN | WRITER_KEY | RETIREMENT => self.tokens.restore(id, bytes)?,
             BYTE_SETTINGS => self.byte_settings = bytes.decode()?,
             BYTE_RULE => self.byte_rules.restore(id, bytes)?,
@@ -216,7 +219,10 @@ impl Catalog {
         self.namespace.count_paths(&nodes);
         nodes.into_iter().for_each(|node| self.count_size_of(node));
         self.answers.reindex();
-        self.consumers.charges().for_each(|(owner, units)| self.ledgers.names.resize(owner, 0, units));
+        self.consumers
+            .charges()
+            .chain(self.kafka_configs.charges())
+            .for_each(|(owner, units)| self.ledgers.names.resize(owner, 0, units));
         for (id, node) in self.namespace.nodes() {
             self.ledgers.names.recharge(&id, node.location.quota_units());
             let chunks = self.chunk_quota_units(id);

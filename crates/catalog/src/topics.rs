@@ -45,6 +45,7 @@ impl Catalog {
             self.retentions.transfer(node, directory);
             self.coding_rules.transfer(node, directory);
             self.byte_rules.transfer(node, directory);
+            self.kafka_configs.transfer(node, directory);
         }
         files.iter().try_for_each(|file| self.create(file).map(drop))
     }

@@ -7,6 +7,7 @@ use protocol::messages::housekeeping::{
     DrainDisk, EmptyTrash, Forget, GiveUp, PreviewDrop, Rebalance, SetLimits, SetMode, SetRetention, Trim,
     TrimTo, Undelete,
 };
+use protocol::messages::kafka_configs::SetKafkaConfigs;
 use protocol::messages::members::{
     Absence, AddMember, ForgetMember, GetAbsence, GetMembersRevision, OverMembers, RemoveMember,
 };
@@ -78,7 +79,7 @@ macro_rules! sent_over_members {
 sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
 sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, Finalize, SetTimeBack);
 sent_as_they_are!(CreateTopic, AddPartitions, ForgetGroup);
-sent_as_they_are!(RenewToken, RetireSecrets);
+sent_as_they_are!(RenewToken, RetireSecrets, SetKafkaConfigs);
 sent_over_members!(AddMember, RemoveMember);
 
 sent_once! {

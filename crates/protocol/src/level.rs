@@ -338,6 +338,10 @@ pub enum Feature {
     #[error("renewing tokens")]
     TokenRenewals,
 
+    /// The catalog keeps the configs that Kafka's clients set, besides retention.
+    #[error("Kafka's configs other than retention")]
+    KafkaConfigs,
+
     /// The catalog knows how far the times of each file's records are ahead of their stamps (K8).
     #[error("searching for records whose times are ahead")]
     TimeLeads,
@@ -409,6 +413,7 @@ impl Feature {
             | Self::OrderlyTrims
             | Self::EndedTopics
             | Self::TimeLeads
+            | Self::KafkaConfigs
             | Self::TokenRenewals
             | Self::ProducerIdBlocks => Level(3),
         }

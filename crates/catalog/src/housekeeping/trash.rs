@@ -194,6 +194,7 @@ impl Catalog {
             let node = self.namespace.remove(id);
             self.head.file_count -= u64::from(node.file.is_some());
             self.forget_tally(id);
+            self.forget_kafka_configs(id);
             self.time_leads.forget_file(id);
             self.kafka_writers.forget_file(id);
             self.kafka_departures.remove(id);

@@ -1,4 +1,4 @@
-//! Describing and altering configs. A topic's retention is the only one that can be set, and no other is silently ignored.
+//! Describing and altering configs. One that would change what users get is either honoured or refused.
 
 use std::time::Duration;
 
@@ -17,9 +17,11 @@ use protocol::FilePath;
 use protocol::level::Feature;
 use protocol::messages::housekeeping::RetentionLimit::{self, Age, Bytes};
 use protocol::messages::housekeeping::{GetRetention, Retention, RetentionInfo, SetRetention};
+use protocol::messages::kafka_configs::PRODUCER_EXPIRY_MS;
 use protocol::messages::upgrade::GetLevel;
 
-use super::{Failure, outcome};
+use super::stored_configs::{StoredChanges, storage_configs, stored_at};
+use super::{Failure, broker_configs, outcome};
 use crate::Context;
 use crate::session::Session;
 use crate::topics::Topic;
@@ -27,7 +29,8 @@ use crate::topics::Topic;
 // Kafka's numbers for the types of resources, for where a config comes from, and for the ways to alter one.
 const TOPIC: i8 = 2;
 const BROKER: i8 = 4;
-const FROM_TOPIC: i8 = 1;
+pub(super) const FROM_TOPIC: i8 = 1;
+const FROM_CLUSTER: i8 = 3;
 const FROM_DEFAULT: i8 = 5;
 const SET: i8 = 0;
 const DELETE: i8 = 1;
@@ -35,22 +38,21 @@ const DELETE: i8 = 1;
 const RETENTION_MS: &str = "retention.ms";
 const RETENTION_BYTES: &str = "retention.bytes";
 const UNLIMITED: &str = "-1";
+const NO_LIMIT_MS: &str = "9223372036854775807";
+/// What every topic has unless another value is stored.
+const DEFAULT_COMPRESSION: (&str, &str) = ("compression.type", "producer");
 
 /// The configs that every topic has. The first value is the one that is shown, and ours keeps the promise of each. Tools
 /// compare `min.insync.replicas` with the metadata, which names one gateway for a partition.
 const FIXED: &[(&str, &[&str])] = &[
     ("cleanup.policy", &["delete"]),
-    ("compression.type", &["producer"]),
+    ("message.timestamp.after.max.ms", &[NO_LIMIT_MS]),
+    ("message.timestamp.before.max.ms", &[NO_LIMIT_MS]),
+    ("message.timestamp.difference.max.ms", &[NO_LIMIT_MS]),
     ("message.timestamp.type", &["CreateTime"]),
     ("min.insync.replicas", &["1", "2", "3"]),
+    ("remote.storage.enable", &["false"]),
     ("unclean.leader.election.enable", &["false"]),
-];
-
-const OF_BROKER: &[(&str, &str)] = &[
-    ("auto.create.topics.enable", "true"),
-    ("default.replication.factor", "3"),
-    ("delete.topic.enable", "true"),
-    ("num.partitions", "1"),
 ];
 
 /// What is to become of one of a topic's limits.
@@ -66,6 +68,7 @@ enum Change {
 pub(super) struct Changes {
     age_ms: Change,
     bytes: Change,
+    stored: StoredChanges,
 }
 
 impl Change {
@@ -104,24 +107,40 @@ impl Changes {
             match name {
                 RETENTION_MS => changes.age_ms = Change::parse(name, value)?,
                 RETENTION_BYTES => changes.bytes = Change::parse(name, value)?,
-                _ => value.map_or(Ok(()), |value| check_fixed(name, value))?,
+                _ => match storage_configs().find(|(known, _)| *known == name) {
+                    Some((name, kind)) => {
+                        value.map_or(Ok(()), |value| kind.check(name, value))?;
+                        let value = value.filter(|value| (name, *value) != DEFAULT_COMPRESSION);
+                        changes.stored.0.insert(name, value.map(str::to_owned));
+                    }
+                    None => value.map_or(Ok(()), |value| check_fixed(name, value))?,
+                },
             }
         }
         Ok(changes)
     }
 
+    /// Whether a new topic would be the same without them.
     pub(super) fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.keeps_retention() && !self.stored.sets_any()
     }
 
-    pub(super) async fn apply(
-        self,
+    fn keeps_retention(&self) -> bool {
+        [self.age_ms, self.bytes] == [Change::Keep; 2]
+    }
+
+    pub(super) async fn apply(self, session: &Session, topic: &Topic) -> Result<(), Failure> {
+        if !self.keeps_retention() {
+            self.apply_retention(&session.client, topic).await?;
+        }
+        self.stored.apply(session, &topic.path, topic.node).await
+    }
+
+    async fn apply_retention(
+        &self,
         client: &Client,
         Topic { path, node, .. }: &Topic,
     ) -> Result<(), Failure> {
-        if self.is_empty() {
-            return Ok(());
-        }
         let seen = client.revision(Some(path)).await?;
         let nearest = client.call(&GetRetention { path: path.clone() }).await?;
         let own = nearest.as_ref().filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
@@ -138,11 +157,12 @@ impl Changes {
     /// Refuses before a topic is made in `directory` what `apply` would refuse afterwards.
     pub(super) async fn check_for_new_topic(
         &self,
-        client: &Client,
+        session: &Session,
         directory: FilePath,
     ) -> Result<(), Failure> {
+        self.stored.check(session).await?;
         // The token may not cover the directory, and `apply` checks again.
-        let nearest = client.call(&GetRetention { path: directory }).await.unwrap_or_default();
+        let nearest = session.client.call(&GetRetention { path: directory }).await.unwrap_or_default();
         check_revives_no_limit(nearest, self.applied(None))
     }
 
@@ -174,10 +194,11 @@ fn setting(own: Option<Retention>, limit: RetentionLimit) -> Option<Retention> {
 fn check_fixed(name: &str, value: &str) -> Result<(), Failure> {
     let reason = match FIXED.iter().find(|(fixed, _)| *fixed == name) {
         Some((_, values)) if values.contains(&value) => return Ok(()),
-        Some((_, values)) => format!("in Tallyfs, {name} can only be {}", values.join(" or ")),
-        None => {
-            format!("Tallyfs has no config {name:.100}; a topic takes {RETENTION_MS} and {RETENTION_BYTES}")
-        }
+        Some((_, values)) => format!(
+            "{name}={value:.100} is unsupported in Tallyfs, where it can only be {}",
+            values.join(" or ")
+        ),
+        None => format!("the config {name:.100} is unsupported in Tallyfs; leave it out"),
     };
     Err(Failure::new(ResponseError::InvalidConfig, reason))
 }
@@ -202,7 +223,11 @@ async fn configs_of(
     resource: &DescribeConfigsResource,
 ) -> Result<Vec<DescribeConfigsResourceResult>, Failure> {
     if resource.resource_type == BROKER {
-        return Ok(OF_BROKER.iter().map(|(name, value)| fixed(name, value)).collect());
+        let describe = |(name, value, is_set): (&str, String, bool)| {
+            let config = fixed(name, &value).with_read_only(name != PRODUCER_EXPIRY_MS);
+            config.with_config_source(if is_set { FROM_CLUSTER } else { FROM_DEFAULT })
+        };
+        return Ok(broker_configs::describe(session).await?.into_iter().map(describe).collect());
     }
     check_is_topic(resource.resource_type)?;
     let topic = session.topics.fresh(&resource.resource_name).await?;
@@ -218,12 +243,24 @@ async fn configs_of(
         let value = limit.map_or(UNLIMITED.to_owned(), |limit| limit.to_string());
         fixed(name, &value).with_read_only(false).with_config_source(source)
     });
-    Ok(FIXED.iter().map(|(name, values)| fixed(name, values[0])).chain(limits).collect())
+    let stored = stored_at(session, &topic.path).await?.values;
+    let (name, value) = DEFAULT_COMPRESSION;
+    let compression = (!stored.contains_key(name)).then(|| fixed(name, value).with_read_only(false));
+    let stored = stored
+        .iter()
+        .map(|(name, value)| fixed(name, value).with_read_only(false).with_config_source(FROM_TOPIC));
+    Ok(FIXED
+        .iter()
+        .map(|(name, values)| fixed(name, values[0]))
+        .chain(limits)
+        .chain(compression)
+        .chain(stored)
+        .collect())
 }
 
-fn fixed(name: &'static str, value: &str) -> DescribeConfigsResourceResult {
+fn fixed(name: &str, value: &str) -> DescribeConfigsResourceResult {
     let config = DescribeConfigsResourceResult::default()
-        .with_name(name.into())
+        .with_name(name.to_owned().into())
         .with_value(Some(value.to_owned().into()));
     config.with_read_only(true).with_config_source(FROM_DEFAULT).with_documentation(None)
 }
@@ -233,12 +270,22 @@ pub async fn replace(context: Context, request: AlterConfigsRequest) -> AlterCon
     let mut response = AlterConfigsResponse::default();
     for resource in request.resources {
         let named = resource.configs.iter().map(|it| (&*it.name, it.value.as_deref()));
-        let changes =
-            Changes::parse([(RETENTION_MS, None), (RETENTION_BYTES, None)].into_iter().chain(named));
-        let changes = check_is_topic(resource.resource_type).and(changes);
+        let settable = match resource.resource_type {
+            BROKER => vec![PRODUCER_EXPIRY_MS],
+            _ => storage_configs().map(|(name, _)| name).chain([RETENTION_MS, RETENTION_BYTES]).collect(),
+        };
+        let configs = Vec::from_iter(settable.into_iter().map(|name| (name, None)).chain(named));
         let mut result = alter_configs_response::AlterConfigsResourceResponse::default();
-        (result.error_code, result.error_message) =
-            outcome(change(&context.session, &resource.resource_name, changes, request.validate_only).await);
+        (result.error_code, result.error_message) = outcome(
+            change(
+                &context.session,
+                resource.resource_type,
+                &resource.resource_name,
+                &configs,
+                request.validate_only,
+            )
+            .await,
+        );
         response.responses.push(
             result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
         );
@@ -252,18 +299,24 @@ pub async fn alter(
 ) -> IncrementalAlterConfigsResponse {
     let mut response = IncrementalAlterConfigsResponse::default();
     for resource in request.resources {
-        let changes = if resource.configs.iter().all(|it| matches!(it.config_operation, SET | DELETE)) {
+        let changed = if resource.configs.iter().all(|it| matches!(it.config_operation, SET | DELETE)) {
             let named = resource.configs.iter();
-            Changes::parse(
+            let configs = Vec::from_iter(
                 named.map(|it| (&*it.name, it.value.as_deref().filter(|_| it.config_operation == SET))),
+            );
+            change(
+                &context.session,
+                resource.resource_type,
+                &resource.resource_name,
+                &configs,
+                request.validate_only,
             )
+            .await
         } else {
             Err(Failure::new(ResponseError::InvalidConfig, "a config can only be set or deleted"))
         };
-        let changes = check_is_topic(resource.resource_type).and(changes);
         let mut result = incremental_alter_configs_response::AlterConfigsResourceResponse::default();
-        (result.error_code, result.error_message) =
-            outcome(change(&context.session, &resource.resource_name, changes, request.validate_only).await);
+        (result.error_code, result.error_message) = outcome(changed);
         response.responses.push(
             result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
         );
@@ -273,17 +326,24 @@ pub async fn alter(
 
 async fn change(
     session: &Session,
+    resource_type: i8,
     name: &str,
-    changes: Result<Changes, Failure>,
+    configs: &[(&str, Option<&str>)],
     validate_only: bool,
 ) -> Result<(), Failure> {
-    let changes = changes?;
+    if resource_type == BROKER {
+        return broker_configs::change(session, configs, validate_only).await;
+    }
+    check_is_topic(resource_type)?;
+    let changes = Changes::parse(configs.iter().copied())?;
+    changes.stored.check(session).await?;
     let topic = session.topics.fresh(name).await?;
-    if validate_only { Ok(()) } else { changes.apply(&session.client, &topic).await }
+    if validate_only { Ok(()) } else { changes.apply(session, &topic).await }
 }
 
 fn check_is_topic(resource_type: i8) -> Result<(), Failure> {
-    let refusal = || Failure::new(ResponseError::InvalidRequest, "in Tallyfs, only topics can be configured");
+    let refusal =
+        || Failure::new(ResponseError::InvalidRequest, "in Tallyfs, only topics and brokers have configs");
     (resource_type == TOPIC).then_some(()).ok_or_else(refusal)
 }
 
@@ -293,8 +353,8 @@ mod tests {
 
     #[test]
     fn a_topics_rule_goes_with_the_last_of_its_configs() {
-        let remove_size = Changes { age_ms: Change::Keep, bytes: Change::Remove };
-        let remove_age = Changes { age_ms: Change::Remove, bytes: Change::Keep };
+        let remove_size = Changes { bytes: Change::Remove, ..Changes::default() };
+        let remove_age = Changes { age_ms: Change::Remove, ..Changes::default() };
         let unlimited_age = remove_size.applied(Some(Retention::new(None, Some(5))));
         assert_eq!(unlimited_age, Some(Retention { inherits: Some(Bytes).into(), ..Retention::default() }));
         assert_eq!(remove_size.applied(unlimited_age), unlimited_age);

@@ -1,7 +1,9 @@
 //! Kafka's administrative calls about topics.
 
+mod broker_configs;
 pub mod configs;
 pub mod records;
+mod stored_configs;
 pub mod topics;
 
 use kafka_protocol::ResponseError;

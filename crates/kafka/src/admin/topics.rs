@@ -3,8 +3,8 @@
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
-use kafka_protocol::messages::create_topics_request::CreatableTopic;
-use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::create_topics_response::{CreatableTopicConfigs, CreatableTopicResult};
 use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
@@ -15,7 +15,7 @@ use protocol::level::Added;
 use protocol::messages::housekeeping::ListTrash;
 use protocol::messages::topics::{AddPartitions, PARTITIONS_MAX};
 
-use super::configs::Changes;
+use super::configs::{Changes, FROM_TOPIC};
 use super::{Failure, outcome};
 use crate::Context;
 use crate::session::Session;
@@ -33,7 +33,14 @@ pub async fn create(context: Context, request: CreateTopicsRequest) -> CreateTop
         let (code, message) = outcome(create_one(&context.session, &topic, request.validate_only).await);
         let result = CreatableTopicResult::default().with_error_code(code).with_error_message(message);
         let result = result.with_num_partitions(topic.num_partitions).with_replication_factor(REPLICAS);
-        response.topics.push(result.with_name(topic.name));
+        let echo = |it: CreatableTopicConfig| {
+            CreatableTopicConfigs::default()
+                .with_name(it.name)
+                .with_value(it.value)
+                .with_config_source(FROM_TOPIC)
+        };
+        let configs = topic.configs.into_iter().filter(|_| code == 0).map(echo).collect();
+        response.topics.push(result.with_name(topic.name).with_configs(Some(configs)));
     }
     response
 }
@@ -49,9 +56,9 @@ async fn create_one(session: &Session, topic: &CreatableTopic, validate_only: bo
     let changes = Changes::parse(topic.configs.iter().map(|it| (&*it.name, it.value.as_deref())))?;
     topics.require_finalized().await?;
     if !changes.is_empty() {
-        // Retention takes the right to administer, as this question does. Without it, no topic is made.
+        // A config takes the right to administer, as this question does. Without it, no topic is made.
         client.call(&ListTrash { within: path.clone(), after: None }).await?;
-        changes.check_for_new_topic(client, topics.root.clone()).await?;
+        changes.check_for_new_topic(session, topics.root.clone()).await?;
     }
     if validate_only {
         return client
@@ -60,7 +67,8 @@ async fn create_one(session: &Session, topic: &CreatableTopic, validate_only: bo
             .map_or(Ok(()), |_| Err(client::Error::Exists(path).into()));
     }
     topics.create(&path, partitions).await?;
-    changes.apply(client, &*topics.fresh(&topic.name).await?).await
+    let created = topics.fresh(&topic.name).await?;
+    if changes.is_empty() { Ok(()) } else { changes.apply(session, &created).await }
 }
 
 fn check_partitions(count: i32, has_assignments: bool) -> Result<u32, Failure> {

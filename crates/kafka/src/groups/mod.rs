@@ -147,12 +147,11 @@ pub async fn find_coordinator(context: Context, request: FindCoordinatorRequest)
             GROUP_KEY_TYPE => {
                 found.with_node_id(gateway.id).with_host(gateway.host.clone()).with_port(gateway.port)
             }
-            // Every client takes this error as final, where it would retry most others without end.
             _ => found
                 .with_node_id(BrokerId(-1))
                 .with_port(-1)
-                .with_error_code(ResponseError::TransactionalIdAuthorizationFailed.code())
-                .with_error_message(Some("Tallyfs has no transactions; remove transactional.id".into())),
+                .with_error_code(no_transactions().error.code())
+                .with_error_message(no_transactions().message.map(Into::into)),
         }
     };
     let response = FindCoordinatorResponse::default();

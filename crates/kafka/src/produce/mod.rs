@@ -65,11 +65,12 @@ impl From<ResponseError> for Failure {
     }
 }
 
-/// Every client takes this error as fatal, where most would retry any other for ever.
-fn no_transactions() -> Failure {
+/// Clients take this error as fatal, where most would retry any other for ever. With the error for a transactional id, Java's
+/// client would drop the message, and say only that it isn't authorized.
+pub fn no_transactions() -> Failure {
     Failure::new(
-        ResponseError::TransactionalIdAuthorizationFailed,
-        "Tallyfs has no transactions; unset transactional.id",
+        ResponseError::ClusterAuthorizationFailed,
+        "transactions are unsupported in Tallyfs; unset transactional.id",
     )
 }
 

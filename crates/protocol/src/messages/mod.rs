@@ -13,6 +13,7 @@
 //! | [`kafka_rosters`] | gateway | coordinator | 280… |
 //! | [`kafka_batches`] | gateway, and then the leader | leader, and then chunkserver | 290…, 330, 880 |
 //! | [`time_leads`] | client | coordinator | 292, 293 |
+//! | [`kafka_configs`] | gateway | coordinator | 294, 295 |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
@@ -87,6 +88,7 @@ pub mod data;
 pub mod heartbeat;
 pub mod housekeeping;
 pub mod kafka_batches;
+pub mod kafka_configs;
 pub mod kafka_rosters;
 pub mod layout;
 pub mod members;
@@ -144,6 +146,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     visitor.visit::<data::Tail>();
     heartbeat::visit(visitor);
     kafka_batches::visit(visitor);
+    kafka_configs::visit(visitor);
     kafka_rosters::visit(visitor);
     layout::visit(visitor);
     members::visit(visitor);

@@ -24,6 +24,7 @@ use protocol::messages::housekeeping::{
     PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::kafka_batches::{FindBatches, FindEarlierBatches, NewProducerId};
+use protocol::messages::kafka_configs::{GetKafkaConfigs, KafkaConfigs, SetKafkaConfigs};
 use protocol::messages::kafka_rosters::{GetRoster, PAGE_BYTES, SaveRoster};
 use protocol::messages::layout::{
     AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, DeclareRetryTime, FindResendHorizon, ListLeases,
@@ -180,6 +181,12 @@ pub fn all() -> Result<Vec<Flood>> {
             it.call(DeclareRecordTime { added: Added, file: any_file(it), time_ms }).await
         };
         ListTimeLeads => it.call(ListTimeLeads { added: Added, file: data_file(it) }).await;
+        GetKafkaConfigs => it.call(GetKafkaConfigs { added: Added, path: path(DIRECTORY) }).await;
+        SetKafkaConfigs => {
+            let (path, node) = create(it).await?;
+            let values = (0..250).map(|nth| (nth.to_string(), "abc".to_owned())).collect();
+            it.call(SetKafkaConfigs { added: Added, path, node, configs: KafkaConfigs { values, ..Default::default() } }).await
+        };
         NewProducerId => it.call(NewProducerId(Added)).await;
         FindEarlierBatches => {
             it.call(FindEarlierBatches { added: Added, file: data_file(it), writer: protocol::WriterId(runtime::random()) }).await

@@ -42,7 +42,7 @@ fn what_we_cannot_store_is_refused_with_kafkas_own_error_and_uses_no_sequence_nu
             ("no batch", Bytes::new(), InvalidRecord),
             ("two batches", good.repeat(2).into(), InvalidRecord),
             ("an old format", edited(16, 1), InvalidRecord),
-            ("a transaction", edited(22, 0x10), TransactionalIdAuthorizationFailed),
+            ("a transaction", edited(22, 0x10), ClusterAuthorizationFailed),
             ("a control batch", edited(22, 0x30), InvalidRecord),
             ("an unknown codec", edited(22, 5), UnsupportedCompressionType),
             ("the wrong codec", edited(22, 4), InvalidRecord),
@@ -58,10 +58,10 @@ fn what_we_cannot_store_is_refused_with_kafkas_own_error_and_uses_no_sequence_nu
         gateway.0.send(&request.clone().with_acks(2)).await.unwrap();
         assert_eq!(gateway.answer().await, Err(InvalidRequiredAcks));
         gateway.0.send(&request.clone().with_transactional_id(id.clone())).await.unwrap();
-        assert_eq!(gateway.answer().await, Err(TransactionalIdAuthorizationFailed));
+        assert_eq!(gateway.answer().await, Err(ClusterAuthorizationFailed));
         gateway.0.send(&InitProducerIdRequest::default().with_transactional_id(id)).await.unwrap();
         let response = gateway.0.receive::<InitProducerIdRequest>().await.unwrap();
-        assert_eq!(response.error_code, TransactionalIdAuthorizationFailed.code());
+        assert_eq!(response.error_code, ClusterAuthorizationFailed.code());
 
         // With acks=0, success gets no response, and a failure closes the connection.
         gateway.0.send(&request.with_acks(0)).await.unwrap();

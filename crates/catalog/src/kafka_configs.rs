@@ -1,0 +1,88 @@
+//! The configs that Kafka's clients have set on each topic, and at the root on the whole cluster.
+
+use std::time::Duration;
+
+use consensus::{BadPart, PartId};
+use imbl::OrdMap;
+use protocol::messages::kafka_configs::{
+    KafkaConfigs, PRODUCER_EXPIRIES_MS, PRODUCER_EXPIRY_DEFAULT, PRODUCER_EXPIRY_MS, SetKafkaConfigs,
+};
+use protocol::{FileId, Refusal};
+
+use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
+use super::quotas::{Owner, units_for};
+use super::snapshot::KAFKA_CONFIGS;
+use super::{Catalog, ROOT};
+
+/// Each node's configs count against the quota on names of the token that last set them.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct ConfigTable(OrdMap<FileId, (Owner, KafkaConfigs)>);
+
+impl ConfigTable {
+    pub fn charges(&self) -> impl Iterator<Item = (Owner, u64)> {
+        self.0.values().map(|(owner, configs)| (*owner, units_for(configs.bytes())))
+    }
+
+    pub fn transfer(&mut self, from: FileId, to: FileId) {
+        let moved = self.0.remove(&from);
+        self.0.extend(moved.map(|it| (to, it)));
+    }
+}
+
+impl Table for ConfigTable {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(KAFKA_CONFIGS, table.of(|it| &it.0));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        restore_entry(&mut self.0, id, bytes)
+    }
+}
+
+impl Catalog {
+    pub fn kafka_configs(&self, node: FileId) -> KafkaConfigs {
+        self.kafka_configs.0.get(&node).map(|(_, configs)| configs.clone()).unwrap_or_default()
+    }
+
+    /// How long an idle producer is remembered (K4).
+    pub(super) fn producer_expiry(&self) -> Duration {
+        let set = self
+            .kafka_configs
+            .0
+            .get(&ROOT)
+            .and_then(|(_, it)| it.values.get(PRODUCER_EXPIRY_MS)?.parse().ok());
+        set.filter(|ms| PRODUCER_EXPIRIES_MS.contains(ms))
+            .map_or(PRODUCER_EXPIRY_DEFAULT, Duration::from_millis)
+    }
+
+    pub(super) fn set_kafka_configs(&mut self, request: SetKafkaConfigs) -> Result<(), Refusal> {
+        let SetKafkaConfigs { path, node, configs, .. } = request;
+        self.check_node_at(&path, node)?;
+        configs.check_size().map_err(Refusal::Invalid)?;
+        let present = self.kafka_configs(node);
+        if present.values == configs.values {
+            return Ok(());
+        }
+        if present.revision != configs.revision {
+            return Err(Refusal::Invalid(
+                "the configs have just been changed by another request; try again".to_owned(),
+            ));
+        }
+        let units = units_for(configs.bytes());
+        if configs.bytes() > present.bytes() {
+            self.check_name_quota(units)?;
+        }
+        self.forget_kafka_configs(node);
+        self.ledgers.names.resize(self.caller, 0, units);
+        self.kafka_configs
+            .0
+            .insert(node, (self.caller, KafkaConfigs { revision: self.head.applied, ..configs }));
+        Ok(())
+    }
+
+    pub(super) fn forget_kafka_configs(&mut self, node: FileId) {
+        if let Some((owner, configs)) = self.kafka_configs.0.remove(&node) {
+            self.ledgers.names.resize(owner, units_for(configs.bytes()), 0);
+        }
+    }
+}
