@@ -9,7 +9,7 @@ use protocol::messages::kafka_batches::NewProducerId;
 use protocol::{FileId, Refusal, TokenId, WriterId};
 
 use super::Leader;
-use crate::catalog::{Answer, Command};
+use crate::catalog::{Answer, Command, Fold};
 
 /// This many take about 40 MB.
 const WRITERS_MAX: usize = 500_000;
@@ -20,26 +20,31 @@ const TOKENS_MAX: usize = 20_000;
 pub struct KafkaProducers {
     /// What is left of each token's newest block. It is locked while the next is proposed.
     unused_ids: BTreeMap<TokenId, Arc<tokio::sync::Mutex<Range<u64>>>>,
-    /// The token of each stored writer id that has begun a session.
-    tokens: BTreeMap<(FileId, WriterId), TokenId>,
-    /// The keys of `tokens`, the oldest first.
+    /// The token of each stored writer id that has begun a session, and whether a gateway drew that id.
+    writers: BTreeMap<(FileId, WriterId), (Option<TokenId>, bool)>,
+    /// The keys of `writers`, the oldest first.
     order: VecDeque<(FileId, WriterId)>,
 }
 
 impl KafkaProducers {
-    pub fn handle_session(&mut self, file: FileId, writer: WriterId, token: TokenId) {
-        if self.tokens.insert((file, writer), token).is_none() {
+    pub fn handle_session(&mut self, file: FileId, writer: WriterId, token: Option<TokenId>, is_drawn: bool) {
+        if self.writers.insert((file, writer), (token, is_drawn)).is_none() {
             self.order.push_back((file, writer));
         }
         if self.order.len() > WRITERS_MAX
             && let Some(oldest) = self.order.pop_front()
         {
-            self.tokens.remove(&oldest);
+            self.writers.remove(&oldest);
         }
     }
 
-    pub fn token_of(&self, file: FileId, writer: WriterId) -> Option<TokenId> {
-        self.tokens.get(&(file, writer)).copied()
+    /// Adds what is remembered of a fold's writers.
+    pub fn describe(&self, fold: &mut Fold) {
+        for (id, _) in &fold.list.writers {
+            let (token, is_drawn) = self.writers.get(&(fold.file, *id)).copied().unwrap_or_default();
+            fold.owners.extend(token.map(|token| (*id, token)));
+            fold.drawn.extend(is_drawn.then_some(*id));
+        }
     }
 
     fn unused_ids_of(&mut self, token: TokenId) -> Arc<tokio::sync::Mutex<Range<u64>>> {

@@ -74,12 +74,15 @@ impl Leader {
         let (mut batches, mut may_have_forgotten) = self.search(lease, mark, stored, from).await?;
         may_have_forgotten |= self.read(|catalog| catalog.may_have_lost_batches(file));
         if batches.is_empty() && self.read(|it| it.has_too_many_kafka_writers(token, self.clock.uptime())) {
-            let reason = "too many Kafka producers have written lately; try again, and reuse producers";
+            let reason = "too many Kafka producers have written lately; reuse producers, or lower producer.id.expiration.ms";
             return Err(Refusal::Unavailable(reason.to_owned()));
         }
-        if let Some(token) = token {
-            self.kafka_producers.lock().handle_session(file, stored, token);
-        }
+        self.kafka_producers.lock().handle_session(
+            file,
+            stored,
+            token,
+            *producer == Some(KafkaProducer::Gateway),
+        );
         let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
         batches.retain(|batch| from < batch.next_sequence());
         let numbered = self.await_numbers(file, |catalog| catalog.number_batches(file, &batches)).await?;
@@ -238,13 +241,10 @@ impl Leader {
             let lists = join_all(wave.iter().map(|prefix| self.list_batches(prefix, None))).await;
             for mut fold in folds_of(file, wave, lists) {
                 if self.read(|catalog| catalog.has(Feature::KafkaTokens)) {
-                    let producers = self.kafka_producers.lock();
-                    let owners = fold
-                        .list
-                        .writers
-                        .iter()
-                        .filter_map(|(id, _)| Some((*id, producers.token_of(file, *id)?)));
-                    fold.owners = BTreeMap::from_iter(owners).into();
+                    self.kafka_producers.lock().describe(&mut fold);
+                }
+                if !self.read(|catalog| catalog.has_room_for_fold(&fold, self.clock.uptime())) {
+                    continue;
                 }
                 runtime::cover("Kafka's batches are folded into the catalog");
                 self.propose(Command::FoldKafkaBatches(Added, fold)).await?;

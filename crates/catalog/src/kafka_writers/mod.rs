@@ -4,6 +4,9 @@
 //! chunk's list of batches and folded that into this table. So a writer's batches are in the table, in an unfolded chunk, or
 //! in a lease's unrecorded chunks.
 
+mod level_2;
+mod room;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,21 +18,13 @@ use protocol::messages::kafka_batches::{BatchList, LATEST_BATCHES, StoredBatch, 
 use protocol::{ChunkIndex, FileId, Refusal, TokenId, Version, WriterId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::level_2::WRITER_RETENTION;
+use self::room::{Limits, WRITERS_MAX};
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
 use super::quotas::{Ledger, Owner};
 use super::snapshot::{KAFKA_FILE, KAFKA_WRITER, UNFOLDED_CHUNK};
 use super::{Catalog, Grant, Row, Uptime};
 
-/// A producer counts once for each file that it writes to. This many take about 150 MB.
-const WRITERS_MAX: u64 = 500_000;
-/// A writer may be forgotten once it has been idle for this long, which is Kafka's default too.
-pub(super) const WRITER_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
-/// In a full table, it is kept for this long. By default, clients stop retrying a batch within five minutes.
-const CROWDED_RETENTION: Duration = Duration::from_secs(15 * 60);
-/// Room beyond a full table, for producers that had begun before it filled.
-const SPARE_WRITERS: u64 = 250_000;
-/// How many of the tokens that have produced to a file are remembered.
-const TOKENS_MAX: usize = 32;
 /// Bounds the work of one log entry.
 const REMOVALS_PER_STEP: usize = 256;
 
@@ -44,6 +39,8 @@ pub struct Fold {
     pub token: Since<2, Option<TokenId>>,
     /// The token of each of the list's writers, as far as the leader remembers.
     pub owners: Since<2, BTreeMap<WriterId, TokenId>>,
+    /// The writers whose ids gateways drew, as far as the leader remembers.
+    pub drawn: Since<3, BTreeSet<WriterId>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,11 +56,12 @@ struct KafkaWriter {
     owner: Owner,
     folded: Uptime,
     batches: Vec<StoredBatch>,
+    is_drawn: Since<3, bool>,
 }
 
 type WriterKey = (FileId, WriterId);
 
-/// `by_age`, `owners_by_age` and `counts` aren't in a snapshot.
+/// Only the first three fields are in a snapshot.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct KafkaWriters {
     files: OrdMap<FileId, KafkaFile>,
@@ -73,6 +71,7 @@ pub(super) struct KafkaWriters {
     by_age: OrdSet<(Owner, Uptime, WriterKey)>,
     /// Each owner, with the time of its oldest writer.
     owners_by_age: OrdSet<(Uptime, Owner)>,
+    drawn_by_age: OrdSet<(Uptime, WriterKey)>,
     counts: Ledger<()>,
 }
 
@@ -114,7 +113,21 @@ impl KafkaWriters {
         Vec::from_iter(listing).iter().for_each(|file| self.files[file].tokens.clear());
     }
 
+    fn merge(
+        &mut self,
+        key: WriterKey,
+        mut batches: Vec<StoredBatch>,
+        owner: Owner,
+        is_drawn: bool,
+        now: Uptime,
+    ) {
+        batches.extend(self.remove(key).into_iter().flat_map(|known| known.batches));
+        keep_latest(&mut batches, LATEST_BATCHES);
+        self.insert(key, KafkaWriter { owner, folded: now, batches, is_drawn: is_drawn.into() });
+    }
+
     fn insert(&mut self, key: WriterKey, writer: KafkaWriter) {
+        self.drawn_by_age.extend(writer.is_drawn.then_some((writer.folded, key)));
         self.change_ages(writer.owner, |ages| _ = ages.insert((writer.owner, writer.folded, key)));
         self.counts.resize(writer.owner, 0, 1);
         self.writers.insert(key, writer);
@@ -123,6 +136,7 @@ impl KafkaWriters {
     fn remove(&mut self, key: WriterKey) -> Option<KafkaWriter> {
         let writer = self.writers.remove(&key)?;
         self.change_ages(writer.owner, |ages| _ = ages.remove(&(writer.owner, writer.folded, key)));
+        self.drawn_by_age.remove(&(writer.folded, key));
         self.counts.resize(writer.owner, 1, 0);
         Some(writer)
     }
@@ -137,71 +151,9 @@ impl KafkaWriters {
         }
     }
 
-    /// Forgets some writers that have expired, whoever owns them. A token that has been replaced has no more folds of its own.
-    fn expire_some(&mut self, now: Uptime) {
-        for _ in 0..REMOVALS_PER_STEP {
-            let Some(&(_, owner)) = self.owners_by_age.get_min() else { break };
-            if !self.forget_oldest(owner, |folded| folded + WRITER_RETENTION < now) {
-                break;
-            }
-        }
-    }
-
-    /// Whom a writer counts against if the leader doesn't remember its token: the same as before, or else the file's newest.
-    fn likely_token(&self, key: WriterKey) -> Option<TokenId> {
-        let newest = *self.files.get(&key.0)?.tokens.first()?;
-        Some(self.writers.get(&key).and_then(|known| known.owner).unwrap_or(newest))
-    }
-
     fn oldest(&self, owner: Owner) -> Option<(Uptime, WriterKey)> {
         let oldest = self.by_age.get_next(&(owner, Uptime::default(), (FileId(0), WriterId(0))));
         oldest.filter(|it| it.0 == owner).map(|&(_, folded, key)| (folded, key))
-    }
-
-    fn is_crowded(&self, owner: Owner, now: Uptime, writers_max: u64) -> bool {
-        self.counts.total() >= writers_max
-            && self.counts.largest_owner() == Some(owner)
-            && self.oldest(owner).is_some_and(|(folded, _)| now <= folded + CROWDED_RETENTION)
-    }
-
-    /// Forgets the owner's writer that has been idle for longest, if `is_due` takes its time. Returns whether it did.
-    fn forget_oldest(&mut self, owner: Owner, is_due: impl Fn(Uptime) -> bool) -> bool {
-        let Some((_, key)) = self.oldest(owner).filter(|(folded, _)| is_due(*folded)) else { return false };
-        self.remove(key);
-        self.files[&key.0].has_forgotten = true;
-        true
-    }
-
-    /// If the table overflows, the owner with most writers gives way, so that one's flood can't push out another's few.
-    fn add(
-        &mut self,
-        Fold { file, list, owners, .. }: Fold,
-        file_owner: Owner,
-        now: Uptime,
-        writers_max: u64,
-        spare: u64,
-    ) {
-        self.files.entry(file).or_default().has_forgotten |= list.is_partial;
-        let mut charged = BTreeSet::from([file_owner]);
-        for (writer, mut batches) in list.writers {
-            let owner =
-                owners.get(&writer).copied().or_else(|| self.likely_token((file, writer))).or(file_owner);
-            charged.insert(owner);
-            batches.extend(self.remove((file, writer)).into_iter().flat_map(|known| known.batches));
-            keep_latest(&mut batches, LATEST_BATCHES);
-            self.insert((file, writer), KafkaWriter { owner, folded: now, batches });
-            if let Some(largest) = self.counts.largest_owner().filter(|_| self.counts.total() > writers_max) {
-                let has_no_spare = self.counts.total() > writers_max + spare;
-                self.forget_oldest(largest, |folded| has_no_spare || folded + CROWDED_RETENTION < now);
-            }
-        }
-        for _ in 0..REMOVALS_PER_STEP {
-            let retention =
-                if self.counts.total() > writers_max { CROWDED_RETENTION } else { WRITER_RETENTION };
-            if !charged.iter().any(|owner| self.forget_oldest(*owner, |folded| folded + retention < now)) {
-                break;
-            }
-        }
     }
 }
 
@@ -234,20 +186,18 @@ impl Table for KafkaWriters {
 
 impl Catalog {
     pub(super) fn fold_kafka_batches(&mut self, mut fold: Fold) -> Result<(), Refusal> {
-        let Fold { file, token, .. } = fold;
+        let file = fold.file;
         let chunks = std::mem::take(&mut fold.chunks);
         self.require(Feature::Numbers)?;
         self.file(file).ok_or(Refusal::Removed)?;
-        let (owner, now) = (self.ledgers.names.owner(&file), self.uptime());
-        let spare = if self.has(Feature::KeptKafkaWriters) { SPARE_WRITERS } else { 0 };
-        self.kafka_writers.add(fold, owner, now, WRITERS_MAX, spare);
-        if self.has(Feature::KafkaTokens) {
-            self.kafka_writers.expire_some(now);
-        }
-        let tokens = &mut self.kafka_writers.files[&file].tokens;
-        if let Some(token) = token.filter(|it| !tokens.contains(it)) {
-            tokens.insert(0, token);
-            tokens.truncate(TOKENS_MAX);
+        let owner = self.ledgers.names.owner(&file);
+        if !self.has(Feature::ProducerIdBlocks) {
+            self.add_kafka_writers_below_level_3(fold, owner);
+        } else if self.has_room_for_fold(&fold, self.uptime()) {
+            let (now, limits) = (self.uptime(), self.kafka_writer_limits());
+            self.kafka_writers.add_and_expire(fold, owner, now, limits);
+        } else {
+            return Err(Refusal::Unavailable("the table of Kafka's producers is full".to_owned()));
         }
         for (index, version) in chunks {
             // A seal that has been reopened since has more batches (S11).
@@ -281,7 +231,10 @@ impl Catalog {
 
     /// Whether a chunk may have the only trace of a producer that has yet to expire.
     pub(super) fn awaits_fold(&self, file: FileId, row: &Row, now: Uptime) -> bool {
-        self.kafka_writers.unfolded.get(&(file, row.index)).is_some_and(|at| now <= *at + WRITER_RETENTION)
+        self.kafka_writers
+            .unfolded
+            .get(&(file, row.index))
+            .is_some_and(|at| now <= *at + self.producer_expiry())
     }
 
     /// Whether a lease that isn't sealed may have the only trace of a producer, which a disk could yet bring back.
@@ -293,7 +246,20 @@ impl Catalog {
 
     /// Whether a token's new producers must wait, since they would push out one that may still be retrying.
     pub fn has_too_many_kafka_writers(&self, token: Option<TokenId>, now: Uptime) -> bool {
-        self.has(Feature::KeptKafkaWriters) && self.kafka_writers.is_crowded(token, now, WRITERS_MAX)
+        if self.has(Feature::ProducerIdBlocks) {
+            return !self.kafka_writers.admits(token, now, self.kafka_writer_limits());
+        }
+        self.kafka_writers.is_crowded(token, now, level_2::WRITERS_MAX)
+    }
+
+    pub fn has_room_for_fold(&self, fold: &Fold, now: Uptime) -> bool {
+        let owner = self.ledgers.names.owner(&fold.file);
+        !self.has(Feature::ProducerIdBlocks)
+            || self.kafka_writers.takes(fold, owner, now, self.kafka_writer_limits())
+    }
+
+    fn kafka_writer_limits(&self) -> Limits {
+        Limits { writers: WRITERS_MAX, expiry: self.producer_expiry() }
     }
 
     /// A file's unfolded chunks in order, but for those that a second seal could still shorten (S13).
@@ -314,57 +280,4 @@ impl Catalog {
         };
         unfolded.chunk_by(|a, b| a.0 == b.0).filter(is_due).map(|of_file| of_file[0].0).collect()
     }
-}
-
-#[test]
-fn writers_are_forgotten_after_a_day_or_by_their_own_owners_flood() {
-    let batch = StoredBatch {
-        sequence: protocol::Sequence(0),
-        records: 1,
-        place: Default::default(),
-        checksum: None.into(),
-    };
-    let fold = |file, ids: std::ops::Range<u64>| Fold {
-        file: FileId(file),
-        list: BatchList { writers: ids.map(|id| (WriterId(id), vec![batch])).collect(), is_partial: false },
-        ..Fold::default()
-    };
-    let [quiet, flooding] = [1, 2].map(|id| Some(protocol::TokenId(id)));
-    let hours = |hours| Uptime(Duration::from_hours(hours));
-    let kept = |table: &KafkaWriters| Vec::from_iter(table.writers.keys().map(|(_, writer)| writer.0));
-    let mut table = KafkaWriters::default();
-    table.add(fold(1, 0..2), quiet, hours(0), 5, 0);
-    table.add(fold(2, 10..20), flooding, hours(1), 5, 0);
-    assert_eq!(kept(&table), [0, 1, 17, 18, 19]);
-    assert_eq!([1, 2].map(|file| table.files[&FileId(file)].has_forgotten), [false, true]);
-    table.add(fold(1, 1..2), quiet, hours(25), 5, 0);
-    assert_eq!(kept(&table), [1, 17, 18, 19]);
-    assert!(table.files[&FileId(1)].has_forgotten);
-
-    // With spare room, a flood pushes out only idle writers, and then has to wait.
-    table.add(fold(2, 20..26), flooding, hours(26), 5, 3);
-    assert_eq!(kept(&table), [1, 20, 21, 22, 23, 24, 25]);
-    assert_eq!([quiet, flooding].map(|owner| table.is_crowded(owner, hours(26), 5)), [false, true]);
-    assert!(!table.is_crowded(flooding, hours(27), 5));
-    table.add(fold(2, 30..31), flooding, hours(27), 5, 3);
-    assert_eq!(kept(&table), [1, 23, 24, 25, 30]);
-}
-
-#[test]
-fn writers_count_against_the_token_that_produces_and_expire_without_it() {
-    let [maker, quiet, flooding] = [1, 2, 3].map(TokenId);
-    let file = FileId(1);
-    let now = Uptime::default();
-    let mut table = KafkaWriters::default();
-    table.files.insert(file, KafkaFile { has_forgotten: false, tokens: vec![flooding, quiet].into() });
-    let list =
-        BatchList { writers: (0..6).map(|id| (WriterId(id), Vec::new())).collect(), is_partial: false };
-    let owners = BTreeMap::from([(WriterId(0), quiet), (WriterId(1), flooding)]).into();
-    table.add(Fold { file, list, owners, ..Fold::default() }, Some(maker), now, 5, 0);
-    assert_eq!([maker, quiet, flooding].map(|it| table.is_crowded(Some(it), now, 5)), [false, false, true]);
-    assert!(table.writers.contains_key(&(file, WriterId(0))));
-    table.expire_some(now + WRITER_RETENTION);
-    assert_eq!(table.writers.len(), 5);
-    table.expire_some(now + 2 * WRITER_RETENTION);
-    assert!(table.writers.is_empty() && table.owners_by_age.is_empty());
 }
