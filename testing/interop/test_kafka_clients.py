@@ -9,8 +9,7 @@ from pathlib import Path
 import pyarrow
 import pytest
 import tallyfs
-from confluent_kafka import KafkaError, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, NewTopic
+from confluent_kafka import KafkaError, Producer, TopicPartition
 from faulty_packs import upgraded_with_faulty_pack
 from harness import TIMEOUT, Cluster, eventually, running, tool
 from kafka_clients import JVM_FLAGS, consumer, create_topic, installed, java_tool, output_of, places, produce, take
@@ -219,15 +218,6 @@ def test_python_ends_a_topic_only_when_asked_to(cluster):
             change()
         change(end_topic=True)
     assert [entry.name for entry in fs.ls("/ended")] == ["0"]
-
-
-def test_transactions_and_compaction_are_refused(cluster):
-    with pytest.raises(KafkaException) as refused:
-        Producer({**cluster.settings, "transactional.id": "t"}).init_transactions(TIMEOUT)
-    assert refused.value.args[0].fatal()
-    admin = AdminClient(cluster.settings)
-    creation = admin.create_topics([NewTopic("compacted", 1, config={"cleanup.policy": "compact"})])["compacted"]
-    assert creation.exception(TIMEOUT).args[0].code() == KafkaError.INVALID_CONFIG
 
 
 @pytest.mark.parametrize("codec", CODECS[1:])

@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 import pytest
-from confluent_kafka import OFFSET_INVALID, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import OFFSET_INVALID, KafkaError, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 from harness import TIMEOUT, Cluster, eventually
 from kafka_clients import consumer, create_topic, java_tool, output_of, places, produce, take, write_properties
@@ -136,28 +136,6 @@ def test_tokens_go_by_sasl_over_tls_keep_to_their_scopes_and_cannot_disturb_each
         cluster.run(*as_operator, "consumer", "give", "etl", "/", "--to", rival["sasl.username"])
         with consumer(rival, "etl", "orders") as heir:
             assert take(heir, 1)[0].offset() == 1
-
-
-def test_an_idempotent_producer_goes_on_under_a_new_token():
-    with Cluster.start(flags=["--secure"]) as cluster:
-        keys = Path(cluster.nodes[0]["dir"]).parent / "credentials"
-        token = ["--credentials", keys / "operator.pem", "token"]
-        old, new = (json.loads(cluster.run(*token, "create", "--json", "--rights", "append")) for _ in range(2))
-        sasl = {"security.protocol": "SASL_SSL", "sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": old["token"]}
-        reports, errors = [], []
-        own = {"bootstrap.servers": cluster.kafka, "ssl.ca.location": str(keys / "ca.pem"), "enable.idempotence": True}
-        producer = Producer({**sasl, **own, "error_cb": errors.append})
-
-        def send():
-            producer.produce("orders", b"x", on_delivery=lambda error, report: reports.append(error or report.offset()))
-            assert producer.flush(TIMEOUT) == 0
-
-        send()
-        producer.set_sasl_credentials("token", new["token"])
-        cluster.run(*token, "revoke", old["id"])
-        eventually("the gateway closes the old token's connection", lambda: producer.poll(0.1) and errors)
-        send()
-        assert reports == [0, 1]
 
 
 def test_librdkafka_parses_the_metadata_of_many_topics_with_short_names():

@@ -28,6 +28,7 @@ pub use self::offset_requests::{commit_offsets, delete_offsets, fetch_offsets};
 use self::store::Store;
 use self::table::{Group, GroupKey, Table};
 use crate::api::Hangup;
+use crate::produce::no_transactions;
 use crate::{Broker, Context};
 
 const TIMER_INTERVAL: Duration = Duration::from_millis(200);
