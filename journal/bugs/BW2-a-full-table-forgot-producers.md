@@ -11,3 +11,7 @@
 **Cost.** Up to 75 MB more in the catalog, and `REQUEST_TIMED_OUT` for new producers in such a crowd.
 
 **Test.** `writers_are_forgotten_after_a_day_or_by_their_own_owners_flood` checks the table. No test fills a cluster's.
+
+## Outcome in 0.4.0
+
+A full table forgets no idempotent producer before its expiry, which is now a setting, and new producers wait instead. The tests are in `kafka_writers/room.rs`. See [Producer ids that belong to a token](../producer-ids-that-belong-to-a-token.md).

@@ -24,3 +24,7 @@ The tests are `a_batch_is_stored_though_another_token_has_used_its_sequence_numb
 ## What is left
 
 A retry with new timestamps is recognised only by reading the stored copy. If its token is new and can't read, and it is the producer's first batch in the partition, or its first since it left that token, the gateway sees just what it would if a stranger had used the number. It must store the batch in that case, and so stores this one twice. `a_first_batch_that_is_retried_with_new_times_under_a_new_token_that_cannot_read_is_stored_once` is the marked test.
+
+## Outcome in 0.4.0
+
+A producer's id now belongs to one token, so its retry under another is refused, and `token renew` changes a secret without changing the token. The marked test has lost its mark. See [Producer ids that belong to a token](../producer-ids-that-belong-to-a-token.md).

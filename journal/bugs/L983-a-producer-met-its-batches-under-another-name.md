@@ -13,3 +13,7 @@
 Departures are noted only from level 2. The name of a batch whose chunk has been trimmed isn't known, since the chunk's lease isn't. Such a batch still counts as the new name's.
 
 The refusal is fatal to librdkafka for a batch that it has retried, and to aiokafka. Storing each name's batches under an id of their own would need no refusal, and hasn't been tried.
+
+## Outcome in 0.4.0
+
+Each range of offsets now stores a producer's batches under a writer id of its own, so nothing is refused or taken for a retry. The test is `a_producer_that_filled_a_file_under_another_name_has_equal_records_stored_under_the_new_one`. See [Producer ids that belong to a token](../producer-ids-that-belong-to-a-token.md).

@@ -111,7 +111,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L803](L803-a-bare-mount-point-at-a-new-address.md) | **Partly open** | A disk on a bare mount point was used if its server had a new address |
 | [L902](L902-an-election-ended-the-time-to-catch-up.md) | Fixed | An election ended readers' time to catch up |
 | [L903](L903-an-alarm-advised-trimming-another-file.md) | Fixed | An alarm advised trimming another file |
-| [L983](L983-a-producer-met-its-batches-under-another-name.md) | **Partly open** | A Kafka producer's batch was taken for one that it had sent to another topic |
+| [L983](L983-a-producer-met-its-batches-under-another-name.md) | Fixed | A Kafka producer's batch was taken for one that it had sent to another topic |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -239,7 +239,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W721](W721-a-number-from-a-provisional-chunk.md) | Fixed | A read by number from a time skipped records after a second seal |
 | [W722](W722-a-reader-within-a-lost-end.md) | **Partly open** | A reader that started just beyond a given-up offset passed the loss |
 | [W734](W734-a-loss-of-a-frame-that-reads.md) | Fixed | A give-up recorded a loss though the frame read again |
-| [W760](W760-a-new-token-repeats-a-batch.md) | **Partly open** | A Kafka producer's batch was stored twice when its token was replaced |
+| [W760](W760-a-new-token-repeats-a-batch.md) | Fixed | A Kafka producer's batch was stored twice when its token was replaced |
 | [W763](W763-a-moved-files-end.md) | Fixed | ListOffsets gave a moved file's end |
 | [W764](W764-an-archived-topic-is-unauthorized.md) | Fixed | Archiving a topic gave a false error about authorization |
 | [W772](W772-a-refusal-called-unhealthy.md) | Fixed | A refused read of a snapshot blamed the cluster |
@@ -259,7 +259,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W841](W841-a-damaged-copy-counts-as-gone.md) | **Open** | A look-back takes a frame that is damaged on three holders for gone |
 | [W842](W842-a-retry-across-a-give-up.md) | **Partly open** | A numbered batch was stored twice if its retry spanned a give-up of another frame |
 | [W850](W850-a-phantom-commit.md) | **Open** | A group that never commits gets the whole history at every restart |
-| [W880](W880-a-kafka-retry-after-a-rotation.md) | **Partly open** | An idempotent Kafka producer's retry was stored again after a rotation |
+| [W880](W880-a-kafka-retry-after-a-rotation.md) | Refused, or as on Kafka | An idempotent Kafka producer's retry was stored again after a rotation |
 | [W881](W881-kafka-missed-what-a-trim-left.md) | Fixed | Kafka's consumers missed stored records of a trimmed wide file |
 | [W883](W883-a-numbered-retry-across-an-upgrade.md) | Fixed | A numbered batch with an oversized line was stored again after its gateway's upgrade |
 | [W890](W890-a-refused-seek-left-a-consumer.md) | Fixed | A refused seek left a consumer, which reported a false loss |
@@ -440,7 +440,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H732](H732-a-trimmed-middle-called-corrupt.md) | Fixed | After a restore, trimmed chunks were called corrupt |
 | [H733](H733-stuck-after-a-give-up.md) | Fixed | A seal stayed stuck after every give-up |
 | [H740](H740-a-pause-shortened-a-timeout.md) | Fixed | A server with a slow disk fenced its leases after a long pause |
-| [H761](H761-two-tokens-stop-a-producer.md) | **Partly open** | A producer that used two tokens by turns had a fatal error |
+| [H761](H761-two-tokens-stop-a-producer.md) | Fixed | A producer that used two tokens by turns had a fatal error |
 | [H762](H762-a-cut-off-gateway-keeps-producers.md) | Fixed | A gateway that was cut off kept librdkafka's producers |
 | [H766](H766-a-revocation-fails-records.md) | Fixed | A revocation failed the records of a producer that had its new token |
 | [H784](H784-a-disk-drain-stopped-appends.md) | Fixed | The drain of a server's last working disk stopped appends |

@@ -33,3 +33,7 @@ An independent reading of the journal found three ways to be forgotten while a r
   The cost is that such a trim of a file with Kafka producers fails until then. `a_retry_is_not_stored_again_after_a_trim_of_an_unsealed_lease` fails without it.
 
 So at level 2 a trim forgets a producer only with a loss that an operator has accepted. That also closes BW3, in which an abandoned request whose close the gateway never saw was stored again after such a trim. The limit under "What is left" remains for level 1, and for those losses.
+
+## Outcome in 0.4.0
+
+Level 1 no longer runs, and a crowd no longer makes the cluster forget a producer (BW2). What is left is Kafka's own expiry, and a loss that an operator has accepted. See [Producer ids that belong to a token](../producer-ids-that-belong-to-a-token.md).

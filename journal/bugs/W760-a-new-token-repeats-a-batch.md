@@ -24,3 +24,7 @@ One fix was built, in the commit "Try giving a late Kafka batch the writer id of
 The batch was then read once. But where the two tokens had stored different records under one number, readers dropped the acknowledged one, which breaks promise 88. `a_batch_that_a_late_disk_brings_back_hides_no_other_tokens_batch_of_the_same_number` shows that, so the fix was removed.
 
 A safe one must also compare the copies. The first is on an absent disk when the retry comes, so the catalog would have to keep the checksums of every producer's next batches, under each of the file's tokens, until that disk is forgotten. That would still miss a retry with new timestamps, and a copy that a second seal has cut. It was not built.
+
+## Outcome in 0.4.0
+
+A producer's id now belongs to one token, so its retry under another is refused, and the searches above are gone. `a_batch_that_a_late_disk_has_is_not_read_twice_though_its_retry_had_another_token` replaces the marked test. See [Producer ids that belong to a token](../producer-ids-that-belong-to-a-token.md).

@@ -15,3 +15,7 @@ Searching all of the earlier file would have needed no new table, but could lose
 **Limits.** A retry is still stored anew if the old file has been removed, since acknowledging it there would lose it. The same goes for a move before the upgrade was finalized, more than a day ago, or more than 64 files ago, and for a batch that has been trimmed from a file which has been served under several names.
 
 **Test.** The stories in `kafka_moved_retries.rs`.
+
+## Outcome in 0.4.0
+
+The search of earlier files is gone. The leader refuses to move a topic that has producers. After `--end-topic` or a deletion, the name's next file is a new topic, which stores a retry again, as Kafka's would. See [Producer ids that belong to a token](../producer-ids-that-belong-to-a-token.md).
