@@ -52,7 +52,7 @@ def test_configs_that_only_tune_kafkas_storage_are_kept_beside_retention(cluster
 
 
 def test_kafkas_own_tool_sets_the_expiry_of_producers(doomed):
-    tool = [*java_tool("")[:-1], "kafka.admin.ConfigCommand", "--bootstrap-server", doomed.kafka, "--entity-type", "brokers", "--entity-default"]
+    tool = java_tool("ConfigCommand", "--bootstrap-server", doomed.kafka, "--entity-type", "brokers", "--entity-default")
     output_of([*tool, "--alter", "--add-config", "producer.id.expiration.ms=3600000"])
     assert b"producer.id.expiration.ms=3600000" in output_of([*tool, "--describe"])
     refused = subprocess.run([*tool, "--alter", "--add-config", "producer.id.expiration.ms=1"], capture_output=True, timeout=TIMEOUT)

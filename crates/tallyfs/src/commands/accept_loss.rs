@@ -40,7 +40,9 @@ fn resume_warning(what: Suspended) -> &'static str {
             "Every retention rule will apply again, and what is past it will be deleted at once."
         }
         Suspended::Trash => "Whatever has expired in the trash will be deleted at once.",
-        Suspended::Tokens => "Every token will work again, unless `token list` shows that it has ended.",
+        Suspended::Tokens => {
+            "Every token will work again, unless `token list` shows that it has ended. So will a secret that was retired after the backup."
+        }
     }
 }
 

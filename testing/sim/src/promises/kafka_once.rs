@@ -18,7 +18,7 @@ use super::{Contents, frames};
 use crate::history::RecordId;
 use crate::kafka_client::values_in;
 use crate::liveness::eventually;
-use crate::{Cluster, QueueFile};
+use crate::{Cluster, Produced, QueueFile};
 
 const VALUE_PREFIX: &[u8] = b"kafka";
 
@@ -87,6 +87,13 @@ pub(crate) fn on_append(cluster: &Cluster, file: FileId, token: Option<TokenId>,
 pub(crate) fn on_producer_id(cluster: &Cluster, id: i64) {
     let is_new = cluster.history.borrow_mut().kafka_producer_ids.insert(id);
     require!(is_new && id >= 0, "the producer id {id} is negative, or has been given out twice");
+}
+
+pub(crate) fn on_answer_under_another_token(answer: Produced) {
+    require!(
+        answer.is_err_and(|error| error.is_retriable() || error == ResponseError::ClusterAuthorizationFailed),
+        "a batch gets {answer:?} under a token that isn't its producer's"
+    );
 }
 
 pub(crate) fn on_acknowledgement(cluster: &Cluster, file: FileId, name: Name, number: Option<RecordNumber>) {

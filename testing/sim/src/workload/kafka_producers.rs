@@ -2,6 +2,8 @@
 //!
 //! An idempotent one sends each batch until it is acknowledged, and is quick to try another gateway, so rivals are common.
 //! Any other never sends a batch twice, so a second copy of one would be the gateway's doing.
+//!
+//! In a secured cluster, some have a token of their own. They renew it between tries, and try the workload's token too.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use protocol::level::Feature;
+use protocol::{Rights, TokenKey};
 
 use crate::promises::kafka_once::{self, Name};
 use crate::{Cluster, KafkaClaim, KafkaConnection, QueueFile};
@@ -26,6 +29,8 @@ struct Producer<'a> {
     connection: Option<KafkaConnection>,
     /// The id that a gateway has given it, or -1.
     id: i64,
+    /// Its own token, and the number of that secret.
+    token: Option<(TokenKey, u32)>,
 }
 
 pub(super) async fn run(cluster: Rc<Cluster>) {
@@ -42,6 +47,7 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
                 unacknowledged: VecDeque::new(),
                 connection: None,
                 id: KafkaClaim::NONE.id,
+                token: None,
             };
             producer
                 .write_bursts(random.spread(1..=if cluster.settings.has_kafka_groups { 20 } else { 100 }))
@@ -55,7 +61,11 @@ impl Producer<'_> {
     async fn write_bursts(mut self, bursts: usize) {
         let (cluster, random) = (self.cluster, self.cluster.random());
         if self.next.is_idempotent {
-            let asking = async { cluster.connect_to_any_gateway(&self.file).await?.new_producer_id().await };
+            if cluster.settings.secured && cluster.level().has(Feature::TokenRenewals) && random.one_in(2) {
+                let token = cluster.try_create_token(Rights::APPEND, "/").await;
+                self.token = token.ok().map(|token| (token, 0));
+            }
+            let asking = async { self.connect().await?.new_producer_id().await };
             let Ok(Ok(Ok(id))) = runtime::timeout(Duration::from_secs(30), asking).await else { return };
             kafka_once::on_producer_id(cluster, id);
             self.id = id;
@@ -101,6 +111,11 @@ impl Producer<'_> {
             if random.one_in(4) {
                 self.connection = None;
             }
+            match random.below(8) {
+                0 => self.renew_token().await,
+                1 if self.token.is_some() => _ = runtime::timeout(patience, self.try_another_token()).await,
+                _ => {}
+            }
             match runtime::timeout(patience, self.attempt()).await {
                 Ok(Ok(None)) => return true,
                 Ok(Ok(Some(ResponseError::UnknownTopicOrPartition))) => return false,
@@ -114,12 +129,37 @@ impl Producer<'_> {
         }
     }
 
+    async fn connect(&self) -> io::Result<KafkaConnection> {
+        let gateway = &self.cluster.random().pick(&self.cluster.clients).machine;
+        let token = self.token.map(|(token, _)| token).or(self.cluster.token.get());
+        KafkaConnection::open_as(gateway, &self.file, token).await
+    }
+
+    /// Its connection keeps the old secret until a gateway closes it.
+    async fn renew_token(&mut self) {
+        if let Some((old, number)) = self.token
+            && let Ok(new) = self.cluster.renew_token(old.id, number + 1, None).await
+        {
+            self.token = Some((new, number + 1));
+            if self.cluster.retire_secrets(old.id, number + 1).await.is_ok() {
+                runtime::cover("a Kafka producer's secret is retired");
+            }
+        }
+    }
+
+    async fn try_another_token(&self) -> io::Result<()> {
+        let mut connection = self.cluster.connect_to_any_gateway(&self.file).await?;
+        connection.send(&connection.produce_request(self.unacknowledged[0].1.clone())).await?;
+        kafka_once::on_answer_under_another_token(connection.receive_produced().await?);
+        Ok(())
+    }
+
     /// Sends every unacknowledged batch, and gives the first error. The connection is kept only if there is none.
     async fn attempt(&mut self) -> io::Result<Option<ResponseError>> {
         let (cluster, random) = (self.cluster, self.cluster.random());
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => cluster.connect_to_any_gateway(&self.file).await?,
+            None => self.connect().await?,
         };
         for (_, batch) in &self.unacknowledged {
             let request =

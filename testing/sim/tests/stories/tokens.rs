@@ -3,9 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{AppendError, Appender, Error, Offset, ReadOptions, Start};
-use protocol::Rights;
+use client::{AppendError, Appender, Client, Error, Offset, ReadOptions, Start};
+use protocol::messages::namespace::Stat;
+use protocol::messages::relay::{Hop, Relayed};
 use protocol::messages::tokens::RevokeToken;
+use protocol::{FilePath, Principal, Rights, Role};
 use tallyfs_sim::{Cluster, Settings, Stop, Story};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -84,6 +86,23 @@ fn a_retirement_stops_a_busy_writer_within_two_heartbeats_and_leaves_the_new_sec
         let refusal = append_for(&first, 2 * cluster.settings.coordinator.heartbeat_interval).await;
         assert!(matches!(refusal, Some(AppendError::Refused(Error::Unauthenticated(_)))), "{refusal:?}");
         assert_eq!(append_for(&second, 90 * SECOND).await, None);
+    });
+}
+
+#[test]
+fn the_leader_takes_no_relayed_call_from_a_follower_that_has_missed_a_retirement() {
+    story(async |cluster| {
+        let token = cluster.create_token(Rights::READ, "/").await.id;
+        cluster.renew_token(token, 1, None).await.unwrap();
+        cluster.retire_secrets(token, 1).await.unwrap();
+        let credentials = cluster.credentials(Role::Coordinator);
+        let follower =
+            Client::with_credentials([cluster.leader().addr.clone()], Default::default(), credentials);
+        for known in [0, 1] {
+            let hop = Hop::ToLeader { principal: Principal::Token(token), retired: Some(known).into() };
+            let outcome = follower.call(&Relayed { hop, request: Stat { path: FilePath::root() } }).await;
+            assert_eq!(outcome.is_ok(), known == 1, "{outcome:?}");
+        }
     });
 }
 
