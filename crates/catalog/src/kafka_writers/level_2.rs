@@ -15,7 +15,7 @@ use {super::*, protocol::messages::kafka_batches::BatchList};
 /// A producer counts once for each file that it writes to. This many take about 150 MB.
 pub(super) const WRITERS_MAX: u64 = 500_000;
 /// A writer may be forgotten once it has been idle for this long, which is Kafka's default too.
-pub(crate) const WRITER_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+const WRITER_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 /// In a full table, it is kept for this long. By default, clients stop retrying a batch within five minutes.
 const CROWDED_RETENTION: Duration = Duration::from_secs(15 * 60);
 /// Room beyond a full table, for producers that had begun before it filled.

@@ -18,7 +18,6 @@ use protocol::messages::kafka_batches::{BatchList, LATEST_BATCHES, StoredBatch, 
 use protocol::{ChunkIndex, FileId, Refusal, TokenId, Version, WriterId};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::level_2::WRITER_RETENTION;
 use self::room::{Limits, WRITERS_MAX};
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
 use super::quotas::{Ledger, Owner};
