@@ -69,8 +69,6 @@ pub(crate) struct FileWireState {
     pub cuts: BTreeSet<(Offset, Offset)>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
-    /// Some of that was asked for at a level whose trims don't wait for Kafka's producers to be noted (K4).
-    pub has_unguarded_trim: bool,
     /// The offsets of the frames that an operator has given up on.
     pub given_up: BTreeSet<Offset>,
     /// The chunks that a layout has shown as provisional, and so whose marks may have been raised.

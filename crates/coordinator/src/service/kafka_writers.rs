@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::LONG_POLL;
 use protocol::messages::kafka_batches::{
     BatchList, FOUND_BATCHES_MAX, FindBatches, FoundBatches, KafkaProducer, LATEST_BATCHES, ListBatches,
@@ -50,7 +50,7 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<Option<FoundBatches>, Refusal> {
         let file = lease.file;
-        self.read(|catalog| catalog.require(Feature::Numbers).and(serving(catalog, lease)))?;
+        self.read(|catalog| serving(catalog, lease))?;
         if let Some(KafkaProducer::Idempotent(id)) = *producer
             && self.read(|catalog| catalog.owner_of_producer_id(id)).is_some_and(|owner| Some(owner) != token)
         {
@@ -240,9 +240,7 @@ impl Leader {
         for wave in self.read(|catalog| self.unfolded_prefixes(catalog, file)).chunks(2 * FOLD_CHUNKS) {
             let lists = join_all(wave.iter().map(|prefix| self.list_batches(prefix, None))).await;
             for mut fold in folds_of(file, wave, lists) {
-                if self.read(|catalog| catalog.has(Feature::KafkaTokens)) {
-                    self.kafka_producers.lock().describe(&mut fold);
-                }
+                self.kafka_producers.lock().describe(&mut fold);
                 if !self.read(|catalog| catalog.has_room_for_fold(&fold, self.clock.uptime())) {
                     continue;
                 }

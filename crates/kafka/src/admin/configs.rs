@@ -14,11 +14,9 @@ use kafka_protocol::messages::{
     incremental_alter_configs_response,
 };
 use protocol::FilePath;
-use protocol::level::Feature;
 use protocol::messages::housekeeping::RetentionLimit::{self, Age, Bytes};
 use protocol::messages::housekeeping::{GetRetention, Retention, RetentionInfo, SetRetention};
 use protocol::messages::kafka_configs::PRODUCER_EXPIRY_MS;
-use protocol::messages::upgrade::GetLevel;
 
 use super::stored_configs::{StoredChanges, storage_configs, stored_at};
 use super::{Failure, broker_configs, outcome};
@@ -144,11 +142,7 @@ impl Changes {
         let seen = client.revision(Some(path)).await?;
         let nearest = client.call(&GetRetention { path: path.clone() }).await?;
         let own = nearest.as_ref().filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
-        let mut retention = self.applied(own);
-        if !client.call(&GetLevel).await?.has(Feature::InheritedLimits) {
-            // The other limit is left off, since a copy of the directory's would outlive the directory's rule.
-            retention = retention.map(|rule| Retention::new(rule.age, rule.bytes));
-        }
+        let retention = self.applied(own);
         let change = SetRetention { path: path.clone(), node: *node, retention };
         check_revives_no_limit(nearest, retention)?;
         Ok(client.change_over(seen, change).await?)

@@ -27,7 +27,6 @@ pub struct Batch {
     /// That of the payload.
     pub checksum: u32,
     pub latest_time_ms: i64,
-    pub needs_level_2: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,14 +89,7 @@ impl Batch {
         // Some producers leave the latest time out, and Kafka works it out too.
         let times = Times { max_ms: contents.latest_time_ms.unwrap_or(times.max_ms), ..times };
         let payload = pack::payload_of(records, Some(times), rest);
-        Ok(Self {
-            producer,
-            pack,
-            checksum: crc(&payload),
-            payload,
-            latest_time_ms: times.max_ms,
-            needs_level_2: contents.needs_level_2,
-        })
+        Ok(Self { producer, pack, checksum: crc(&payload), payload, latest_time_ms: times.max_ms })
     }
 
     /// Whether a stored frame has the same keys, values and headers, whatever its times and compression.

@@ -23,7 +23,7 @@ use kafka_protocol::messages::{
 };
 use parking_lot::Mutex;
 use protocol::Fingerprint;
-use protocol::level::{Added, Feature, not_finalized};
+use protocol::level::{Added, Feature};
 use protocol::messages::kafka_batches::NewProducerId;
 use rpc::MemoryBudget;
 use tokio::sync::{mpsc, oneshot};
@@ -187,14 +187,6 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 }
                 let batch =
                     parse(&context, &file, &binding, partition.records.clone().unwrap_or_default()).await?;
-                if batch.needs_level_2
-                    && !context.session.topics.cluster_has(Feature::BinaryHeaderNames).await?
-                {
-                    return Err(Failure::new(
-                        ResponseError::InvalidRecord,
-                        not_finalized(Feature::BinaryHeaderNames).to_string(),
-                    ));
-                }
                 let declared =
                     context.session.client.declare_record_time(file.file, batch.latest_time_ms).await;
                 context

@@ -20,7 +20,6 @@ impl Cluster {
         let mut wire_state = self.wire_state.borrow_mut();
         let released_below = &mut wire_state.file(file.id).released_below;
         *released_below = below.max(*released_below);
-        wire_state.file(file.id).has_unguarded_trim |= !self.level().has(Feature::KeptKafkaWriters);
     }
 
     /// Trims a file to an offset, and keeps nothing more for the sake of resends or of Kafka's log. Returns its new start.

@@ -111,13 +111,7 @@ pub(crate) fn on_refusal(cluster: &Cluster, file: FileId, error: ResponseError) 
 }
 
 fn may_have_forgotten(cluster: &Cluster, file: FileId) -> bool {
-    let is_admitted =
-        cluster.catalogs.all().into_iter().any(|(_, catalog)| catalog.has_forgotten_kafka_writers(file));
-    let mut wire_state = cluster.wire_state.borrow_mut();
-    let file = wire_state.file(file);
-    (is_admitted && file.has_unguarded_trim)
-        || !file.given_up.is_empty()
-        || cluster.may_have_lost_history.get()
+    !cluster.wire_state.borrow_mut().file(file).given_up.is_empty() || cluster.may_have_lost_history.get()
 }
 
 /// Judges the disks, and what a Kafka consumer gets from a file that is at rest.
