@@ -66,4 +66,14 @@ It left out old data, times, restores and elections, and it reduced three disks 
 - A search doesn't resume after a header that is damaged on every holder, though frames' tags would allow that. The rest of that chunk is a hole.
 - A holder that has only a short replica, or a failed disk, counts as one that may return. `status` names it after a minute, and a forced trim gets past it.
 - After a loss of history, every frame from the lowest unsettled mark on is searched for. If the backup had a lease that had been skipped for days, that is much reading.
+- A consumer that comes from an ended topic keeps its old offset until the new one has a record, since no marker moves it. A job that waits for its position to reach the latest offset waits until then.
 - No test reaches the limit of 128 GiB.
+
+## Replaced tests
+
+| Test | What became of it, and why |
+|---|---|
+| `test_a_group_that_has_read_everything_is_not_overtaken_by_a_trim_of_the_gap` | It was marked, and demanded that the group's place be past the gap, which stood for the real promise. The place now stays after the last record. The test really trims the gap, appends, and demands that the group gets the new record on `latest`. |
+| The unit test of markers in `kafka/src/fetch/batch.rs` | Deleted with the markers. The test of each version's bytes in `response.rs` uses real batches in their place. |
+| `consume` in the simulator's `kafka_once.rs` | It fetched until a marker had led it to the file's next number. It now stops at the high watermark, and then has a native reader show that only duplicates lie between there and the end or the loss. |
+| `a_consumer_at_zero_is_led_to_the_end_of_an_empty_remade_topic` | A marker moved the consumer to the new range. The test now demands a high watermark of 0, and then the first new record. This promises less, as the list above says. |

@@ -288,7 +288,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W972](W972-unread-records-of-a-rotated-topic.md) | **Open** | A Kafka consumer isn't told of what it had yet to read of a rotated topic |
 | [W980](W980-a-correction-was-logged-late.md) | Fixed | A correction of the clocks was logged up to 30 s late |
 | [W981](W981-a-rounded-stamp-hid-a-trim.md) | **Partly open** | A resend's rounded stamp hid a trim from a window |
-| [W982](W982-librdkafka-committed-past-a-marker.md) | **Partly open** | librdkafka committed past unread records as it closed |
+| [W982](W982-librdkafka-committed-past-a-marker.md) | Fixed | librdkafka committed past unread records as it closed |
 | [W984](W984-reads-that-met-at-a-cursor.md) | Fixed | Two reads that met at a cursor missed or repeated a record that was cut |
 | [W985](W985-a-pad-with-no-stamp-moved-a-time.md) | Fixed | A pad with no stamp moved a time, for some searches only |
 | [W986](W986-a-follower-began-at-old-records.md) | Fixed | A follower that started during a failover began at old records |

@@ -11,3 +11,5 @@
 **Cost.** A consumer on those versions shows a lag until the next record comes, if the partition ends with a gap.
 
 **Test.** `kafka_go_gets_no_marker`.
+
+**Since 0.4.0** no client gets a marker (V6), and that test has gone with them.

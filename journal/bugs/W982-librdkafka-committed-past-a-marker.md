@@ -15,3 +15,7 @@ After the trim, nothing says that those numbers named no record. Moving each com
 The fix stays, since the old bug needed only a close with a backlog, and gave no error. `test_a_group_that_has_read_everything_is_not_overtaken_by_a_trim_of_the_gap` is the marked test.
 
 The old bug remains with librdkafka before 1.4, which doesn't give its name, and with a wrapper that replaces both that and its version.
+
+## Outcome
+
+Fixed in 0.4.0. A partition now ends after its last record that isn't a duplicate (V6), so there are no markers, and no library is recognised. A trim of the duplicates leaves that offset in range (T6). See [judging duplicates once](../judging-duplicates-once.md).

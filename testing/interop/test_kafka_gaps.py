@@ -2,9 +2,8 @@
 
 import time
 
-import pytest
 import tallyfs
-from confluent_kafka import KafkaError
+from confluent_kafka import KafkaError, TopicPartition
 from kafka_clients import consumer, places, take
 
 RECORDS = [b"%d" % it for it in range(20)]
@@ -29,7 +28,7 @@ def test_closing_commits_past_no_unread_record_and_the_end_is_still_reached(doom
     settings = {"bootstrap.servers": doomed.kafka, "enable.partition.eof": True}
     with consumer(settings, "g", topic) as member:
         assert [it.value() for it in take(member, 3)] == RECORDS[:3]
-        # The client fetches the marker meanwhile. Nothing shows that without taking the records before it.
+        # The client fetches to the end meanwhile. Nothing shows that without taking the records before it.
         time.sleep(2)
     assert [place for place, _ in places(doomed, "g")] == [3]
     with consumer(settings, "g", topic) as member:
@@ -37,10 +36,17 @@ def test_closing_commits_past_no_unread_record_and_the_end_is_still_reached(doom
     assert ([it.value() for it in rest], end.error().code()) == (RECORDS[3:], KafkaError._PARTITION_EOF)
 
 
-@pytest.mark.known_bug("W982", "a trim of the gap would overtake the group")
 def test_a_group_that_has_read_everything_is_not_overtaken_by_a_trim_of_the_gap(doomed):
     topic = fill_until_a_gap_is_last(doomed)
-    with consumer({"bootstrap.servers": doomed.kafka, "enable.partition.eof": True}, "g", topic) as member:
+    fs, path = tallyfs.connect(doomed.addrs), f"/queues/{topic}"
+    settings = {"bootstrap.servers": doomed.kafka, "enable.partition.eof": True}
+    with consumer(settings, "g", topic) as member:
         take(member, len(RECORDS) + 1)
-    [(place, _)] = places(doomed, "g")
-    assert place > len(RECORDS), "a trim of the gap would overtake the group"
+        assert member.get_watermark_offsets(TopicPartition(topic, 0), timeout=30) == (0, len(RECORDS))
+    assert [place for place, _ in places(doomed, "g")] == [len(RECORDS)]
+
+    with fs.appender(path) as appender, doomed.paused(doomed.replicas(path)[-1]):
+        appender.append(b"new").result()
+    TRIM
+    with consumer({**settings, "auto.offset.reset": "latest"}, "g", topic) as member:
+        assert [it.value() for it in take(member, 1)] == [b"new"]

@@ -165,7 +165,7 @@ impl Catalog {
     fn note_settled_ends_of(&mut self, file: FileId) {
         for (name, past) in self.kafka_ends.awaiting(file) {
             if past.unsettled.is_some_and(|it| self.are_leases_settled_through(file, it.through)) {
-                self.kafka_ends.set(name, past.settle(Some(self.file_numbers(file).next)));
+                self.kafka_ends.set(name, past.settle(Some(self.known_live_end(file))));
             }
         }
     }

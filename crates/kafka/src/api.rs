@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
-use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
+use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use rpc::Reservation;
 
@@ -213,19 +213,13 @@ fn is_served(key: ApiKey, version: i16) -> bool {
 }
 
 /// Answers ApiVersions. A client that asks in a newer version is answered in version 0, and then asks again.
-pub fn versions(mut call: Call, connection: &mut Context) -> Result<Reply, Hangup> {
+pub fn versions(mut call: Call) -> Result<Reply, Hangup> {
     let describe = |(key, versions): &(ApiKey, RangeInclusive<i16>)| {
         let api = ApiVersion::default().with_api_key(*key as i16);
         api.with_min_version(*versions.start()).with_max_version(*versions.end())
     };
     let mut response = ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(describe).collect());
-    if is_served(call.key, call.context.version) {
-        // Its wrappers give their own names, and most add the library's to their version.
-        let ApiVersionsRequest { client_software_name: name, client_software_version: version, .. } =
-            call.decode()?;
-        connection.is_librdkafka =
-            name.starts_with("confluent-kafka") || name.contains("rdkafka") || version.contains("rdkafka");
-    } else {
+    if !is_served(call.key, call.context.version) {
         call.context.version = 0;
         response.error_code = ResponseError::UnsupportedVersion.code();
     }

@@ -48,7 +48,6 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             connection: runtime::random(),
             version: 0,
             client_id: StrBytes::new(),
-            is_librdkafka: false,
             feeds: Arc::default(),
             failures: Arc::default(),
             has_timed_out_in_lapse: Arc::default(),
@@ -116,7 +115,7 @@ impl Requests {
         }
         let call = Call::new(frame, memory, self.context.clone())?;
         match call.key {
-            ApiKey::ApiVersions => api::versions(call, &mut self.context),
+            ApiKey::ApiVersions => api::versions(call),
             ApiKey::SaslHandshake => self.login.handshake(call),
             ApiKey::SaslAuthenticate => self.login.authenticate(call, &mut self.context).await,
             _ => {

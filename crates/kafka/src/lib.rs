@@ -119,8 +119,6 @@ pub struct Context {
     /// The version of the request, and so of its response.
     pub version: i16,
     pub client_id: StrBytes,
-    /// The client has said that it is built on librdkafka.
-    is_librdkafka: bool,
     /// The reads that its connection keeps open.
     feeds: Arc<fetch::Feeds>,
     /// The batches that have failed on its connection.

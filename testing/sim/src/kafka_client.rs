@@ -220,13 +220,15 @@ impl KafkaConnection {
         to: RecordNumber,
     ) -> io::Result<Vec<(RecordNumber, Bytes)>> {
         let mut records = Vec::new();
-        match self.fetch_into(&mut records, &mut from, to).await? {
-            Some(error) => Err(io::Error::other(format!("a fetch from {from} gives {error}"))),
-            None => Ok(records),
+        while from < to {
+            if let Err(error) = self.fetch_once(&mut records, &mut from).await? {
+                return Err(io::Error::other(format!("a fetch from {from} gives {error}")));
+            }
         }
+        Ok(records)
     }
 
-    /// Moves `from` towards `to`, and gives the error that stops it, if one does.
+    /// Moves `from` towards `to` until the high watermark says that nothing is ahead, and gives the error that stops it, if one does.
     pub(crate) async fn fetch_into(
         &mut self,
         records: &mut Vec<(RecordNumber, Bytes)>,
@@ -234,18 +236,21 @@ impl KafkaConnection {
         to: RecordNumber,
     ) -> io::Result<Option<ResponseError>> {
         while *from < to {
-            if let Some(error) = self.fetch_once(records, from).await? {
-                return Ok(Some(error));
+            match self.fetch_once(records, from).await? {
+                Ok(high_watermark) if high_watermark == Some(*from) => break,
+                Ok(_) => {}
+                Err(error) => return Ok(Some(error)),
             }
         }
         Ok(None)
     }
 
-    pub(crate) async fn fetch_once(
+    /// Gives the high watermark, unless that was withheld.
+    pub async fn fetch_once(
         &mut self,
         records: &mut Vec<(RecordNumber, Bytes)>,
         from: &mut RecordNumber,
-    ) -> io::Result<Option<ResponseError>> {
+    ) -> io::Result<Result<Option<RecordNumber>, ResponseError>> {
         let partition = FetchPartition::default()
             .with_partition(self.partition)
             .with_fetch_offset(from.0.cast_signed())
@@ -255,7 +260,7 @@ impl KafkaConnection {
             .await?;
         let partition = self.receive::<FetchRequest>().await?.responses.remove(0).partitions.remove(0);
         if let Some(error) = ResponseError::try_from_code(partition.error_code) {
-            return Ok(Some(error));
+            return Ok(Err(error));
         }
         let mut batches = partition.records.unwrap_or_default();
         while !batches.is_empty() {
@@ -263,7 +268,7 @@ impl KafkaConnection {
             records.extend(batch.into_iter().filter(|(number, _)| *from <= *number));
             *from = end.max(*from);
         }
-        Ok(None)
+        Ok(Ok(partition.high_watermark.try_into().ok().map(RecordNumber)))
     }
 
     pub async fn list_offset(&mut self, time: i64) -> io::Result<Result<RecordNumber, ResponseError>> {

@@ -16,6 +16,7 @@ const SOURCES: [&str; 6] = ["Cargo.toml", "Cargo.lock", ".cargo", "crates", "tes
 
 const SWITCH_FILE: &str = "crates/protocol/src/lib.rs";
 const SWITCH: &str = r#"
+extern crate self as protocol;
 pub fn is_mutant(name: &str) -> bool {
     static MUTANT: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MUTANT").unwrap_or_default());
     *MUTANT == name

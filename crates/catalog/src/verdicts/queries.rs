@@ -1,6 +1,7 @@
 //! What readers and trims ask about verdicts. Each function takes a pin's id too.
 
-use protocol::messages::numbers::{ChunkOrdinal, RunPage};
+use protocol::level::Feature;
+use protocol::messages::numbers::{ChunkOrdinal, FileNumbers, RunPage};
 use protocol::messages::verdicts::AwaitVerdict;
 use protocol::verdict::{DeadTotals, Outcome, Verdict, VerdictRun};
 use protocol::{ChunkIndex, FileId, LeaseId, Offset, RecordNumber};
@@ -9,6 +10,8 @@ use crate::{Catalog, File, Row};
 
 /// How many entries a reply is joined from, at most.
 const JUDGMENTS_PER_REPLY_MAX: usize = 64;
+/// How many dead runs an entry of the log goes back over, to find a file's last record.
+const LAST_RUNS_MAX: usize = 2048;
 
 impl Catalog {
     /// The verdict that covers `offset`, if there is one yet, with as much around it as fits in a reply.
@@ -102,6 +105,27 @@ impl Catalog {
         !may_be_dead
             && self.file(file).is_some_and(|it| !is_amended(it))
             && (until <= judged_to || has_no_marks())
+    }
+
+    /// The file's next number, less the last records that have been judged dead. A Kafka consumer stops there (V6).
+    pub(crate) fn known_live_end(&self, file: FileId) -> RecordNumber {
+        let FileNumbers { first, next: mut end, .. } = self.file_numbers(file);
+        let place_of = |number| self.records_from(file, RecordNumber(number)).next();
+        for _ in (0..LAST_RUNS_MAX).take_while(|_| self.has(Feature::Verdicts)) {
+            // A number that names no record gives the same place as the next.
+            let last = end.0.checked_sub(1).filter(|_| first < end).and_then(place_of);
+            let Some(last) = last.filter(|last| Some(*last) != place_of(end.0)) else { break };
+            let has_last =
+                |run: &&VerdictRun| (run.ordinal..run.ordinal + run.records).contains(&last.ordinal);
+            let run = self.verdict_runs_of(file, last.chunk).find(has_last);
+            let Some(run) = run.filter(|run| run.by_number.is_dead()) else { break };
+            // On a wide file, another lease's records may have been numbered among the run's.
+            let start = end.0.checked_sub(u64::from(last.ordinal - run.ordinal) + 1);
+            let is_unbroken =
+                |start: &u64| place_of(*start) == Some(ChunkOrdinal { ordinal: run.ordinal, ..last });
+            end = RecordNumber(start.filter(is_unbroken).unwrap_or(end.0 - 1));
+        }
+        end
     }
 
     /// How much of a chunk's judged prefix is dead.

@@ -14,8 +14,6 @@ use crate::Context;
 
 /// The first version of Fetch whose clients can decompress zstd.
 const ZSTD_VERSION: i16 = 10;
-/// The versions of Fetch that kafka-go's `Reader` has. It hands a transaction's marker to its user as a record.
-const VERSIONS_WITHOUT_MARKERS: [i16; 2] = [5, 10];
 const HEADER_BYTES: usize = 61;
 /// A batch's length doesn't count its base offset or itself.
 const UNCOUNTED_BYTES: usize = 12;
@@ -23,7 +21,6 @@ const UNCOUNTED_BYTES: usize = 12;
 const CHECKSUM: std::ops::Range<usize> = 17..21;
 const MAGIC: u8 = 2;
 const LOG_APPEND_TIME: u16 = 1 << 3;
-const TRANSACTIONAL_CONTROL: u16 = 1 << 4 | 1 << 5;
 pub const NO_TIME: i64 = -1;
 /// Records that have a frame each share a batch until it has this size.
 const SHARED_BATCH_BYTES: usize = 64 << 10;
@@ -58,7 +55,7 @@ impl Batch {
         out.put_i64(times.base_ms);
         out.put_i64(times.max_ms);
         out.put_bytes(0xff, 8 + 2 + 4); // The producer's id, epoch and sequence are each -1.
-        out.put_u32(if records.is_empty() { 0 } else { deltas.len() as u32 });
+        out.put_u32(deltas.len() as u32);
         let mut checksum = Digest::new(CrcAlgorithm::Crc32Iscsi);
         checksum.update(&header[CHECKSUM.end..]);
         checksum.update(&records);
@@ -97,8 +94,6 @@ pub struct Recipient {
     pub version: i16,
     /// Even a pack that is marked as Kafka's is checked, since any token that may append can give one that mark.
     pub distrusts_writers: bool,
-    /// As it closes, librdkafka commits past any marker that it has fetched, and drops the unread records before that.
-    pub needs_empty_markers: bool,
 }
 
 pub struct Undecodable {
@@ -108,28 +103,7 @@ pub struct Undecodable {
 
 impl Recipient {
     pub fn new(context: &Context, from: RecordNumber) -> Self {
-        Self {
-            from,
-            version: context.version,
-            distrusts_writers: context.session.token.is_some(),
-            needs_empty_markers: context.is_librdkafka,
-        }
-    }
-
-    pub fn hides_markers(self) -> bool {
-        !VERSIONS_WITHOUT_MARKERS.contains(&self.version)
-    }
-
-    /// Moves a consumer up to `end`, past offsets that name no record. It is a transaction's commit marker. An empty batch of
-    /// records won't do, since librdkafka takes one for a record that is too large, and kafka-go goes back to offset 1.
-    pub fn marker_before(self, end: RecordNumber) -> Option<Batch> {
-        let mut builder = PackBuilder::default();
-        builder.push(&NewRecord { key: Some(&[0, 0, 0, 1]), ..NewRecord::of(&[0; 6]) });
-        // Before record 0 there is only an offset, which is the one below the file's base.
-        let outline = Outline::stamped(RecordNumber(end.0.wrapping_sub(1)), 0..1, NO_TIME);
-        let records = if self.needs_empty_markers { Bytes::new() } else { records_of(builder) };
-        self.hides_markers()
-            .then(|| Batch::new(Outline { attributes: TRANSACTIONAL_CONTROL, ..outline }, records))
+        Self { from, version: context.version, distrusts_writers: context.session.token.is_some() }
     }
 
     /// The most that converting a frame decompresses.
@@ -226,12 +200,6 @@ pub fn stamp_ms(frame: &StoredFrame) -> i64 {
 fn records_of(builder: PackBuilder) -> Bytes {
     let (_, payload) = builder.finish(Compression::None);
     payload.slice_ref(pack::split_payload(&payload).expect("it was just made").1)
-}
-
-#[test]
-fn kafka_go_gets_no_marker() {
-    let marker = |version| Recipient { version, ..Recipient::default() }.marker_before(RecordNumber(3));
-    assert_eq!([10, 11].map(|version| marker(version).map(|it| it.end.0)), [None, Some(3)]);
 }
 
 #[test]

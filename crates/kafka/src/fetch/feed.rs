@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
 use super::log_start::log_start_among;
+use super::live_end::live_end_among;
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -39,6 +40,8 @@ const END_INTERVAL: Duration = Duration::from_secs(1);
 const QUIET_END_INTERVAL: Duration = Duration::from_secs(10);
 /// A look-up that takes longer than this leaves the end unknown.
 const END_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a look-up then has to find out whether the file's last numbers are duplicates.
+const LIVE_END_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Feed {
     shared: Arc<Shared>,
@@ -69,9 +72,11 @@ struct State {
     /// Every record below this is ready or taken.
     read_to: RecordNumber,
     start: Option<RecordNumber>,
-    /// As it was when the feed began.
     /// The file is known to reach this far.
     end: RecordNumber,
+    /// The numbers from `live_end` up to `examined_to` name no record (V6).
+    live_end: RecordNumber,
+    examined_to: RecordNumber,
     /// `end` is past all that was acknowledged before the latest look-up of it, and no look-up is overdue.
     has_found_end: bool,
     stopped: Option<Stopped>,
@@ -80,6 +85,11 @@ struct State {
 }
 
 impl State {
+    /// Until the last numbers have been examined, it may be above the end of the last record, but it is never below.
+    fn high_watermark(&self) -> RecordNumber {
+        if self.examined_to < self.end { self.end } else { self.live_end }
+    }
+
     /// A consumer that took all that has been read would seem to be at the end, though nobody has confirmed that.
     fn may_give_false_end(&self) -> bool {
         !self.has_found_end && self.stopped.is_none() && self.read_to == self.end
@@ -142,6 +152,8 @@ impl Feed {
                 read_to: from,
                 start: None,
                 end: from,
+                live_end: from,
+                examined_to: from,
                 has_found_end: false,
                 stopped: None,
                 pack_bytes: evicted.map_or(0, |it| it.shared.state.lock().pack_bytes),
@@ -165,10 +177,9 @@ impl Feed {
             let is_opening = self.opened.elapsed() < READ_WAIT;
             return Status { ready_bytes: 0, is_blocked: false, is_at_end: false, is_opening };
         }
-        let has_marker = state.position < state.read_to && self.shared.recipient.hides_markers();
         Status {
             is_opening: false,
-            ready_bytes: state.ready_bytes.max(usize::from(has_marker)),
+            ready_bytes: state.ready_bytes,
             is_blocked: state.stopped.is_some() || state.ready_bytes >= READY_BYTES_MAX,
             is_at_end: state.has_found_end && state.ready.is_empty() && state.read_to == state.end,
         }
@@ -193,19 +204,16 @@ impl Feed {
             state.ready_bytes -= batch.bytes();
             batches.push(batch);
         }
-        if batches.is_empty() && state.ready.is_empty() {
-            if let Some(Stopped::Failed(error)) = state.stopped {
-                return Err(error);
-            }
-            if state.position < state.read_to {
-                batches.extend(self.shared.recipient.marker_before(state.read_to));
-            }
+        if let Some(Stopped::Failed(error)) =
+            state.stopped.filter(|_| batches.is_empty() && state.ready.is_empty())
+        {
+            return Err(error);
         }
         if let Some(last) = batches.last() {
             state.position = last.end;
             self.shared.taken.notify_one();
         }
-        let end = (state.has_found_end || state.position < state.end).then_some(state.end);
+        let end = Some(state.high_watermark()).filter(|end| state.has_found_end || state.position < *end);
         Ok(Some(Taken { batches, start: state.start, end }))
     }
 }
@@ -246,7 +254,12 @@ impl Shared {
                     return Err(Stopped::Failed(ResponseError::OffsetOutOfRange));
                 }
                 Ok(end) => {
+                    let examined = Box::pin(self.examine_to(end)).await;
                     self.update(|state| {
+                        if let Some(live_end) = examined {
+                            state.live_end = state.live_end.max(live_end.unwrap_or_default());
+                            state.examined_to = state.examined_to.max(end);
+                        }
                         state.end = state.end.max(end);
                         state.has_found_end = true;
                     });
@@ -262,6 +275,15 @@ impl Shared {
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    /// The end of the last record among the numbers below `end` that the feed has yet to examine, if there is one. `None` if that
+    /// can't be told just now.
+    async fn examine_to(&self, end: RecordNumber) -> Option<Option<RecordNumber>> {
+        let from = self.state.lock().examined_to;
+        let examining = live_end_among(&self.client, &self.partition, from..end);
+        let live_end = runtime::timeout(LIVE_END_TIMEOUT, examining).await.ok()?.ok()?;
+        Some(Some(live_end).filter(|live_end| from < *live_end))
     }
 
     async fn look_up_end(&self) -> Result<RecordNumber, Error> {
@@ -393,6 +415,8 @@ impl Shared {
     fn push(&self, batches: Vec<Batch>, read_to: RecordNumber) {
         self.update(|state| {
             state.ready_bytes += batches.iter().map(Batch::bytes).sum::<usize>();
+            state.live_end = batches.last().map_or(state.live_end, |last| last.end.max(state.live_end));
+            state.examined_to = state.examined_to.max(read_to);
             state.ready.extend(batches);
             state.read_to = read_to;
             state.end = state.end.max(read_to);

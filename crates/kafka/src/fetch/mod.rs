@@ -4,6 +4,7 @@ mod batch;
 pub mod earlier;
 mod feed;
 pub mod log_start;
+mod live_end;
 mod losses;
 pub mod offsets;
 mod places;
@@ -22,10 +23,10 @@ use runtime::Instant;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
-use self::batch::{Batch, Recipient};
+use self::batch::Batch;
 use self::feed::{Feed, Status, Taken};
 pub use self::places::FeedPlaces;
-use self::response::Response;
+use self::response::{Fetched, Response};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::topics::Partition;
@@ -54,8 +55,6 @@ struct Kept {
 struct Wanted {
     partition: Partition,
     from: RecordNumber,
-    /// The consumer knows that place by a lower offset than it now has.
-    is_renumbered: bool,
 }
 
 pub fn handle(mut call: Call) -> Result<Reply, Hangup> {
@@ -116,7 +115,7 @@ async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Resul
         }
         None => return Err(ResponseError::OffsetOutOfRange),
     };
-    Ok(Wanted { is_renumbered: offset < partition.offsets.offset_of(from), partition, from })
+    Ok(Wanted { partition, from })
 }
 
 /// How long after its arrival a fetch is answered, unless its feeds change. `None` stands for a partition with an error.
@@ -142,12 +141,9 @@ fn respond(context: &Context, request: FetchRequest, wanted: Vec<Result<Wanted, 
         for (asked, wanted) in topic.partitions.iter().zip(&mut wanted) {
             let room = room.saturating_sub(bytes).min(size(asked.partition_max_bytes));
             let answer = wanted.and_then(|wanted| {
-                let mut taken = context.feeds.take(&wanted, room, bytes == 0)?;
-                if wanted.is_renumbered && taken.batches.is_empty() {
-                    taken.batches.extend(Recipient::new(context, wanted.from).marker_before(wanted.from));
-                }
+                let taken = context.feeds.take(&wanted, room, bytes == 0)?;
                 bytes += taken.batches.iter().map(Batch::bytes).sum::<usize>();
-                Ok((taken, wanted.partition.offsets))
+                Ok(Fetched::new(taken, &wanted, asked.fetch_offset))
             });
             answers.push((asked.partition, answer));
         }

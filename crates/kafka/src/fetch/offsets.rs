@@ -18,6 +18,7 @@ use protocol::{RecordNumber, pack};
 
 use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
 use super::log_start::log_start;
+use super::live_end::live_end_among;
 use super::losses::first_leap_among;
 use crate::session::Session;
 use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
@@ -84,6 +85,15 @@ pub async fn start_of(context: &Context, partition: &Partition) -> Result<Record
     log_start(&context.session.client, &partition.opened).await.map_err(|error| errors::for_topic(&error))
 }
 
+/// V6: the start is looked up second, so that it is never above the end.
+async fn end_of(context: &Context, partition: &Partition) -> Result<RecordNumber, ResponseError> {
+    let client = &context.session.client;
+    let end =
+        client.end_number_of(partition.opened.clone()).await.map_err(|error| errors::for_topic(&error))?;
+    let start = start_of(context, partition).await?;
+    Box::pin(live_end_among(client, partition, start..end)).await.map_err(|error| errors::for_topic(&error))
+}
+
 /// An offset and its record's time.
 async fn find(
     context: &Context,
@@ -93,7 +103,7 @@ async fn find(
     let client = &context.session.client;
     let untimed = |number| Some((number, NO_TIME));
     let found = match time_ms {
-        LATEST => client.end_number_of(partition.opened).await.map(untimed),
+        LATEST => Ok(untimed(end_of(context, &partition).await?)),
         EARLIEST => Ok(untimed(start_of(context, &partition).await?)),
         ..0 => return Err(ResponseError::UnsupportedVersion),
         _ => {

@@ -3,9 +3,10 @@
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
-use protocol::RecordNumber;
 use protocol::messages::topics::OffsetRange;
 
+use super::Wanted;
+use super::batch::Batch;
 use super::feed::Taken;
 
 /// From this version on, lengths are varints and each structure ends with tagged fields.
@@ -14,7 +15,27 @@ const FLEXIBLE_VERSION: i16 = 12;
 const COPY_BELOW_BYTES: usize = 2 << 10;
 
 /// A partition's index, and what it gives.
-pub type Answer = (i32, Result<(Taken, OffsetRange), ResponseError>);
+pub type Answer = (i32, Result<Fetched, ResponseError>);
+
+#[derive(Default)]
+pub struct Fetched {
+    batches: Vec<Batch>,
+    offsets: OffsetRange,
+    log_start: Option<i64>,
+    high_watermark: Option<i64>,
+}
+
+impl Fetched {
+    /// V6: with nothing ahead, the high watermark is the fetch's own offset. That is lower than its number's if the consumer has
+    /// come from an earlier file of the name (K5).
+    pub(super) fn new(Taken { batches, start, end }: Taken, wanted: &Wanted, fetch_offset: i64) -> Self {
+        let offsets = wanted.partition.offsets;
+        let high_watermark =
+            end.map(|end| if end == wanted.from { fetch_offset } else { offsets.offset_of(end) });
+        let log_start = start.map(|start| offsets.offset_of(start).min(high_watermark.unwrap_or(i64::MAX)));
+        Self { batches, offsets, log_start, high_watermark }
+    }
+}
 
 #[derive(Default)]
 pub struct Response {
@@ -60,12 +81,11 @@ impl Encoder {
     fn put_answer(&mut self, (index, outcome): Answer) {
         self.tail.put_i32(index);
         self.tail.put_i16(outcome.as_ref().err().map_or(0, ResponseError::code));
-        let (Taken { batches, start, end }, offsets) = outcome.unwrap_or_default();
-        let offset = |number: Option<RecordNumber>| number.map_or(-1, |number| offsets.offset_of(number));
-        self.tail.put_i64(offset(end));
-        self.tail.put_i64(offset(end)); // The last stable offset.
+        let Fetched { batches, offsets, log_start, high_watermark } = outcome.unwrap_or_default();
+        self.tail.put_i64(high_watermark.unwrap_or(-1));
+        self.tail.put_i64(high_watermark.unwrap_or(-1)); // The last stable offset.
         if self.version >= 5 {
-            self.tail.put_i64(offset(start));
+            self.tail.put_i64(log_start.unwrap_or(-1));
         }
         self.put_length(0, 4); // The aborted transactions.
         if self.version >= 11 {
@@ -106,8 +126,10 @@ impl Encoder {
 
 #[cfg(test)]
 mod tests {
+    use client::StoredFrame;
     use kafka_protocol::messages::FetchResponse;
     use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+    use protocol::RecordNumber;
 
     use super::super::batch::Recipient;
     use super::*;
@@ -115,10 +137,17 @@ mod tests {
     #[test]
     fn each_version_has_the_bytes_that_the_library_would_write() {
         let offsets = OffsetRange { base: 1000, end: 2000, ..OffsetRange::default() };
+        let frame = |number| StoredFrame {
+            number: RecordNumber(number),
+            wanted: 0..1,
+            pack: None,
+            stamp_us: 0,
+            payload: "record".into(),
+        };
         let batches = || {
-            Vec::from_iter((5..9).filter_map(|end| {
-                Recipient { version: 12, ..Recipient::default() }.marker_before(RecordNumber(end))
-            }))
+            Recipient { version: 12, ..Recipient::default() }
+                .convert(&mut [4, 6, 8].map(frame).into(), 1 << 20)
+                .0
         };
         let mut records = BytesMut::new();
         for batch in batches() {
@@ -138,9 +167,9 @@ mod tests {
         let topic = FetchableTopicResponse::default().with_topic(name.clone()).with_partitions(partitions);
         let expected = FetchResponse::default().with_responses(vec![topic]);
         for version in 4..=12 {
-            let taken =
-                Taken { batches: batches(), start: Some(RecordNumber(2)), end: Some(RecordNumber(9)) };
-            let topics = vec![(name.clone(), vec![(0, Ok((taken, offsets))), (3, Err(error))])];
+            let fetched =
+                Fetched { batches: batches(), offsets, log_start: Some(1002), high_watermark: Some(1009) };
+            let topics = vec![(name.clone(), vec![(0, Ok(fetched)), (3, Err(error))])];
             let ours = Response { error: None, topics }.encode(7, version).concat();
             assert_eq!(ours, crate::wire::encode(7, &expected, version).unwrap(), "version {version}");
         }

@@ -6,8 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use client::{ReadOptions, Start, Stop};
 use kafka_protocol::ResponseError;
 use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::numbers::{Leap, LeapCause};
@@ -173,6 +175,12 @@ async fn consume(
     while from < to {
         let began = from;
         let error = connection.fetch_into(&mut records, &mut from, to).await?;
+        from = pass_duplicates(cluster, file, from..to).await?;
+        require!(
+            error.is_some() || from >= to,
+            "a consumer of file {} is told that it is at the end, though records may be missing at {from}",
+            file.id
+        );
         let (runs, leaps) = runs_from(&cluster.leaders_catalog(), file.id, began);
         let is_loss = |leap: &&Leap| {
             began < leap.numbers.end && !leap.cause.is_harmless() && leap.cause != LeapCause::Reopened
@@ -199,6 +207,35 @@ async fn consume(
         }
     }
     Ok(records)
+}
+
+/// V6: no batch leads a consumer past the duplicates before an end or a loss. This gives the number at which a native reader
+/// stops too, which must have had no record on the way.
+async fn pass_duplicates(
+    cluster: &Cluster,
+    file: &QueueFile,
+    numbers: Range<RecordNumber>,
+) -> io::Result<RecordNumber> {
+    if numbers.is_empty() {
+        return Ok(numbers.start);
+    }
+    let (from, to) = (Start::Number(numbers.start), Some(Stop::Number(numbers.end)));
+    let options = ReadOptions { from, to, ..ReadOptions::default() };
+    let mut reader = cluster.operator_client().reader(&file.path, options).await.map_err(io::Error::other)?;
+    match reader.next().await {
+        Ok(record) => {
+            let number = record.map(|it| it.number);
+            require!(
+                number.is_none(),
+                "a consumer of file {} is left at {}, before {number:?}",
+                file.id,
+                numbers.start
+            );
+            Ok(numbers.end)
+        }
+        Err(error) if error.is_transient() => Err(io::Error::other(error)),
+        Err(_) => Ok(reader.next_number().unwrap_or(numbers.start)),
+    }
 }
 
 /// A second copy is stored only if a seal lacked the first, and has been reopened since (S11).

@@ -331,7 +331,7 @@ impl Assigned {
         };
         if let Position::At(began) = self.position {
             let (mut records, mut from) = (Vec::new(), began);
-            let error = connection.fetch_once(&mut records, &mut from).await?;
+            let error = connection.fetch_once(&mut records, &mut from).await?.err();
             tracing::debug!(%file, %began, %from, ?error, "a Kafka consumer has fetched");
             kafka_topics::on_fetch(cluster, file, began..from, &records);
             error.inspect(|error| kafka_topics::on_fetch_error(cluster, file, from, *error));

@@ -3,6 +3,7 @@
 //! Most of these stories store their frames by hand at level 2, where a primary takes any resend, and then finalize the upgrade.
 
 mod faults;
+mod kafka_ends;
 mod late_writers;
 mod outcomes;
 mod reopened;
