@@ -61,7 +61,7 @@ impl Lister<'_> {
         for chunk in search.ranges().iter().rev().flat_map(|range| self.catalog.chunks_to_search(file, range))
         {
             match chunk.standing {
-                ChunkStanding::Unsettled => plan.obstacle = Some(Obstacle::Unsettled(chunk.handle.lease)),
+                ChunkStanding::Unsettled => plan.obstacle = Some(Obstacle::Unsettled(chunk.handle)),
                 ChunkStanding::Unnumbered => plan.obstacle = Some(Obstacle::Unnumbered(chunk.handle)),
                 ChunkStanding::Lost => search.handle_hole(self.catalog.extent_of(chunk.handle)),
                 ChunkStanding::Final | ChunkStanding::Committed => {
@@ -133,10 +133,13 @@ impl Lister<'_> {
         filter: &FrameFilter,
         mut take: impl FnMut(FrameList) -> ControlFlow<()>,
     ) -> Result<Listed, Obstacle> {
-        let mut holders = self.holders_of(chunk);
+        let (mut holders, is_any_down) = self.holders_of(chunk);
         while from.position < chunk.length {
             let list = match self.ask_holders(chunk, &mut holders, from, filter).await {
                 Ok(list) => list,
+                Err(None) if is_any_down => {
+                    return Err(Obstacle::Unlisted(chunk.handle, "one or more are down".to_owned()));
+                }
                 Err(None) if self.is_beyond_repair(chunk, &holders) => return Ok(Listed::Unreadable(from)),
                 Err(error) => {
                     let cause = error.map_or("none has a sound copy".to_owned(), |error| error.to_string());
@@ -160,11 +163,13 @@ impl Lister<'_> {
         chunk.standing == ChunkStanding::Final && (holders.len() >= 3 || self.held_for >= REPAIR_TIMEOUT)
     }
 
-    fn holders_of(&self, chunk: &StoredChunk) -> Vec<Holder> {
-        let mut disks = chunk.disks.clone();
+    /// The holders that are up, best first, and whether there are others. A search that waited for those would keep its turn.
+    fn holders_of(&self, chunk: &StoredChunk) -> (Vec<Holder>, bool) {
         let registry = self.leader.registry.read();
-        disks.sort_by_key(|disk| registry.read_order(*disk));
-        disks.into_iter().filter_map(|disk| self.catalog.holder(disk)).collect()
+        let surviving = chunk.disks.iter().filter_map(|disk| Some((*disk, self.catalog.holder(*disk)?)));
+        let (mut up, down): (Vec<_>, Vec<_>) = surviving.partition(|(disk, _)| registry.is_up(*disk));
+        up.sort_by_key(|(disk, _)| registry.read_order(*disk));
+        (up.into_iter().map(|(_, holder)| holder).collect(), !down.is_empty())
     }
 
     /// Takes the first list that any holder gives, and puts that holder first. The error is `None` if every holder says that the

@@ -18,14 +18,14 @@ use protocol::messages::LONG_POLL;
 use protocol::messages::numbers::ListRuns;
 use protocol::messages::verdicts::{AwaitVerdict, IsKnownLive};
 use protocol::verdict::Verdict;
-use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Principal, Refusal};
+use protocol::{ChunkIndex, FileId, Handle, Offset, Principal, Refusal};
 use rpc::{FairQueue, Identity};
 use runtime::{Backoff, Instant};
 
 use super::Leader;
 use super::alarms::first_few;
 use super::file_watchers::FileWatchers;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, ChunkStanding};
 
 /// How many searches run at once. Each holds a few megabytes at most.
 const SEARCHES_MAX: usize = 64;
@@ -59,8 +59,8 @@ struct Job {
 /// Why a search can't be finished yet.
 #[derive(Clone, Debug, thiserror::Error)]
 enum Obstacle {
-    #[error("lease {0} has yet to be sealed, or its seal has yet to be final")]
-    Unsettled(LeaseId),
+    #[error("lease {} has yet to be sealed, or its seal has yet to be final", .0.lease)]
+    Unsettled(Handle),
     #[error("the frame has yet to be committed, or its lease to be sealed")]
     Uncommitted,
     #[error("the records that were put back in chunk {0} have yet to be numbered")]
@@ -71,6 +71,15 @@ enum Obstacle {
     Unlisted(Handle, String),
     #[error(transparent)]
     Refused(#[from] Refusal),
+}
+
+impl Obstacle {
+    /// Whether the catalog shows that another try would meet it too. So thousands of jobs can wait for seals at no cost to holders.
+    fn remains_in(&self, catalog: &Catalog) -> bool {
+        let Self::Unsettled(handle) = self else { return false };
+        let chunk = catalog.stored_chunk(handle.lease.file, handle.index);
+        chunk.is_some_and(|it| it.handle == *handle && it.standing == ChunkStanding::Unsettled)
+    }
 }
 
 impl Judging {
@@ -182,9 +191,14 @@ impl Leader {
             if self.read(|catalog| catalog.is_range_judged(file, wanted..wanted + 1)) {
                 break;
             }
-            let held_for = self.judging.jobs.lock()[&key].held.as_ref().map(|(since, _)| since.elapsed());
-            let pass = self.judge_next(file, wanted, held_for.unwrap_or_default());
-            let Err(obstacle) = self.in_turn(caller, pass).await else { break };
+            let held = self.judging.jobs.lock()[&key].held.clone();
+            let held_for = held.as_ref().map_or(Duration::ZERO, |(since, _)| since.elapsed());
+            let outcome = match held.filter(|(_, obstacle)| self.read(|catalog| obstacle.remains_in(catalog)))
+            {
+                Some((_, obstacle)) => Err(obstacle),
+                None => self.in_turn(caller, self.judge_next(file, wanted, held_for)).await,
+            };
+            let Err(obstacle) = outcome else { break };
             if !self.note_obstacle(key, obstacle) {
                 break;
             }
