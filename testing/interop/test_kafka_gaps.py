@@ -1,9 +1,11 @@
 """librdkafka at a gap in a topic's offsets."""
 
+import json
 import time
 
 import tallyfs
 from confluent_kafka import KafkaError, TopicPartition
+from harness import eventually
 from kafka_clients import consumer, places, take
 
 RECORDS = [b"%d" % it for it in range(20)]
@@ -21,6 +23,14 @@ def fill_until_a_gap_is_last(cluster):
         if fs.numbers(path).stop > len(RECORDS):
             return topic
     raise AssertionError("no failover stored a record twice")
+
+
+def chunks_of(cluster, path):
+    return json.loads(cluster.run("locate", path, "--json"))["chunks"]
+
+
+def open_replicas(cluster, path):
+    return [addr for chunk in chunks_of(cluster, path) if chunk["open"] for addr in chunk["replicas"]]
 
 
 def test_closing_commits_past_no_unread_record_and_the_end_is_still_reached(doomed):
@@ -45,8 +55,12 @@ def test_a_group_that_has_read_everything_is_not_overtaken_by_a_trim_of_the_gap(
         assert member.get_watermark_offsets(TopicPartition(topic, 0), timeout=30) == (0, len(RECORDS))
     assert [place for place, _ in places(doomed, "g")] == [len(RECORDS)]
 
-    with fs.appender(path) as appender, doomed.paused(doomed.replicas(path)[-1]):
-        appender.append(b"new").result()
-    TRIM
+    # The next record must be in another chunk, so that a trim can take the whole gap.
+    with doomed.paused(secondary := doomed.replicas(path)[-1]):
+        eventually("the lease fails", lambda: secondary not in open_replicas(doomed, path))
+    with fs.appender(path) as appender:
+        offset = appender.append(b"new").result()
+    doomed.run("trim", path, "--before", offset, "--yes")
+    assert len(chunks_of(doomed, path)) == 1
     with consumer({**settings, "auto.offset.reset": "latest"}, "g", topic) as member:
         assert [it.value() for it in take(member, 1)] == [b"new"]

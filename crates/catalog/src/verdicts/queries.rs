@@ -125,7 +125,8 @@ impl Catalog {
                 |start: &u64| place_of(*start) == Some(ChunkOrdinal { ordinal: run.ordinal, ..last });
             end = RecordNumber(start.filter(is_unbroken).unwrap_or(end.0 - 1));
         }
-        end
+        let trimmed = self.dead_numbers(file);
+        if end == trimmed.end { trimmed.start } else { end }
     }
 
     /// How much of a chunk's judged prefix is dead.

@@ -18,8 +18,8 @@ use tokio::sync::Notify;
 
 use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
-use super::log_start::log_start_among;
 use super::live_end::live_end_among;
+use super::log_start::log_start_among;
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};

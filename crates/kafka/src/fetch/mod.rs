@@ -3,8 +3,8 @@
 mod batch;
 pub mod earlier;
 mod feed;
-pub mod log_start;
 mod live_end;
+pub mod log_start;
 mod losses;
 pub mod offsets;
 mod places;

@@ -17,8 +17,8 @@ use protocol::messages::time_leads::{FREE_LEAD, ListTimeLeads, TimeLead};
 use protocol::{RecordNumber, pack};
 
 use super::batch::{NO_TIME, decompressed_bytes_max, stamp_ms};
-use super::log_start::log_start;
 use super::live_end::live_end_among;
+use super::log_start::log_start;
 use super::losses::first_leap_among;
 use crate::session::Session;
 use crate::topics::{LOOK_UPS_MAX, Partition, Topic};

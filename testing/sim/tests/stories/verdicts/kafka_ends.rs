@@ -2,7 +2,6 @@
 
 use protocol::RecordNumber;
 use protocol::messages::verdicts::IsKnownLive;
-use tallyfs_sim::Stop;
 
 use super::*;
 use crate::kafka_produce::{Gateway, tell_at};
@@ -69,13 +68,12 @@ fn the_end_of_a_partition_without_resends_is_found_with_no_read() {
         sleep(30 * SECOND).await;
         assert!(!is_known_live(10).await);
 
-        let (lease, _) = store(cluster, &client, Kind::Record, 6..7).await;
-        assert!(is_known_live(11).await);
+        let (lease, offsets) = store(cluster, &client, Kind::Record, 6..7).await;
         end_lease(cluster, &client, &lease).await;
-        while cluster.lease(file).is_some() {
-            sleep(10 * SECOND).await;
-        }
-        cluster.replicas(&lease).iter().for_each(|server| server.stop(Stop::PowerCut));
+        verdict_at(&client, file, offsets[0]).await;
+        assert!(is_known_live(11).await);
+        let holders = cluster.replicas(&lease).map(|server| server.machine.clone());
+        cluster.world.network().partition(&[cluster.clients[0].machine.clone()], &holders);
         assert_eq!(latest(&mut gateway).await, 12);
     });
 }
