@@ -50,6 +50,7 @@ use protocol::messages::topics::{
     AddPartitions, CreateTopic, ForgetGroup, GetOffsetLeft, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
 };
 use protocol::messages::upgrade::{GetLevel, Supports};
+use protocol::messages::verdicts::{AwaitVerdict, FindRecords, IsKnownLive, SoughtFrame};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
 use protocol::{
@@ -193,6 +194,16 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         AwaitNumberOf => {
             it.call(AwaitNumberOf { added: Default::default(), lease: lease(it).id, first: lease(it).first, ordinal: 0 }).await
+        };
+        AwaitVerdict => {
+            let offset = protocol::Offset(runtime::random() >> (32 + runtime::random() % 16));
+            it.call(AwaitVerdict { added: Added, file: data_file(it), offset }).await
+        };
+        IsKnownLive => it.call(IsKnownLive { added: Added, file: data_file(it), number: Default::default() }).await;
+        FindRecords => {
+            let (lease, writer) = (lease(it).id, protocol::WriterId(runtime::random()));
+            let sought = |nth| SoughtFrame { sequence: protocol::Sequence(nth), records: 1, payload_checksum: 0, bound: Default::default() };
+            it.call(FindRecords { added: Added, lease, writer, frames: (0..FindRecords::FRAMES_MAX as u64).map(sought).collect() }).await
         };
         CreateSnapshot => take_snapshot(it).await;
         RemoveSnapshot => {

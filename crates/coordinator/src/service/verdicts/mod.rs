@@ -221,6 +221,7 @@ impl Leader {
         let (leases, numbers) =
             (self.file_watchers.changed(file), self.number_waiters.watchers.changed(file));
         super::leases::hurry_failovers(self, file);
+        crate::repair::hurry_seals(self, file);
         async move {
             tokio::select! {
                 biased;
