@@ -257,7 +257,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W830](W830-a-kafka-consumer-repeats-after-a-trim.md) | **Partly open** | A Kafka consumer gets a resent record twice after a trim |
 | [W840](W840-a-slow-signal-handler.md) | **Partly open** | A Python `append` raised though its record had been sent, if a signal's handler was slow |
 | [W841](W841-a-damaged-copy-counts-as-gone.md) | **Open** | A look-back takes a frame that is damaged on three holders for gone |
-| [W842](W842-a-retry-across-a-give-up.md) | **Partly open** | A numbered batch was stored twice if its retry spanned a give-up of another frame |
+| [W842](W842-a-retry-across-a-give-up.md) | Fixed | A numbered batch was stored twice if its retry spanned a give-up of another frame |
 | [W850](W850-a-phantom-commit.md) | **Open** | A group that never commits gets the whole history at every restart |
 | [W880](W880-a-kafka-retry-after-a-rotation.md) | Refused, or as on Kafka | An idempotent Kafka producer's retry was stored again after a rotation |
 | [W881](W881-kafka-missed-what-a-trim-left.md) | Fixed | Kafka's consumers missed stored records of a trimmed wide file |

@@ -14,3 +14,7 @@ The marked test is `a_batch_that_survives_a_restore_is_not_sent_again`.
 
 An error that says "unknown" was weighed, and not built. A restored catalog has never heard of the batch, so a retry is the same request in the same state as a new batch, and every new batch would have to get the error too.
 After a give-up the catalog could give it. But a shipper has only two responses to an error: it retries, which stores the batch twice when its claim expires, or it drops the batch, whose only copy may be the void.
+
+## The outcome
+
+Both halves were closed at level 3, by [windows for resends](../windows-for-resends.md#numbered-batches). A retry across a give-up searches for its frames, and appends only those that are gone. A retry across a restore gets a final 409.

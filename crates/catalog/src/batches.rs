@@ -6,9 +6,10 @@ use imbl::{OrdMap, OrdSet};
 use protocol::level::{Added, Feature, Since};
 use protocol::messages::amendments::{AmendmentKind, RetriedBatch};
 use protocol::messages::batches::{
-    BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
+    BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, IsSoleSender, Placement, RETRY_WINDOW, Untraceable,
 };
-use protocol::{Access, FileId, Fingerprint, LogIndex, Offset, Refusal, Rights, WriterId};
+use protocol::messages::producers::ProducerEpoch;
+use protocol::{Access, FileId, Fingerprint, LeaseId, LogIndex, Offset, Refusal, Rights, WriterId};
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
@@ -30,9 +31,11 @@ pub(super) struct Batch {
     /// A second claim has been told to send it.
     is_shared: bool,
     placement: Option<Placement>,
-    /// The writer that it has been sent under since a seal cut it off.
+    /// The writer that it has been sent under since a seal cut it off, below level 3.
     substitute: Since<1, Option<WriterId>>,
     alias: Since<2, Option<Fingerprint>>,
+    /// Some of it is known to have been lost, which a trim would hide.
+    is_cut: Since<3, bool>,
 }
 
 fn substitute_for(first: FirstRecord) -> WriterId {
@@ -131,21 +134,66 @@ impl Catalog {
         self.batches.find(owner, claim.batch).is_some_and(|(_, batch)| batch.first == claim.proposed)
     }
 
-    /// Where a batch is, if it was acknowledged and the file still has it. That is unknown while its lease is skipped.
+    /// Where a batch is, if it was acknowledged. That is unknown while its lease is skipped. Below level 3, one that the file may
+    /// have lost counts as new.
     pub fn stored_batch(&self, owner: Owner, id: BatchId, now: Uptime) -> Result<Option<Claim>, Refusal> {
         let Some((_, batch)) = self.batches.find(owner, id).filter(|(_, it)| now < it.expiry) else {
             return Ok(None);
         };
         let Some(placement) = &batch.placement else { return Ok(None) };
         let is_stored = self.are_stored(id.file, batch.loss_count, batch.last_offsets())?;
-        Ok(is_stored.then(|| Claim::Stored { first: batch.first, placement: placement.clone() }))
+        let (first, placement, start) = (batch.first, placement.clone(), self.live_file(id.file)?.start);
+        Ok(if is_stored {
+            Some(Claim::Stored { first, placement })
+        } else if !self.has(Feature::ResendWindows) {
+            None
+        } else if !*batch.is_cut && batch.runs().any(|run| run.start < start) {
+            Some(Claim::Untraceable(Added, Untraceable::Trimmed))
+        } else {
+            let (writer, look_back_to) =
+                (batch.substitute.unwrap_or(first.writer), batch.look_back_to.max(start));
+            Some(Claim::Damaged { added: Added, first, writer, placement, look_back_to })
+        })
     }
 
-    /// A seal has left these offsets empty. A batch that was acknowledged there is marked now, since a trim would hide that.
+    /// Whether only the caller has been told to send a batch, and any later sender would find the earlier leases shut.
+    pub fn is_sole_sender(&self, owner: Owner, request: &IsSoleSender, now: Uptime) -> bool {
+        let Some((claimed, batch)) = self.batches.find(owner, request.batch) else { return false };
+        let Some(grant) = self.lease(LeaseId { file: request.batch.file, version: request.lease }) else {
+            return false;
+        };
+        // A lost history may have had other senders.
+        let is_alone = batch.first == request.first && !batch.is_shared && claimed.0 > self.history_mark();
+        let is_shut = |other: &super::Grant| other.is_closed || !self.precedes(other.lease.id.version, grant);
+        is_alone && now < batch.expiry && self.leases_of(request.batch.file).all(is_shut)
+    }
+
+    /// Why a batch that has no claim may be a retry all the same, if it may. A restored catalog has never heard of the later claims.
+    fn forgotten_claim(&self, id: FileId, epoch: Option<ProducerEpoch>) -> Option<Untraceable> {
+        let file = self.file(id).filter(|_| self.has(Feature::ResendWindows))?;
+        if let Some(epoch) = epoch {
+            return (self.has_lost_history() && epoch.0 <= self.history_mark())
+                .then_some(Untraceable::LostEpoch);
+        }
+        let (_, accepted) = file.loss_times.iter().rfind(|(version, _)| *version == file.lost_through)?;
+        (self.uptime() < *accepted + RETRY_WINDOW).then_some(Untraceable::LostHistory)
+    }
+
+    /// These offsets' records are gone. A batch that was acknowledged there is marked now, since a trim would hide that.
     /// The file's other batches are still stored.
     pub(super) fn note_cut_batches(&mut self, file: FileId, cut: Range<Offset>) {
+        let is_cut = self.has(Feature::ResendWindows).into();
         for index in self.batches.acknowledged_in(file, cut) {
             self.batches.by_claim[&index].mark_lost();
+            self.batches.by_claim[&index].is_cut = is_cut;
+        }
+    }
+
+    /// A trim drops these chunks, whose records are lost.
+    pub(super) fn note_dropped_batches(&mut self, file: FileId, chunks: Range<protocol::ChunkIndex>) {
+        if self.has(Feature::ResendWindows) {
+            let size = self.chunk_size();
+            self.note_cut_batches(file, size.start_of(chunks.start)..size.start_of(chunks.end));
         }
     }
 
@@ -222,7 +270,7 @@ impl Catalog {
     }
 
     pub(super) fn claim_batch(&mut self, request: ClaimBatch) -> Result<Claim, Refusal> {
-        let ClaimBatch { batch: id, bucket, proposed, producer, alias } = request;
+        let ClaimBatch { batch: id, bucket, proposed, producer, alias, epoch } = request;
         let alias = alias.filter(|_| self.has(Feature::BatchAliases));
         let (owner, now) = (self.caller, self.uptime());
         let file = self.live_file(id.file)?;
@@ -251,6 +299,9 @@ impl Catalog {
                 self.batches.remove(index);
             }
         }
+        if let Some(cause) = self.forgotten_claim(id.file, epoch.or(producer.map(|(_, epoch)| epoch))) {
+            return Ok(Claim::Untraceable(Added, cause));
+        }
         if let Some((name, epoch)) = *producer
             && let Err(bad) = self.producers.admit(owner, name, epoch, self.head.applied)
         {
@@ -271,6 +322,7 @@ impl Catalog {
             placement: None,
             substitute: Since(None),
             alias: alias.into(),
+            is_cut: false.into(),
         };
         let claim = batch.order_to_send();
         self.note_numbered_batch(id.file);
@@ -291,6 +343,9 @@ impl Catalog {
             && self.are_stored(id.file, batch.loss_count, batch.last_offsets()) == Ok(false)
         {
             batch.mark_lost();
+            let losses = self.file(id.file).map_or(0, |file| file.loss_count);
+            let is_cut = self.are_stored(id.file, losses, batch.last_offsets()) == Ok(false);
+            *batch.is_cut |= is_cut && self.has(Feature::ResendWindows);
         }
         // If it has no copy, a retry can have a new writer, and a bound that is nearer to where it will be stored.
         if batch.placement.is_some() || is_shared {

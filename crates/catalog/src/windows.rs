@@ -17,10 +17,6 @@ use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
 use super::snapshot::WINDOW;
 use super::{Catalog, Change, Grant, Row, Stage};
 
-/// With this on, no resend is stored after its evidence may have been trimmed. It is off because writers can't yet answer a
-/// primary's refusal. Turn it on once they can (journal/windows-for-resends.md).
-const ARE_WINDOWS_ON: bool = false;
-
 /// A floor lies this long before the end of a failed lease. A writer sends only with a commit mark that is newer than that.
 const FLOOR_AGE: Duration = Duration::from_secs(10);
 
@@ -93,7 +89,7 @@ impl Catalog {
     /// Decides which resends the leases that have just been granted will store. `ended` is the lease whose end granted them.
     pub(super) fn open_windows(&mut self, granted: &[LeaseId], ended: Option<&Grant>) {
         let Some(&LeaseId { file, version }) = granted.first() else { return };
-        if !ARE_WINDOWS_ON || !self.has(Feature::ResendWindows) {
+        if !self.has(Feature::ResendWindows) {
             return;
         }
         self.file_mut(file).windows_from.get_or_insert(version);
@@ -164,7 +160,7 @@ impl Catalog {
     pub(super) fn follow_windows(&mut self, file: FileId) {
         let windows = Vec::from_iter(self.windows.of_file(file).map(|(lease, it)| (lease, it.clone())));
         for (lease, window) in windows {
-            if !self.may_have_unjudged_marks(lease, &window) {
+            if self.unjudged_marks(lease, &window).is_none() {
                 self.windows.0.remove(&lease);
             } else if let Some(grant) = self.lease(lease)
                 && let Resends::Window { floor, is_closing: false } = *grant.resends
@@ -175,19 +171,49 @@ impl Catalog {
         }
     }
 
-    fn may_have_unjudged_marks(&self, lease: LeaseId, window: &Window) -> bool {
-        let Some(marks) = window.possible_marks(EVERY_OFFSET) else { return false };
-        let size = self.chunk_size();
-        let mut rows = self.untrimmed_rows(lease.file, size.index_of(marks.start));
-        let row = rows.find(|row| marks.start < size.end_of(row.index, &row.digest()));
-        self.lease(lease).is_some() || row.is_some_and(|row| row.lease == lease.version)
+    pub fn has_windows(&self) -> bool {
+        !self.windows.0.is_empty()
+    }
+
+    /// For each window that can take no more marked frames, and waits for no seal, the offsets that have yet to be judged.
+    pub fn windows_to_judge(&self) -> Vec<(FileId, Range<Offset>)> {
+        let is_ready = |lease: LeaseId, marks: &Range<Offset>| match self.lease(lease) {
+            Some(grant) => marks.end <= grant.commit && self.follows_only_final_leases(grant),
+            None => self.unfinished_leases(lease.file).all(|it| it > lease || self.is_current(it)),
+        };
+        let unjudged = |(&lease, window)| {
+            let marks = self.unjudged_marks(lease, window).filter(|marks| is_ready(lease, marks))?;
+            Some((lease.file, marks))
+        };
+        self.windows.0.iter().filter_map(unjudged).collect()
+    }
+
+    /// Where a window may have marked frames with no verdict, now or later.
+    fn unjudged_marks(&self, lease: LeaseId, window: &Window) -> Option<Range<Offset>> {
+        let end = match self.lease(lease) {
+            Some(_) if window.unreported_from.is_some() => return window.possible_marks(EVERY_OFFSET),
+            Some(_) => EVERY_OFFSET.end,
+            None => {
+                let last =
+                    self.last_row_below(lease.file, ChunkIndex(u32::MAX), |it| it.lease <= lease.version)?;
+                self.records_end(last)
+            }
+        };
+        let marks = window.possible_marks(self.file(lease.file)?.start..end)?;
+        Some(self.first_unjudged(lease.file, marks.clone())?..marks.end)
+    }
+
+    /// The leases whose seals are provisional, or still to come.
+    fn unfinished_leases(&self, file: FileId) -> impl Iterator<Item = LeaseId> {
+        let unsealed = self.leases_of(file).map(|grant| grant.lease.id);
+        unsealed.chain(self.provisional.of_file(file).map(|(lease, _)| lease))
     }
 
     fn follows_only_final_leases(&self, grant: &Grant) -> bool {
-        let (LeaseId { file, version }, concurrent) = (grant.lease.id, self.concurrent_lease(grant));
-        let unsealed = self.leases_of(file).map(|other| other.lease.id);
-        let mut unfinished = unsealed.chain(self.provisional.of_file(file).map(|(other, _)| other));
-        !unfinished
-            .any(|it| it.version < version && concurrent.is_none_or(|own| own.is_preceded_by(it.version)))
+        !self.unfinished_leases(grant.lease.id.file).any(|other| self.precedes(other.version, grant))
+    }
+
+    pub(super) fn precedes(&self, other: Version, grant: &Grant) -> bool {
+        self.concurrent_lease(grant).map_or(other < grant.lease.id.version, |own| own.is_preceded_by(other))
     }
 }

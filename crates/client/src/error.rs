@@ -295,6 +295,11 @@ pub enum Error {
     /// A change to the cluster may or may not have been made.
     #[error("{0}; look at what happened before trying again")]
     Unknown(String),
+    /// Records that were sent earlier may or may not be stored, and what would show which is gone. Trying again won't help.
+    #[error(
+        "{0}; nothing can show whether they were stored, so look in the file before sending them as new records"
+    )]
+    Untraceable(String),
 }
 
 /// The class of an [`Error`], by what the caller should do next.
@@ -321,7 +326,7 @@ impl Error {
             | Self::Unfinalized { .. }
             | Self::Damaged { .. } => ErrorKind::Unhealthy,
             Self::Unreachable(_) => ErrorKind::Unreachable,
-            Self::Unknown(_) | Self::CommitterForgotten => ErrorKind::Unknown,
+            Self::Unknown(_) | Self::Untraceable(_) | Self::CommitterForgotten => ErrorKind::Unknown,
             _ => ErrorKind::Failed,
         }
     }

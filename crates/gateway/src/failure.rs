@@ -60,6 +60,8 @@ impl From<Error> for Failure {
                 StatusCode::GONE
             }
             Error::BadEpoch(BadEpoch::Fenced) | Error::Fenced | Error::ClaimLapsed => StatusCode::CONFLICT,
+            // A shipper would retry a 503 until its claim had lapsed, and then store the batch twice (S23).
+            Error::Untraceable(_) => StatusCode::CONFLICT,
             Error::BadEpoch(BadEpoch::Unknown) => StatusCode::GONE,
             Error::Unauthenticated(_) => StatusCode::UNAUTHORIZED,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,

@@ -262,6 +262,9 @@ impl ConfigRandomizer<'_> {
         self.vary(&mut replication.eager_bytes, 1, chunk_bytes / 8);
         self.vary(&mut replication.backlog_bytes, 12, chunk_bytes / 2);
         self.vary(&mut replication.writer_table_entries, 8, 200);
+        self.vary(&mut replication.marked_frames, 1, 200);
+        self.vary(&mut replication.marked_frames_per_token, 1, 200);
+        self.vary_ms(&mut replication.window_closing_delay, 1, 3000);
         self.vary(&mut config.primary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut config.secondary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary_ms(&mut config.keepalive_interval, 100, 500);

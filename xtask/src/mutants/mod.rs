@@ -23,7 +23,7 @@ const CHECKERS: &str = "testing/sim/src/promises";
 /// The cargo command that builds the mutants' tests. A second command would build the crates again, with other features.
 const TEST_BUILD: &str =
     "test --no-run -p tallyfs-sim -p tallyfs-client -p tallyfs-coordinator -p tallyfs-consensus -p tallyfs-store
-    -p tallyfs-catalog --lib --test stories --test client --test coordinator --test consensus --test store";
+    -p tallyfs-catalog -p tallyfs-replication --lib --test replication --test stories --test client --test coordinator --test consensus --test store";
 
 #[derive(clap::Args)]
 pub struct Options {

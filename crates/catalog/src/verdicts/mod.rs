@@ -100,6 +100,7 @@ impl Catalog {
             judgment.verdict.runs.splice(..0, last.verdict.runs.iter().cloned());
         }
         self.verdicts.0.insert((file, judgment.verdict.offsets.start), Arc::new(judgment));
+        self.follow_windows(file);
     }
 
     /// Forgets the verdicts on an unsealed lease's chunks below `until` that will never be recorded.

@@ -9,11 +9,10 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use protocol::messages::batches::FirstRecord;
 use protocol::messages::data::Appended;
 use protocol::messages::layout::LeaseOffer;
 use protocol::messages::namespace::Opened;
-use protocol::{ChunkSize, FileId, Offset, Version, WriterId};
+use protocol::{ChunkSize, FileId, Version, WriterId};
 use rpc::CallError;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -28,7 +27,7 @@ use super::offers::OfferPicker;
 use super::queue::WriterEntry;
 use super::route::{NO_LEASE, Route, StallChecks, Successors};
 use super::supervisor::supervise;
-use super::writer::{Deadlines, Writer};
+use super::writer::{Deadlines, SharedClaim, Writer};
 use crate::{AppendError, Bucket, Client, Error};
 
 /// A client's senders, by file and bucket. Each is here for as long as it has a writer.
@@ -189,12 +188,11 @@ impl FileSender {
     /// Queues the frames of a claim, all at once, so that they are one request (S23).
     pub fn append_claimed(
         self: &Arc<Self>,
-        first: FirstRecord,
-        look_back_to: Offset,
+        claim: SharedClaim,
         frames: &[Frame],
         deadlines: Deadlines,
     ) -> Result<(Attached<'_>, Vec<oneshot::Receiver<FrameOutcome>>), Error> {
-        let mut writer = Writer::for_claim(first, look_back_to, self.chunk_size);
+        let mut writer = Writer::for_claim(claim, self.chunk_size);
         let push = |frame: &Frame| {
             let (sender, outcome) = oneshot::channel();
             let ack = AckSender { outcome: sender, room: 0 };
@@ -334,6 +332,20 @@ impl FileSender {
             state.fatal_error.get_or_insert((cause.clone(), now));
         }
         state.lease_mut(past).handle_offers(reply)
+    }
+
+    /// The writers that have become late on a lease since the last call.
+    pub fn take_late_writers(&self, version: Version) -> Vec<WriterId> {
+        let mut state = self.state.lock();
+        state.leases.get_mut(&version).map(|lease| mem::take(&mut lease.late_writers)).unwrap_or_default()
+    }
+
+    /// Lets a supervisor change a writer that is still on its lease. Its next tick sends whatever that allows.
+    pub fn update_writer(&self, version: Version, key: WriterId, change: impl FnOnce(&mut WriterEntry)) {
+        let mut state = self.state.lock();
+        let lease = state.lease_mut(version);
+        lease.queue.update(key, self.client.config(), change);
+        lease.wake_supervisor.notify_one();
     }
 
     /// For one lease: fails the records that have timed out, sends what a back-off had delayed, moves its writers on if

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use super::Receipt;
 use super::acks::AckSender;
 use super::flood::Flood;
+use super::late::still_searching;
 use super::offers::OfferPicker;
 use super::queue::{SendQueue, WriterEntry};
 use super::route::Route;
@@ -37,6 +38,8 @@ pub struct LeaseSender {
     pub wake_supervisor: Arc<Notify>,
     /// The supervisor has no timer set, so the next record must wake it.
     pub is_supervisor_asleep: bool,
+    /// The writers for which the supervisor has yet to ask the leader (S9).
+    pub late_writers: Vec<WriterId>,
     /// The latest errors from the coordinator and the primary, kept to explain a record that times out.
     last_coordinator_error: Option<Error>,
     last_primary_error: Option<Error>,
@@ -63,6 +66,7 @@ impl LeaseSender {
             set_apart: false,
             wake_supervisor: Arc::default(),
             is_supervisor_asleep: false,
+            late_writers: Vec::new(),
             last_coordinator_error: None,
             last_primary_error: None,
         }
@@ -164,12 +168,23 @@ impl LeaseSender {
                 });
                 Reply::Refused
             }
+            // Nothing is wrong with the lease, so its other writers don't back off.
+            Err(CallError::Refused(Refusal::AskLeader(_))) => Reply::AskLeader,
+            Err(CallError::Refused(Refusal::OutOfOrder))
+                if self.queue.writer(sent.writer).is_some_and(|writer| writer.is_late()) =>
+            {
+                Reply::Refused
+            }
             Err(error) => self.handle_failure(error, now, config),
         };
-        self.queue.update(sent.writer, config, |WriterEntry { writer, acks, .. }| {
+        let is_late = self.queue.update(sent.writer, config, |WriterEntry { writer, acks, .. }| {
             writer.handle_reply(sent.request_id, reply, |ack, outcome| acks.complete(ack, outcome, None));
+            writer.begin_asking()
         });
-        if self.route.successors().is_some() {
+        if is_late == Some(true) {
+            self.late_writers.push(sent.writer);
+        }
+        if is_late == Some(true) || self.route.successors().is_some() {
             self.wake_supervisor.notify_one();
         }
     }
@@ -198,11 +213,14 @@ impl LeaseSender {
     pub fn give_up(&mut self, fatal_error: Option<(&Error, Duration)>, now: Instant, config: &Config) {
         let cause = fatal_error.map_or_else(|| self.timeout_cause(), |(cause, _)| cause.clone());
         for id in self.queue.writer_ids() {
-            self.queue.update(id, config, |WriterEntry { writer, acks, .. }| {
+            self.queue.update(id, config, |WriterEntry { writer, acks, search_error, .. }| {
+                let own_cause = (fatal_error.is_none() && writer.is_late())
+                    .then(|| search_error.clone().unwrap_or_else(still_searching));
+                let cause = own_cause.as_ref().unwrap_or(&cause);
                 let is_abandoned = fatal_error
                     .is_some_and(|(_, age)| writer.wire_bytes() == 0 || age >= config.connect_timeout);
                 let is_due = |deadline| is_abandoned || deadline <= now;
-                writer.give_up(is_due, |ack, outcome| acks.complete(ack, outcome, Some(&cause)));
+                writer.give_up(is_due, |ack, outcome| acks.complete(ack, outcome, Some(cause)));
                 writer.shrink_if_idle();
             });
         }
@@ -219,7 +237,7 @@ impl LeaseSender {
                 if entry.writer.is_pinned() {
                     entry.fail(&lease_ended());
                 }
-                entry.writer.resend_outstanding();
+                entry.writer.leave_lease();
                 leavers.push((id, entry));
             }
         }

@@ -10,9 +10,11 @@
 
 mod acks;
 mod copies;
+mod damaged;
 mod file_sender;
 mod flood;
 mod framing;
+mod late;
 mod lease_sender;
 mod limits;
 mod numbered;

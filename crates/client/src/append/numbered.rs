@@ -23,10 +23,11 @@ use runtime::Instant;
 use tokio::sync::oneshot;
 
 use super::acks::{self, FrameOutcome};
+use super::damaged::Damage;
 use super::framing::{Frame, Framing};
-use super::writer::{self, Deadlines};
+use super::writer::{self, Deadlines, SharedClaim};
 use super::{Appender, check_record};
-use crate::{AppendError, Client, Error, Opened};
+use crate::{AppendError, Bucket, Client, Error, Opened};
 
 /// Every sender of a part must make the same packs, so this is no setting.
 const PACK_BYTES: usize = 256 << 10;
@@ -69,16 +70,33 @@ pub struct BatchName {
 }
 
 /// What the coordinators say of one part.
-struct Claimed {
+pub(super) struct Claimed {
     batch: BatchId,
     proposed: FirstRecord,
-    first: FirstRecord,
-    state: PartState,
+    pub first: FirstRecord,
+    pub state: PartState,
 }
 
-enum PartState {
+pub(super) enum PartState {
     ToSend { look_back_to: Offset, substitute: Option<WriterId> },
     Stored(Placement),
+    Damaged { writer: WriterId, placement: Placement, look_back_to: Offset },
+}
+
+/// What a part is claimed and sent with.
+#[derive(Clone, Copy)]
+pub(super) struct PartTerms<'a> {
+    like: NewRecord<'a>,
+    epoch: Option<ProducerEpoch>,
+    /// Only the first part needs its producer's newest epoch, so that a batch that has begun can be finished.
+    producer: Option<Fingerprint>,
+    pub deadline: Instant,
+}
+
+pub(super) struct PartOutcome {
+    /// One for each record.
+    pub offsets: Vec<Offset>,
+    pub is_repeat: bool,
 }
 
 impl Numbering {
@@ -197,8 +215,7 @@ impl Appender {
             alias = alias.map(with_epoch);
             digest = with_epoch(digest);
         }
-        // Only the first part shows the epoch, so that a batch that has begun can be finished.
-        let mut producer = epoch.map(|epoch| (name, epoch));
+        let mut terms = PartTerms { like, epoch, producer: Some(name), deadline };
         let turn = self.sender.numbering.turn_of(name);
         let _turn = runtime::timeout_at(deadline, turn.lock()).await.map_err(|_| self.timeout_cause())?;
         let mut outcome = NumberedOutcome {
@@ -211,10 +228,9 @@ impl Appender {
         let mut records = Cow::from(records);
         while outcome.offsets.len() < records.len() {
             let batch = BatchId { file: self.file(), digest };
-            let claimed = match self
-                .claim(batch, alias.take(), producer.take(), should_pack, deadline)
-                .await?
-            {
+            // From here on another process may send under this writer, so it is used again only on the coordinators' word.
+            let proposed = self.sender.numbering.take_writer(should_pack);
+            let claimed = match self.claim(batch, alias.take(), proposed, terms).await? {
                 Ok(claimed) => claimed,
                 Err(other_file) => return Ok(NumberedOutcome { belongs_in: Some(other_file), ..outcome }),
             };
@@ -226,8 +242,10 @@ impl Appender {
             let rest = &records[outcome.offsets.len()..];
             let part =
                 rest.get(..part_length(rest, like, self.chunk_size())).ok_or_else(|| bad_claim("limits"))?;
-            outcome.is_repeat &= matches!(claimed.state, PartState::Stored(_));
-            outcome.offsets.extend(self.append_part(claimed, part, like, deadline).await?);
+            let PartOutcome { offsets, is_repeat } = self.append_part(claimed, part, terms).await?;
+            outcome.is_repeat &= is_repeat;
+            outcome.offsets.extend(offsets);
+            terms.producer = None;
             // A part's id depends on the last one's claim. So if one is appended anew, so are the rest, and they follow it.
             let claim = [first.writer.0, first.sequence.0, part.len() as u64].map(u64::to_le_bytes);
             digest = Fingerprint::of_parts([digest.as_bytes(), claim.as_flattened()]);
@@ -244,20 +262,22 @@ impl Appender {
                 || records.iter().any(|record| record.len() > unpacked_bytes_max))
     }
 
+    pub(super) fn bucket_of_batches(&self) -> Bucket {
+        self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order")
+    }
+
     /// Gives the claim, or else the other file that the batch belongs in.
-    async fn claim(
+    pub(super) async fn claim(
         &self,
         batch: BatchId,
         alias: Option<Fingerprint>,
-        producer: Option<(Fingerprint, ProducerEpoch)>,
-        should_pack: bool,
-        deadline: Instant,
+        proposed: FirstRecord,
+        PartTerms { epoch, producer, deadline, .. }: PartTerms<'_>,
     ) -> Result<Result<Claimed, Opened>, Error> {
-        let client = &self.sender.client;
-        let bucket = self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order");
-        // From here on another process may send under this writer, so it is used again only on the coordinators' word.
-        let proposed = self.sender.numbering.take_writer(should_pack);
-        let request = ClaimBatch { batch, bucket, proposed, producer: producer.into(), alias: alias.into() };
+        let (client, bucket) = (&self.sender.client, self.bucket_of_batches());
+        let producer = producer.zip(epoch).into();
+        let request =
+            ClaimBatch { batch, bucket, proposed, producer, alias: alias.into(), epoch: epoch.into() };
         let claim = runtime::timeout_at(deadline, client.call(&request)).await;
         let late =
             || Error::Unavailable("the coordinators didn't give the batch a writer in time".to_owned());
@@ -266,6 +286,10 @@ impl Appender {
                 (first, PartState::ToSend { look_back_to, substitute: *substitute })
             }
             Claim::Stored { first, placement } => (first, PartState::Stored(placement)),
+            Claim::Damaged { first, writer, placement, look_back_to, .. } => {
+                (first, PartState::Damaged { writer, placement, look_back_to })
+            }
+            Claim::Untraceable(_, cause) => return Err(Error::Untraceable(cause.to_string())),
             Claim::BadEpoch(_, bad) => return Err(Error::BadEpoch(bad)),
             Claim::Elsewhere { file, lost_through, .. } => {
                 return Ok(Err(Opened { file, lost_through, ..self.opened.clone() }));
@@ -274,14 +298,12 @@ impl Appender {
         Ok(Ok(Claimed { batch, proposed, first, state }))
     }
 
-    /// Gives the offset of each record.
-    async fn append_part(
+    pub(super) async fn append_part(
         &self,
         claimed: Claimed,
         records: &[Bytes],
-        like: NewRecord<'_>,
-        deadline: Instant,
-    ) -> Result<Vec<Offset>, Error> {
+        terms @ PartTerms { like, deadline, .. }: PartTerms<'_>,
+    ) -> Result<PartOutcome, Error> {
         let Claimed { batch, proposed, first, state } = claimed;
         let client = &self.sender.client;
         let pack_bytes = if *first.is_packed { PACK_BYTES } else { 0 };
@@ -290,7 +312,12 @@ impl Appender {
             PartState::ToSend { look_back_to, substitute } => (look_back_to, substitute),
             PartState::Stored(placement) => {
                 let offsets = offsets_in(&placement, &frames).ok_or_else(|| bad_claim("offsets"))?;
-                return Ok(record_offsets(&frames, &offsets));
+                return Ok(PartOutcome { offsets: record_offsets(&frames, &offsets), is_repeat: true });
+            }
+            PartState::Damaged { writer, placement, look_back_to } => {
+                let offsets = offsets_in(&placement, &frames).ok_or_else(|| bad_claim("offsets"))?;
+                let damage = Damage { writer, look_back_to, offsets };
+                return self.mend_part((batch, first), damage, records, &frames, terms).await;
             }
         };
         let next = first.sequence.0.checked_add(records.len() as u64).filter(|next| *next < u64::MAX / 2);
@@ -308,13 +335,18 @@ impl Appender {
                 .unwrap_or(false)
         };
         let sent_as = FirstRecord { writer: substitute.unwrap_or(first.writer), ..first };
-        let (_writer, acks) = self.sender.append_claimed(sent_as, look_back_to, &frames, deadlines)?;
+        let claim = SharedClaim {
+            first: sent_as,
+            look_back_to,
+            first_claim_of: (first == proposed).then_some(batch),
+        };
+        let (_writer, acks) = self.sender.append_claimed(claim, &frames, deadlines)?;
         match offsets_of(acks).await {
             Ok(offsets) => {
                 if finish(Some(placement_of(&offsets, self.chunk_size()))).await && first == proposed {
                     self.sender.numbering.give_back_writer(next);
                 }
-                Ok(record_offsets(&frames, &offsets))
+                Ok(PartOutcome { offsets: record_offsets(&frames, &offsets), is_repeat: false })
             }
             Err(AppendError::Refused(cause)) => {
                 finish(None).await;
@@ -326,11 +358,11 @@ impl Appender {
 }
 
 /// Only another client with the same token can have made such a claim.
-fn bad_claim(what: &str) -> Error {
+pub(super) fn bad_claim(what: &str) -> Error {
     Error::Unavailable(format!("the coordinators have {what} for this batch that don't fit its records"))
 }
 
-/// The frames of one request all have the same outcome.
+/// Fails if any frame does.
 async fn offsets_of(acks: Vec<oneshot::Receiver<FrameOutcome>>) -> Result<Vec<Offset>, AppendError> {
     let mut offsets = Vec::with_capacity(acks.len());
     for ack in acks {
@@ -339,7 +371,7 @@ async fn offsets_of(acks: Vec<oneshot::Receiver<FrameOutcome>>) -> Result<Vec<Of
     Ok(offsets)
 }
 
-fn record_offsets(frames: &[Frame], offsets: &[Offset]) -> Vec<Offset> {
+pub(super) fn record_offsets(frames: &[Frame], offsets: &[Offset]) -> Vec<Offset> {
     let of_frame =
         |(frame, &offset): (&Frame, &Offset)| (0..frame.records()).map(move |nth| offset + u64::from(nth));
     frames.iter().zip(offsets).flat_map(of_frame).collect()

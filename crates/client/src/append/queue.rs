@@ -15,13 +15,15 @@ pub struct WriterEntry {
     pub acks: PendingAcks,
     /// Its appender has been dropped. The entry stays until its records have their outcomes.
     pub is_detached: bool,
+    /// Why the leader last failed to look for its records.
+    pub search_error: Option<crate::Error>,
     /// It is in [`SendQueue::ready`].
     is_queued: bool,
 }
 
 impl WriterEntry {
     pub fn new(writer: Writer<AckSender>, acks: PendingAcks) -> Self {
-        Self { writer, acks, is_detached: false, is_queued: false }
+        Self { writer, acks, is_detached: false, search_error: None, is_queued: false }
     }
 
     /// Gives up on every outstanding record.

@@ -1,11 +1,12 @@
-//! The background task of one lease's sender. It detects stalls, finds the lease's successors, and fails the records
-//! that time out.
+//! The background task of one lease's sender. It detects stalls, finds the lease's successors, asks the leader for late
+//! writers, and fails the records that time out.
 
 use std::sync::Arc;
 
 use coordinator_client::Purpose;
-use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use protocol::messages::data::Ping;
 use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease, CannotReach};
 use protocol::{Lease, LeaseId, Version};
@@ -14,6 +15,7 @@ use runtime::{Backoff, FailureDetector, Instant};
 use tokio::sync::Notify;
 
 use super::file_sender::{FileSender, NextAction};
+use super::late::ask_leader;
 use super::primary_check::{PingOutcome, PrimaryCheck};
 
 /// How many times a primary that is out of reach is reported before the reports back off.
@@ -23,6 +25,7 @@ pub async fn supervise(sender: Arc<FileSender>, version: Version, wake: Arc<Noti
     // These futures are boxed, so that the task of a healthy lease stays small.
     let (mut awaiting_lease, mut checking_primary) = (Fuse::terminated(), Fuse::terminated());
     let mut before_the_end: Option<ReplyCount> = None;
+    let mut asking = FuturesUnordered::new();
     loop {
         let checks = match sender.tick(version) {
             NextAction::Monitor(checks) => Some(checks),
@@ -36,6 +39,8 @@ pub async fn supervise(sender: Arc<FileSender>, version: Version, wake: Arc<Noti
             }
         };
         leave_unreachable_primary(&sender, version);
+        asking
+            .extend(sender.take_late_writers(version).into_iter().map(|it| ask_leader(&sender, version, it)));
         if checks.is_some_and(|checks| checks.await_lease) && awaiting_lease.is_terminated() {
             awaiting_lease = await_lease(&sender, version).boxed().fuse();
         }
@@ -50,6 +55,7 @@ pub async fn supervise(sender: Arc<FileSender>, version: Version, wake: Arc<Noti
             biased;
             count = &mut awaiting_lease => before_the_end = count,
             () = &mut checking_primary => {}
+            Some(()) = asking.next(), if !asking.is_empty() => {}
             () = wake.notified() => {}
             () = &mut timer => {}
         }

@@ -6,14 +6,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use protocol::frame::{Header, Kind};
-use protocol::messages::batches::FirstRecord;
+use protocol::messages::batches::{BatchId, FirstRecord};
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
+use protocol::messages::verdicts::{FindRecords, SoughtFrame};
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 
 use super::Receipt;
 use runtime::Instant;
 
 use super::framing::Frame;
+use super::late::Question;
 use crate::Config;
 
 /// How many records an idle writer keeps room for.
@@ -33,8 +35,8 @@ pub fn request_bytes_max(chunk_size: ChunkSize) -> usize {
 pub struct Writer<T> {
     id: WriterId,
     request_bytes_max: usize,
-    /// Set if other processes may send these records too. They then go in one request, as resends with this bound (S23).
-    shared_look_back_to: Option<Offset>,
+    /// Set if other processes may send these records too. They then go in one request, as resends (S23).
+    claim: Option<SharedClaim>,
     /// It never leaves its lease, which stores no record twice (S8), so it marks none as resent (K3).
     is_pinned: bool,
     /// The outstanding records, which have consecutive places in the queue from `oldest` on.
@@ -50,7 +52,28 @@ pub struct Writer<T> {
     has_failed_request: bool,
     /// It takes no more records, since they could follow a gap.
     has_given_up: bool,
+    lateness: Lateness,
+    /// The primary of its present lease may have stored some of its outstanding records.
+    has_doubt_here: bool,
     wire_bytes: usize,
+}
+
+/// What all the senders of a numbered batch's part were told.
+#[derive(Clone, Copy, Debug)]
+pub struct SharedClaim {
+    pub first: FirstRecord,
+    pub look_back_to: Offset,
+    /// The part, if this sender was the first to claim it.
+    pub first_claim_of: Option<BatchId>,
+}
+
+/// Whether the primary has refused a resend, which the leader must then look for (S9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lateness {
+    InTime,
+    Refused,
+    /// Every request has had its reply, and the writer sends nothing until the leader has answered.
+    Asking,
 }
 
 /// When a writer gives up on a record.
@@ -104,8 +127,16 @@ pub enum Reply {
     Stored(Vec<Receipt>),
     /// The primary stored none of the records.
     Refused,
+    /// The same, because one may be in an earlier lease.
+    AskLeader,
     /// The records may or may not be stored, as when the connection is lost.
     InDoubt,
+}
+
+impl Reply {
+    fn is_refusal(&self) -> bool {
+        matches!(self, Self::Refused | Self::AskLeader)
+    }
 }
 
 /// The final result of one record, over all the requests that carried it.
@@ -150,7 +181,7 @@ impl<T> Batch<'_, T> {
                 _ => Kind::Record,
             };
             let kind =
-                self.writer.shared_look_back_to.map_or(kind, |look_back_to| Kind::Resent { look_back_to });
+                self.writer.claim.map_or(kind, |claim| Kind::Resent { look_back_to: claim.look_back_to });
             let header = Header {
                 kind,
                 payload_bytes: record.frame.payload.len() as u32,
@@ -170,7 +201,7 @@ impl<T> Writer<T> {
         Self {
             id,
             request_bytes_max: request_bytes_max(chunk_size),
-            shared_look_back_to: None,
+            claim: None,
             is_pinned: false,
             records: VecDeque::new(),
             oldest: 0,
@@ -181,17 +212,15 @@ impl<T> Writer<T> {
             first_request_id: 0,
             has_failed_request: false,
             has_given_up: false,
+            lateness: Lateness::InTime,
+            has_doubt_here: false,
             wire_bytes: 0,
         }
     }
 
     /// A writer for the records of one claim, which must fit in one request.
-    pub fn for_claim(first: FirstRecord, look_back_to: Offset, chunk_size: ChunkSize) -> Self {
-        Self {
-            shared_look_back_to: Some(look_back_to),
-            next_sequence: first.sequence,
-            ..Self::new(first.writer, chunk_size)
-        }
+    pub fn for_claim(claim: SharedClaim, chunk_size: ChunkSize) -> Self {
+        Self { claim: Some(claim), ..Self::starting_at(claim.first.writer, claim.first.sequence, chunk_size) }
     }
 
     pub fn starting_at(id: WriterId, next: Sequence, chunk_size: ChunkSize) -> Self {
@@ -238,7 +267,7 @@ impl<T> Writer<T> {
         let should_send =
             self.inflight.len() < config.eager_requests || self.unsent_bytes >= config.batch_bytes;
         let allowed = !self.has_failed_request && self.next_to_send - self.oldest < MAX_OUTSTANDING_RECORDS;
-        self.unsent_bytes > 0 && should_send && allowed
+        self.unsent_bytes > 0 && should_send && allowed && !self.is_late()
     }
 
     pub fn poll_batch(&mut self, mark: KnownCommitMark, config: &Config) -> Option<Batch<'_, T>> {
@@ -248,7 +277,7 @@ impl<T> Writer<T> {
         let first = self.next_to_send;
         let (mut bytes, mut first_new) = (0, first);
         let sendable = if mark.is_fresh { MAX_OUTSTANDING_RECORDS - (first - self.oldest) } else { 0 };
-        let batch_bytes = if self.shared_look_back_to.is_some() { usize::MAX } else { config.batch_bytes };
+        let batch_bytes = if self.claim.is_some() { usize::MAX } else { config.batch_bytes };
         for record in self.records.range_mut((first - self.oldest) as usize..).take(sendable as usize) {
             if bytes > 0 && bytes + record.frame_bytes() > batch_bytes.min(self.request_bytes_max) {
                 break;
@@ -290,6 +319,9 @@ impl<T> Writer<T> {
             reply => reply,
         };
         self.has_failed_request |= !matches!(reply, Reply::Stored(_));
+        if reply == Reply::AskLeader {
+            self.lateness = Lateness::Refused;
+        }
         self.wire_bytes -= request.bytes;
         request.reply = Some(reply);
         while let Some(request) = self.inflight.pop_front_if(|request| request.reply.is_some()) {
@@ -300,7 +332,7 @@ impl<T> Writer<T> {
                         complete(self.pop().ack, Outcome::Acknowledged(receipt));
                     }
                 }
-                Some(Reply::Refused) => {}
+                Some(Reply::Refused | Reply::AskLeader) => {}
                 _ => self.mark_may_be_stored(request.places),
             }
         }
@@ -314,7 +346,7 @@ impl<T> Writer<T> {
     pub fn resend_outstanding(&mut self) {
         while let Some(request) = self.inflight.pop_front() {
             self.first_request_id += 1;
-            if request.reply != Some(Reply::Refused) {
+            if !request.reply.as_ref().is_some_and(Reply::is_refusal) {
                 self.mark_may_be_stored(request.places);
             }
         }
@@ -328,6 +360,73 @@ impl<T> Writer<T> {
         self.unsent_bytes = self.records.iter().map(OutstandingRecord::frame_bytes).sum();
     }
 
+    /// Sets it to resend what is outstanding under another lease, which may have a window for that.
+    pub fn leave_lease(&mut self) {
+        self.resend_outstanding();
+        self.lateness = Lateness::InTime;
+        self.has_doubt_here = false;
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.lateness != Lateness::InTime
+    }
+
+    /// Returns `true` once for each refusal of a resend, when the writer is ready to ask the leader.
+    pub fn begin_asking(&mut self) -> bool {
+        let is_ready = self.lateness == Lateness::Refused && self.inflight.is_empty();
+        if is_ready {
+            self.lateness = Lateness::Asking;
+        }
+        is_ready
+    }
+
+    /// What it has to ask the leader, if anything, on a lease that begins at `lease_start`.
+    pub fn question(&self, lease_start: Offset) -> Option<Question> {
+        let sought = |record: &OutstandingRecord<T>| {
+            Some(SoughtFrame {
+                sequence: record.sequence,
+                records: record.frame.records(),
+                payload_checksum: record.frame.payload_checksum,
+                bound: self.bound_of(record).filter(|bound| *bound < lease_start)?,
+            })
+        };
+        let is_unsent = |_: &SharedClaim| !self.records.iter().any(|record| record.may_be_stored);
+        (self.lateness == Lateness::Asking).then(|| Question {
+            writer: self.id,
+            frames: self.records.iter().map_while(sought).take(FindRecords::FRAMES_MAX).collect(),
+            unsent_claim: self.claim.filter(is_unsent).and_then(|it| Some((it.first_claim_of?, it.first))),
+        })
+    }
+
+    fn bound_of(&self, record: &OutstandingRecord<T>) -> Option<Offset> {
+        self.claim.map(|claim| claim.look_back_to).or(record.look_back_to)
+    }
+
+    /// Acknowledges the oldest record where the leader has found it.
+    pub fn handle_found(&mut self, receipt: Receipt, mut complete: impl FnMut(T, Outcome)) {
+        assert_eq!(self.lateness, Lateness::Asking, "only a writer with nothing in flight asks");
+        complete(self.pop().ack, Outcome::Acknowledged(receipt));
+        if self.records.is_empty() {
+            self.lateness = Lateness::InTime;
+        }
+    }
+
+    /// The oldest record has no copy below `bound`, where the writer's lease starts. Nor has any later one, since primaries
+    /// take them in order (S8). Another sender of a claim may yet store them in this lease, so those stay marked.
+    pub fn handle_absent(&mut self, bound: Offset) {
+        assert_eq!(self.lateness, Lateness::Asking, "only a writer with nothing in flight asks");
+        self.lateness = Lateness::InTime;
+        if let Some(claim) = &mut self.claim {
+            claim.look_back_to = claim.look_back_to.max(bound);
+            return;
+        }
+        for record in &mut self.records {
+            record.may_be_stored &= self.has_doubt_here;
+            record.look_back_to =
+                record.look_back_to.filter(|_| record.may_be_stored).map(|it| it.max(bound));
+        }
+    }
+
     /// Gives up on every outstanding record, if the oldest one's deadline satisfies `is_due`. The file then has a prefix of
     /// the writer's records, with no gap (S8).
     pub fn give_up(&mut self, is_due: impl Fn(Instant) -> bool, mut complete: impl FnMut(T, Outcome)) {
@@ -339,9 +438,10 @@ impl<T> Writer<T> {
             return;
         }
         self.has_given_up = true;
+        self.lateness = Lateness::InTime;
         while !self.records.is_empty() {
             let request = self.inflight.iter().find(|request| request.places.contains(&self.oldest));
-            let is_inflight = request.is_some_and(|request| request.reply != Some(Reply::Refused));
+            let is_inflight = request.is_some_and(|it| !it.reply.as_ref().is_some_and(Reply::is_refusal));
             let record = self.pop();
             complete(
                 record.ack,
@@ -368,6 +468,7 @@ impl<T> Writer<T> {
     }
 
     fn mark_may_be_stored(&mut self, places: Range<u64>) {
+        self.has_doubt_here |= !places.is_empty();
         let index = |place: u64| place.saturating_sub(self.oldest) as usize;
         for record in self.records.range_mut(index(places.start)..index(places.end)) {
             record.may_be_stored = true;

@@ -13,6 +13,7 @@ pub enum HandOverCause {
     RangeEnding,
     WidthLimits,
     OverQuota,
+    ClosedLeaseFailed,
     /// The primary released the lease unasked, because the file is idle.
     Idle,
     /// The primary released the lease unasked, because it has no room for more writers or chunks.
@@ -32,6 +33,9 @@ impl HandOverCause {
             Self::RangeEnding => "its range was nearly used up",
             Self::WidthLimits => "the file was outside its limits on width",
             Self::OverQuota => "the file is over a quota on bytes",
+            Self::ClosedLeaseFailed => {
+                "an earlier lease failed as it drained, so its writers need a window for resends"
+            }
             Self::Idle => "the file is idle",
             Self::Exhausted => {
                 "the primary's table of writers was full, or it reached the lease's last chunk"

@@ -103,6 +103,11 @@ impl LeaseManager {
         let cause = self.lifecycle(id).and_then(|lifecycle| lifecycle.hand_over_cause);
         self.handle_file_change(id.file, cx);
         self.forget_if_sealed(id, cx);
+        if ended.is_closed && !ended.stage.is_open() {
+            for successor in cx.catalog.leases_after(id).filter(|grant| grant.stage == Stage::HandOver) {
+                self.record_cause(successor.lease.id, HandOverCause::ClosedLeaseFailed);
+            }
+        }
         cause
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::level::Feature;
-use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch, RETRY_WINDOW};
+use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch, IsSoleSender, RETRY_WINDOW};
 use protocol::messages::producers::{GetUptime, ProducerEpoch, RegisterProducer};
 use protocol::{Principal, Refusal, TokenId};
 use rpc::FairQueue;
@@ -79,6 +79,14 @@ impl Leader {
             Answer::Claim(claim) => Ok(claim),
             other => unreachable!("a claim was answered with {other:?}"),
         }
+    }
+
+    pub async fn is_sole_sender(
+        self: Arc<Self>,
+        request: IsSoleSender,
+        token: Option<TokenId>,
+    ) -> Result<bool, Refusal> {
+        Ok(self.read(|catalog| catalog.is_sole_sender(token, &request, self.clock.uptime())))
     }
 
     pub async fn get_uptime(self: Arc<Self>, _: GetUptime) -> Result<std::time::Duration, Refusal> {

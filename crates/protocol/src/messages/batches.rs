@@ -13,6 +13,7 @@ use crate::{FileId, Fingerprint, Offset, Rights, Sequence, Version, WriterId};
 requests! {
     221: ClaimBatch => Claim, |it| File(Rights::APPEND, it.batch.file), repeatable "a copy has the same first record, and changes nothing", cancellable true;
     222: FinishBatch => bool, |it| File(Rights::APPEND, it.batch.file), repeatable "it names its claim, which ends only once", cancellable true;
+    215: IsSoleSender => bool, |it| File(Rights::APPEND, it.batch.file), reads 0;
 }
 
 /// How long the coordinators remember a claim.
@@ -45,6 +46,8 @@ pub struct ClaimBatch {
     pub producer: Since<1, Option<(Fingerprint, ProducerEpoch)>>,
     /// A hash of the batch and of the path that it was sent to, which is the same whichever file has that path.
     pub alias: Hint<2, Option<Fingerprint>>,
+    /// The epoch of the batch that this is a part of. Only the first part has a `producer`.
+    pub epoch: Hint<3, Option<ProducerEpoch>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,46 @@ pub enum Claim {
     BadEpoch(Added<1>, BadEpoch),
     /// It was first sent to this file, which has left the path, and must be sent there again.
     Elsewhere { added: Added<2>, file: FileId, lost_through: Version },
+    /// It has been acknowledged, and the file may since have lost some of it. Look for its frames from `look_back_to` on, and
+    /// send those that are gone as another part.
+    Damaged {
+        added: Added<3>,
+        first: FirstRecord,
+        /// The writer that it was stored under.
+        writer: WriterId,
+        placement: Placement,
+        look_back_to: Offset,
+    },
+    /// It may have been stored, and nothing can show whether it was.
+    Untraceable(Added<3>, Untraceable),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Untraceable {
+    #[error(
+        "this batch's records were acknowledged and have been trimmed, but the file had lost records before that"
+    )]
+    Trimmed,
+    #[error(
+        "the coordinators have lost their latest history, which ended this epoch; get a new one for new batches. This \
+         batch's records may have been sent before the loss"
+    )]
+    LostEpoch,
+    #[error(
+        "the coordinators have lost their latest history, so for ten minutes a numbered batch needs a new epoch. This \
+         batch's records may have been sent before the loss"
+    )]
+    LostHistory,
+}
+
+/// A part's first sender has stored none of it, and has come to a later lease than its bound is in. The reply is whether no
+/// lease before that one has the part or will ever take it, which spares a search at every hand-over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IsSoleSender {
+    pub added: Added<3>,
+    pub batch: BatchId,
+    pub first: FirstRecord,
+    pub lease: Version,
 }
 
 /// The offsets of a batch's first and last frames in each chunk. One request's frames have no others between them.

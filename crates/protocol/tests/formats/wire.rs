@@ -138,7 +138,7 @@ proptest! {
             namespace: Open Stat List ListFiles GetChunkSize ListDepartures MakeDirectory Rename Remove;
             amendments: ListAmendments ListCuts;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
-            batches: ClaimBatch FinishBatch;
+            batches: ClaimBatch FinishBatch IsSoleSender;
             consumers: CommitRange GetCommittedRecords FindConsumersHorizon;
             places: FindTime FindFrame FindLastStamp SetTimeBack;
             width: GetWidth;

@@ -4,3 +4,4 @@ mod demand;
 mod lease_reports;
 mod lessons;
 mod sequencer;
+mod windows;

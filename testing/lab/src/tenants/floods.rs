@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use protocol::frame::Header;
 use protocol::level::{Added, Level};
 use protocol::messages::amendments::{ListAmendments, ListCuts};
-use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
+use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord, IsSoleSender};
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::coding::{self, CheckPieces, CodingRule, GetCoding};
 use protocol::messages::consumers::{
@@ -248,6 +248,10 @@ pub fn all() -> Result<Vec<Flood>> {
             let nonce = protocol::Nonce(runtime::random());
             it.call(RegisterProducer { added: Default::default(), asked: None.into(), nonce, name: protocol::Fingerprint::of(&nonce.0.to_le_bytes()) }).await
         };
+        IsSoleSender => {
+            let ClaimBatch { batch, proposed: first, .. } = new_claim(it);
+            it.call(IsSoleSender { added: protocol::level::Added, batch, first, lease: protocol::Version(1) }).await
+        };
         FinishBatch => {
             let claim = new_claim(it);
             it.call(claim.clone()).await?;
@@ -409,6 +413,7 @@ fn new_claim(it: &Sender) -> ClaimBatch {
     let number: u64 = runtime::random();
     ClaimBatch {
         alias: None.into(),
+        epoch: None.into(),
         batch: BatchId { file: data_file(it), digest: protocol::Fingerprint::of(&number.to_le_bytes()) },
         bucket: client::Bucket::of(b"key"),
         proposed: FirstRecord {

@@ -58,6 +58,7 @@ use protocol::messages::layout::Locate;
 use protocol::messages::numbers::{AwaitRuns, ListRuns};
 use protocol::messages::relay::Relayed;
 use protocol::messages::replication::Replicate;
+use protocol::messages::verdicts::FindRecords;
 use protocol::{Offset, Request as _};
 
 use crate::Cluster;
@@ -69,8 +70,8 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
 /// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
-    let is_about_new_records =
-        [Heartbeat::METHOD, Replicate::METHOD, Append::METHOD].contains(&exchange.method);
+    let is_about_new_records = [Heartbeat::METHOD, Replicate::METHOD, Append::METHOD, FindRecords::METHOD]
+        .contains(&exchange.method);
     if cluster.settings.restores_backup || (cluster.settings.stored.is_some() && !is_about_new_records) {
         if let Some((_, reply)) = exchange.granted::<Heartbeat>() {
             one_history::on_heartbeat_reply(cluster, exchange, &reply);
@@ -96,6 +97,10 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
             never_false::on_acknowledgement(cluster, exchange, append.lease, offset, frame);
         }
         saved_on_three::on_acknowledgement(cluster, append.lease, &reply.offsets);
+    } else if let Some((request, findings)) = exchange.granted::<FindRecords>() {
+        never_false::on_findings(cluster, &request, &findings);
+    } else if let Some((relayed, findings)) = exchange.granted::<Relayed<FindRecords>>() {
+        never_false::on_findings(cluster, &relayed.request, &findings);
     } else if let Some((tail, mark)) = exchange.granted::<Tail>() {
         same_bytes::on_commit_mark(cluster, exchange, tail.lease, mark.0);
     } else if let Some((read, ())) = exchange.granted::<Read>() {

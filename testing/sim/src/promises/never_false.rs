@@ -3,10 +3,11 @@
 //! Nor falsely refused: a record that its writer was told isn't in the file never turns up there. That is
 //! one of the rules that [`read_once`](super::read_once) applies.
 
-use protocol::frame::{Codec, Header, Kind};
-use protocol::{FileId, LeaseId, Offset};
+use protocol::frame::{self, Codec, Header, Kind};
+use protocol::messages::verdicts::{FindRecords, Finding};
+use protocol::{FileId, Handle, LeaseId, Offset};
 
-use super::frames;
+use super::{frames, saved_on_three};
 use crate::Cluster;
 use crate::history::RecordId;
 use crate::wiretap::Exchange;
@@ -50,10 +51,66 @@ pub(crate) fn on_acknowledgement(
         "{record} is acknowledged at {offset}, though it was sent after file {} was trimmed to {start:?}",
         lease.file
     );
+    drop(wire_state);
+    note_acknowledgement(cluster, lease, offset, &header);
+    if header.records() > 1 && header.kind != Kind::Record {
+        runtime::cover("a resent pack is acknowledged");
+    }
+    if header.pack.is_some_and(|pack| pack.codec != Codec::None) {
+        runtime::cover("a compressed pack is acknowledged");
+    }
+}
+
+/// The leader acknowledges a late writer's record only where that very frame is, and is as safe as if a primary had (S9).
+pub(crate) fn on_findings(cluster: &Cluster, request: &FindRecords, findings: &[Finding]) {
+    for (sought, finding) in request.frames.iter().zip(findings) {
+        let &Finding::Found { offset, lease, .. } = finding else { continue };
+        let handle = lease.handle(cluster.chunk_size().index_of(offset));
+        let stored = acknowledge_frame(cluster, handle, cluster.chunk_size().position_of(offset) as usize);
+        let is_sought = |it: &Header| {
+            (it.sequence, it.records(), it.payload_checksum)
+                == (sought.sequence, sought.records, sought.payload_checksum)
+        };
+        require!(
+            stored.as_ref().is_some_and(is_sought),
+            "{sought:?} is found at {offset}, where {handle} has {stored:?}"
+        );
+        saved_on_three::copies_are_kept(cluster, [handle].into_iter());
+        note_acknowledgement(cluster, lease, offset, &stored.expect("it was checked"));
+    }
+}
+
+/// Counts a chunk as acknowledged through the frame at `position`. A seal can keep batches that no secondary answered, so
+/// those are read from the disks.
+fn acknowledge_frame(cluster: &Cluster, handle: Handle, position: usize) -> Option<Header> {
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let chunk = wire_state.chunks.entry(handle).or_default();
+    for (server, disk) in cluster.servers.iter().flat_map(|it| it.disks.iter().map(move |disk| (it, disk))) {
+        let extend = |_, _, bytes: &[u8]| {
+            let end = frames(bytes.get(position..).unwrap_or_default())
+                .next()
+                .map(|it| position + it.0.frame_bytes());
+            let prefix = &bytes[..end.unwrap_or(0)];
+            if prefix.starts_with(&chunk.bytes)
+                && frame::verify_all(prefix, handle, &mut Default::default()).is_ok()
+            {
+                chunk.bytes = prefix.to_vec();
+            }
+        };
+        server.durable_replicas_on(disk, |it| it == handle, extend);
+    }
+    let (header, _) = frames(chunk.bytes.get(position..)?).next()?;
+    chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
+    Some(header)
+}
+
+fn note_acknowledgement(cluster: &Cluster, lease: LeaseId, offset: Offset, header: &Header) {
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let file = wire_state.file(lease.file);
     file.advance(cluster.world.now(), lease.version, offset + header.frame_bytes() as u64);
 
     let mut history = cluster.history.borrow_mut();
-    for (offset, record) in RecordId::all_in(&header, offset) {
+    for (offset, record) in RecordId::all_in(header, offset) {
         file.acknowledged.insert(offset, record);
         if let Kind::Resent { look_back_to } = header.kind {
             file.look_backs.insert(record, look_back_to);
@@ -63,16 +120,10 @@ pub(crate) fn on_acknowledgement(
             history.file(lease.file).appends.acknowledge(id, offset, cluster.world.now().as_secs_f64());
         }
     }
-    if header.records() > 1 && header.kind != Kind::Record {
-        runtime::cover("a resent pack is acknowledged");
-    }
-    if header.pack.is_some_and(|pack| pack.codec != Codec::None) {
-        runtime::cover("a compressed pack is acknowledged");
-    }
 }
 
-/// A client passes on only what a primary said.
+/// A client passes on only what a primary or the leader said.
 pub(crate) fn on_outcome(cluster: &Cluster, file: FileId, record: RecordId, offset: Offset) {
     let said = cluster.wire_state.borrow_mut().file(file).acknowledged.get(&offset) == Some(&record);
-    require!(said, "the writer was told that {record} is at {offset} of file {file}, but no primary said so");
+    require!(said, "the writer was told that {record} is at {offset} of file {file}, but no node said so");
 }

@@ -77,6 +77,7 @@ mod true_reports;
 mod unreadable_frames;
 mod upgrades;
 mod verdicts;
+mod windows;
 mod witness_panel;
 mod witnesses;
 mod wrong_clocks;

@@ -408,6 +408,7 @@ fn a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting() {
                         let claim = client
                             .call(&ClaimBatch {
                                 alias: None.into(),
+                                epoch: None.into(),
                                 batch,
                                 bucket: Bucket::of(b""),
                                 proposed,

@@ -169,7 +169,7 @@ fn a_drain_waits_for_chunks_that_only_audits_know_of_even_if_their_server_stops(
     });
 }
 
-async fn back_up(client: &Client) -> Vec<bytes::Bytes> {
+pub async fn back_up(client: &Client) -> Vec<bytes::Bytes> {
     let (nonce, mut blocks) = (Nonce(1), Vec::new());
     client.call(&BeginBackup { nonce, replaces: None }).await.unwrap();
     while let Some(block) = client.call(&ReadBackup { nonce, block: blocks.len() as u64 }).await.unwrap() {
@@ -179,7 +179,7 @@ async fn back_up(client: &Client) -> Vec<bytes::Bytes> {
 }
 
 /// Destroys the coordinators, and does what `tallyfs restore` and `tallyfs accept-loss` do.
-async fn restore_and_accept_loss(cluster: &Cluster, client: &Client, backup: Vec<bytes::Bytes>) {
+pub async fn restore_and_accept_loss(cluster: &Cluster, client: &Client, backup: Vec<bytes::Bytes>) {
     for node in &cluster.coordinators {
         node.stop(Stop::PowerCut);
         node.disks[0].1.wipe();

@@ -219,14 +219,20 @@ fn a_trim_keeps_a_lease_that_was_moved_for_a_writer_that_a_consumer_has_forgotte
 }
 
 #[test]
-#[should_panic(expected = "ConsumerMayRepeat")] // Known bug W960
 fn a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend() {
     usual().tell(async |cluster, client| {
         let appender = commit_and_forget_a(cluster, &client).await;
         let second_chunk = Offset(CHUNK_BYTES.into());
         assert_eq!(trim(cluster, &client, second_chunk).await, second_chunk);
-        move_lease_for_b(cluster, &appender).await;
-        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "b");
+        // The trim has passed the writer's commit mark, so nothing can show that "b" never arrived (S9).
+        let [primary, ..] = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        cluster.world.network().partition(from_ref(&primary.machine), from_ref(&cluster.operator));
+        let outcome = cluster.append(&appender, "b".into()).await.unwrap().await;
+        assert!(matches!(outcome, Err(client::AppendError::Unknown(Error::Untraceable(_)))), "{outcome:?}");
+        cluster.world.network().reset_connections(&primary.machine, 1);
+        cluster.world.network().heal();
+        append(cluster, &client, "c").await;
+        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "c");
     });
 }
 

@@ -278,26 +278,32 @@ fn a_replica_that_is_given_up_on_is_kept_whole_and_its_readable_frames_still_cou
         let client = cluster.client();
         let [frame] = awaited_frames(&client).await.try_into().unwrap();
         // It has no offsets, so only the file's count of losses can put it in doubt.
-        let batch = BatchId { file: lease.id.file, digest: Fingerprint::of(b"") };
+        let batch = |name| BatchId { file: lease.id.file, digest: Fingerprint::of(&[name]) };
         let first =
             |writer| FirstRecord { writer: WriterId(writer), sequence: Sequence(0), is_packed: false.into() };
-        let is_stored = async |writer| {
+        let is_stored = async |name, writer| {
             let claim = ClaimBatch {
                 alias: None.into(),
-                batch,
+                epoch: None.into(),
+                batch: batch(name),
                 bucket: Bucket::of(b""),
                 proposed: first(writer),
                 producer: None.into(),
             };
             matches!(client.call(&claim).await.unwrap(), Claim::Stored { .. })
         };
-        let finish = |writer| FinishBatch { batch, first: first(writer), placement: Some(Vec::new()) };
-        assert!(!is_stored(1).await && client.call(&finish(1)).await.unwrap() && is_stored(2).await);
+        let finish = |name, writer| FinishBatch {
+            batch: batch(name),
+            first: first(writer),
+            placement: Some(Vec::new()),
+        };
+        assert!(!is_stored(0, 1).await && client.call(&finish(0, 1)).await.unwrap() && is_stored(0, 2).await);
         give_up(&client, &frame).await.unwrap();
         assert_eq!(awaited_frames(&client).await, []);
-        assert!(!is_stored(3).await && client.call(&finish(3)).await.unwrap());
+        assert!(!is_stored(0, 3).await);
+        assert!(!is_stored(1, 3).await && client.call(&finish(1, 3)).await.unwrap());
         assert!(give_up(&client, &frame).await.is_err());
-        assert!(is_stored(4).await, "a refusal counted as a loss");
+        assert!(is_stored(1, 4).await, "a refusal counted as a loss");
         // No sweep of the quarantine takes it.
         replicas[0].machine.step_wall_time(365 * 24 * 3600);
         while_down(&replicas[..1], || {});

@@ -59,6 +59,7 @@ impl Leader {
                 if !findings.is_empty() {
                     return Ok(findings);
                 }
+                crate::repair::hurry_seals(&self, request.lease.file);
                 let delay = Backoff::new(8 * RETRY_DELAY_MIN, LONG_POLL).delay(attempt);
                 _ = runtime::timeout(delay, change).await;
             }

@@ -1,7 +1,9 @@
 //! Claims of numbered batches (S23).
 
-use protocol::level::Added;
-use protocol::messages::batches::{BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, RETRY_WINDOW};
+use protocol::level::{Added, Level};
+use protocol::messages::batches::{
+    BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, IsSoleSender, RETRY_WINDOW, Untraceable,
+};
 use protocol::messages::chunkserver_control::LateFrames;
 use protocol::messages::width::Bucket;
 use protocol::{Fingerprint, Sequence, TokenId, WriterId};
@@ -32,10 +34,15 @@ fn stored() -> Claim {
 
 impl Attempts {
     fn new() -> Self {
-        Self::on(Log::new(3, 3))
+        Self::at(Level::NEWEST)
     }
 
-    fn on(mut log: Log) -> Self {
+    fn at_each_level() -> [Self; 2] {
+        [Level(2), Level::NEWEST].map(Self::at)
+    }
+
+    fn at(level: Level) -> Self {
+        let mut log = Log::with(Settings { level: level.into(), ..Settings::default() }, 3, 3);
         let file = log.create("/file");
         Self { lease: log.grant(file), log, token: None }
     }
@@ -47,6 +54,7 @@ impl Attempts {
     fn claim(&mut self, writer: u64) -> Claim {
         let request = ClaimBatch {
             alias: None.into(),
+            epoch: None.into(),
             batch: self.batch(),
             bucket: Bucket::of(b""),
             proposed: first(writer),
@@ -56,6 +64,21 @@ impl Attempts {
             panic!()
         };
         claim
+    }
+
+    /// Whether a claim has the lost records stored again: as a new batch at level 2, and from then on after a search.
+    fn stores_again(&self, claim: Claim, writer: u64) -> bool {
+        let start = self.log.file(self.lease.file).unwrap().start;
+        match claim {
+            Claim::Send { first: sent, .. } => self.log.level() == Level(2) && sent == first(writer),
+            Claim::Damaged { look_back_to, .. } => self.log.level() > Level(2) && look_back_to == start,
+            _ => false,
+        }
+    }
+
+    fn is_stored_again(&mut self, writer: u64) -> bool {
+        let claim = self.claim(writer);
+        self.stores_again(claim, writer)
     }
 
     /// Gives whether the writer may be used again.
@@ -115,12 +138,9 @@ fn a_claim_that_stored_nothing_is_forgotten_unless_another_sender_has_it() {
 }
 
 #[test]
-fn an_equal_batch_is_new_after_the_window_after_a_loss_and_under_another_token() {
-    let changes: [fn(&mut Attempts); 3] = [
-        |it| it.log.entries += RETRY_WINDOW.as_secs(),
-        |it| _ = it.log.apply(Command::NoteLoss(it.lease.file)),
-        |it| it.token = Some(TokenId(1)),
-    ];
+fn an_equal_batch_is_new_after_the_window_and_under_another_token() {
+    let changes: [fn(&mut Attempts); 2] =
+        [|it| it.log.entries += RETRY_WINDOW.as_secs(), |it| it.token = Some(TokenId(1))];
     for change in changes {
         let mut it = Attempts::new();
         it.claim(1);
@@ -130,6 +150,39 @@ fn an_equal_batch_is_new_after_the_window_after_a_loss_and_under_another_token()
         change(&mut it);
         assert_eq!(it.claim(3), send_as(3, 0));
     }
+}
+
+#[test]
+fn a_batch_that_a_loss_may_have_touched_is_looked_for_and_after_a_trim_is_untraceable() {
+    for mut it in Attempts::at_each_level() {
+        it.claim(1);
+        it.finish(1, true);
+        it.log.apply(Command::NoteLoss(it.lease.file)).unwrap();
+        assert!(it.is_stored_again(2));
+    }
+    let mut it = Attempts::new();
+    it.claim(1);
+    it.finish(1, true);
+    it.restart_and_seal(100);
+    it.log.apply(Command::NoteLoss(it.lease.file)).unwrap();
+    it.log.trim_all(it.lease.file);
+    assert_eq!(it.claim(2), Claim::Untraceable(Added, Untraceable::Trimmed));
+}
+
+#[test]
+fn a_first_sender_is_alone_until_there_is_a_second_and_only_once_the_earlier_leases_are_shut() {
+    let mut it = Attempts::new();
+    it.claim(1);
+    it.log.end(it.lease).unwrap();
+    it.log.apply(Command::Skip(it.lease)).unwrap();
+    let lease = it.log.grant(it.lease.file).version;
+    let request = IsSoleSender { added: Added, batch: it.batch(), first: first(1), lease };
+    let is_alone = |it: &Attempts| it.log.is_sole_sender(None, &request, it.log.uptime());
+    assert!(!is_alone(&it), "a second sender could still reach the skipped lease's primary");
+    it.log.seal_empty(it.lease, None);
+    assert!(is_alone(&it));
+    it.claim(2);
+    assert!(!is_alone(&it));
 }
 
 /// The batch's last record is at 50, so a seal at 50 lacks it and one at 100 has it. Its sender may say so late.
@@ -164,62 +217,69 @@ fn a_batch_that_a_second_seal_lacks_is_new_though_a_trim_has_since_passed_it() {
 /// The seal keeps our batch, at 50, and lacks another, at 150.
 #[test]
 fn a_batch_is_still_stored_though_a_seal_lacks_a_later_one() {
-    let mut it = Attempts::new();
-    it.claim(1);
-    it.finish(1, true);
-    let batch = BatchId { digest: Fingerprint::of(b"later"), ..it.batch() };
-    let claim = |writer| {
-        Command::ClaimBatch(ClaimBatch {
-            alias: None.into(),
-            batch,
-            bucket: Bucket::of(b""),
-            proposed: first(writer),
-            producer: None.into(),
-        })
-    };
-    it.log.apply(claim(8)).unwrap();
-    let placement = Some(vec![Offset(100)..=Offset(150)]);
-    it.log.apply(Command::FinishBatch(FinishBatch { batch, first: first(8), placement })).unwrap();
-    it.restart_and_seal(100);
-    assert_eq!(it.claim(2), stored());
-    it.log.trim_all(it.lease.file);
-    assert_eq!(it.claim(2), stored());
-    assert!(matches!(it.log.apply(claim(9)), Ok(Answer::Claim(Claim::Send { .. }))));
+    for mut it in Attempts::at_each_level() {
+        it.claim(1);
+        it.finish(1, true);
+        let batch = BatchId { digest: Fingerprint::of(b"later"), ..it.batch() };
+        let claim = |writer| {
+            Command::ClaimBatch(ClaimBatch {
+                alias: None.into(),
+                epoch: None.into(),
+                batch,
+                bucket: Bucket::of(b""),
+                proposed: first(writer),
+                producer: None.into(),
+            })
+        };
+        it.log.apply(claim(8)).unwrap();
+        let placement = Some(vec![Offset(100)..=Offset(150)]);
+        it.log.apply(Command::FinishBatch(FinishBatch { batch, first: first(8), placement })).unwrap();
+        it.restart_and_seal(100);
+        assert_eq!(it.claim(2), stored());
+        it.log.trim_all(it.lease.file);
+        assert_eq!(it.claim(2), stored());
+        let Ok(Answer::Claim(later)) = it.log.apply(claim(9)) else { panic!() };
+        assert!(it.stores_again(later, 9));
+    }
 }
 
 /// The batch's last record is at offset 50 of the first chunk.
 #[test]
 fn a_give_up_has_a_batch_sent_again_only_if_its_void_can_reach_the_batch() {
     for (chunk, length, is_kept) in [(0, 0, false), (0, 50, false), (0, 100, true), (1, 0, true)] {
-        let mut it = Attempts::new();
-        it.claim(1);
-        it.finish(1, true);
-        for (chunk, length) in [(chunk, length), (2, 0)] {
-            let (handle, prefix) =
-                (it.lease.handle(ChunkIndex(chunk)), ChunkDigest { length, ..Default::default() });
-            it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, prefix)).unwrap();
+        for mut it in Attempts::at_each_level() {
+            it.claim(1);
+            it.finish(1, true);
+            for (chunk, length) in [(chunk, length), (2, 0)] {
+                let (handle, prefix) =
+                    (it.lease.handle(ChunkIndex(chunk)), ChunkDigest { length, ..Default::default() });
+                it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, prefix)).unwrap();
+            }
+            it.restart();
+            assert!(
+                if is_kept { it.claim(2) == stored() } else { it.is_stored_again(2) },
+                "{chunk}, {length}"
+            );
         }
-        it.restart();
-        assert_eq!(it.claim(2), if is_kept { stored() } else { send_as(2, 0) }, "{chunk}, {length}");
     }
 }
 
 #[test]
 fn a_batch_that_a_give_up_has_spared_is_sent_again_if_the_seal_ends_before_it() {
-    let mut it = Attempts::new();
-    it.claim(1);
-    it.finish(1, true);
-    let handle = it.lease.handle(ChunkIndex(1));
-    it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, ChunkDigest::default())).unwrap();
-    it.restart_and_seal(50);
-    it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, ChunkDigest::default())).unwrap();
-    it.log.trim_all(it.lease.file);
-    assert!(matches!(it.claim(2), Claim::Send { .. }));
+    for mut it in Attempts::at_each_level() {
+        it.claim(1);
+        it.finish(1, true);
+        let handle = it.lease.handle(ChunkIndex(1));
+        it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, ChunkDigest::default())).unwrap();
+        it.restart_and_seal(50);
+        it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, ChunkDigest::default())).unwrap();
+        it.log.trim_all(it.lease.file);
+        assert!(it.is_stored_again(2));
+    }
 }
 
 /// The backup is from before the claim, and the lease's disks still have the batch.
 #[test]
-#[should_panic(expected = "it is stored again")] // Known bug W842
 fn a_batch_that_survives_a_restore_is_not_sent_again() {
     let mut it = Attempts::new();
     let mut backup = Snapshot::default();
@@ -227,8 +287,11 @@ fn a_batch_that_survives_a_restore_is_not_sent_again() {
     it.claim(1);
     it.finish(1, true);
     it.log.catalog = backup.restore();
-    it.restart_and_seal(100);
-    assert_ne!(first_sent(it.claim(2)), Some(first(2)), "it is stored again");
+    it.log.apply(Command::AcceptLoss(LogIndex(it.log.entries))).unwrap();
+    it.log.entries += RETRY_WINDOW.as_secs() - 5;
+    assert_eq!(it.claim(2), Claim::Untraceable(Added, Untraceable::LostHistory), "it is stored again");
+    it.log.entries += 5;
+    assert_eq!(first_sent(it.claim(3)), Some(first(3)));
 }
 
 fn first_sent(claim: Claim) -> Option<FirstRecord> {
@@ -239,22 +302,23 @@ fn first_sent(claim: Claim) -> Option<FirstRecord> {
 #[test]
 fn a_lost_batch_stays_lost_however_many_marks_and_losses_follow() {
     for (reports, losses) in (0..4).flat_map(|reports| (0..4).map(move |losses| (reports, losses))) {
-        let mut it = Attempts::new();
-        it.claim(1);
-        it.finish(1, true);
-        it.restart_and_seal(50);
-        (0..reports).for_each(|_| _ = it.finish(1, true));
-        (0..losses).for_each(|_| _ = it.log.apply(Command::NoteLoss(it.lease.file)).unwrap());
-        it.restart();
-        it.log.trim_all(it.lease.file);
-        assert!(matches!(it.claim(2), Claim::Send { .. }), "{reports} reports, {losses} losses");
+        for mut it in Attempts::at_each_level() {
+            it.claim(1);
+            it.finish(1, true);
+            it.restart_and_seal(50);
+            (0..reports).for_each(|_| _ = it.finish(1, true));
+            (0..losses).for_each(|_| _ = it.log.apply(Command::NoteLoss(it.lease.file)).unwrap());
+            it.restart();
+            it.log.trim_all(it.lease.file);
+            assert!(it.is_stored_again(2), "{reports} reports, {losses} losses");
+        }
     }
 }
 
 /// Readers know a copy by its writer and sequence, so a retry that has other ones is delivered as well.
 #[test]
 fn a_batch_that_is_cut_retried_and_put_back_is_read_once() {
-    let mut it = Attempts::on(Log::at_level_2(3, 3));
+    let mut it = Attempts::at(Level(2));
     let (lease, disk) = (it.lease, it.log.lease(it.lease).unwrap().disks[2]);
     it.claim(1);
     it.finish(1, true);

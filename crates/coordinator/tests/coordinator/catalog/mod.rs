@@ -30,6 +30,7 @@ mod unfinalized;
 mod wide_histories;
 mod wide_offsets;
 mod width;
+mod windows;
 
 use std::ops::Deref;
 use std::time::{Duration, SystemTime};

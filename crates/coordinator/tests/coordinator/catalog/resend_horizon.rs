@@ -134,6 +134,7 @@ fn the_window_covers_the_retries_of_numbered_batches() {
         let bucket = Bucket::all().next().unwrap();
         log.apply(Command::ClaimBatch(ClaimBatch {
             alias: None.into(),
+            epoch: None.into(),
             batch,
             bucket,
             proposed,

@@ -136,7 +136,8 @@ fn a_closed_leases_successor_is_announced_at_once_and_a_drain_that_is_overdue_is
     leader.advance(5000);
     assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
     leader.end(lease, Reason::HandOverOverdue, None);
-    assert_eq!(leader.transcript(), ["penalize", "fence 0", "fence 1", "fence 2"]);
+    // The successor is handed over, so that the closed lease's writers get a window (S9).
+    assert_eq!(leader.transcript(), ["penalize", "fence 0", "fence 1", "fence 2", "notify 0"]);
 }
 
 #[test]

@@ -53,6 +53,7 @@ fn a_batch_that_is_put_back_is_read_once_before_and_after_its_claimed_retry_is_s
         let (late, appender) = lose_a_batch(cluster, &client).await;
         let claim = ClaimBatch {
             alias: None.into(),
+            epoch: None.into(),
             batch: BatchId { file: appender.file(), digest: Fingerprint::of(b"cdefgh") },
             bucket: Bucket::of(b""),
             proposed: FirstRecord { writer: WriterId(1), sequence: Sequence(0), is_packed: false.into() },
