@@ -3,7 +3,8 @@
     python testing/interop/make_released_cluster.py BINARY testing/interop/releases/VERSION.tar.xz
 
 Besides the nodes' directories, the archive has their keys, a backup, cursors, and `expected.json`. The records in that file
-are those that were sent, at the offsets that were acknowledged, so they don't depend on any release's reader.
+are those that were sent, at the offsets that were acknowledged, so they don't depend on any release's reader. Since 0.3.0
+it also has what the release read, from every start, in the files of `make_released_failovers.py`.
 
 Its certificates last until the year 4096, and one token for 99 years. The trash, retention and numbered batches are
 timed by the cluster's uptime, which stands still while it is stopped.
@@ -13,14 +14,17 @@ A release that stores something new adds a step to `make_released_features.py`.
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import tarfile
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import make_released_failovers as failovers
 import make_released_features as features
 from harness import eventually, running
 from released import COORDINATORS, HOST, SERVERS, ReleasedCluster
@@ -37,6 +41,7 @@ class Maker:
         self.cursors: dict[str, dict[str, Any]] = {}
         self.tokens: dict[str, str] = {}
         self.batches: list[dict[str, Any]] = []
+        self.hard_cursors: dict[str, str] = {}
         self.writers = 0
 
     def new_lines(self, count: int, width: int) -> list[str]:
@@ -92,7 +97,7 @@ class Maker:
         self.cluster.run("mv", "/queues/first name", "/queues/renamed ü")
         self.records["/queues/renamed ü"] = self.records.pop("/queues/first name")
 
-    def append_twice(self, path: str) -> None:
+    def append_twice(self, path: str, cursor: str = "between copies", between: Callable[[], None] = lambda: None) -> None:
         """Stores a record twice, and saves a cursor between its two copies.
 
         A frozen secondary keeps the record from being acknowledged, but the failover's seal keeps it. Its writer is frozen
@@ -105,24 +110,21 @@ class Maker:
             first = json.loads(writer.stdout.readline())["offset"]
             chunk = next(it for it in self.cluster.json("locate", path)["chunks"] if it["index"] == first >> 20)
             secondary = self.cluster.processes[next(it for it in chunk["replicas"] if it != chunk["primary"])]
-            failovers = self.cluster.json("status")["failover_count"]
+            count = self.cluster.json("status")["failover_count"]
 
             secondary.send_signal(signal.SIGSTOP)
             writer.stdin.write(lines[1] + "\n")
-            logs = list(self.cluster.home_of(chunk["primary"]).rglob("log"))
-            eventually(
-                "the primary has the record",
-                lambda: any(lines[1].encode() in it.read_bytes() for log in logs for it in log.iterdir()),
-            )
+            eventually("the primary has the record", lambda: self.cluster.has_logged(chunk["primary"], lines[1]))
             writer.send_signal(signal.SIGSTOP)
             eventually(
                 "the lease has failed over",
-                lambda: json.loads(self.cluster.attempt("status", "--json").stdout)["failover_count"] > failovers,
+                lambda: json.loads(self.cluster.attempt("status", "--json").stdout)["failover_count"] > count,
             )
             secondary.send_signal(signal.SIGCONT)
             # A reader gives the first copy, which follows the writer's first record and its header of 48 bytes.
             self.acknowledged(path, [first, first + 48 + len(lines[0].encode())], lines)
-            self.save_cursor(f"between copies in {Path(path).name}", path)
+            self.save_cursor(f"{cursor} in {Path(path).name}", path)
+            between()
             writer.send_signal(signal.SIGCONT)
             second = json.loads(writer.stdout.readline())["offset"]
 
@@ -161,8 +163,15 @@ class Maker:
         cluster.await_health()
 
         missed = features.reopened_seal(self)
+        failovers.second_seal(self)
         self.make_tokens()
         self.make_rules()
+        failovers.resends(self)
+        # What is read from these files is recorded, and not compared with what was sent.
+        hard = failovers.PATHS[:4]
+        self.hard_cursors = {name: it["path"] for name, it in self.cursors.items() if it["path"] in hard}
+        self.cursors = {name: it for name, it in self.cursors.items() if it["path"] not in hard}
+        self.records = {path: it for path, it in self.records.items() if path not in hard}
         self.make_plain_files()
         eventually("the logs are drained", lambda: not any(cluster.dir.glob("nodes/*/*/chunks/*.partial")))
         self.append_twice("/queues/resent")
@@ -229,11 +238,23 @@ def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
 def main(binary: str, archive: str) -> None:
     # The steps count on records that fill chunks.
     os.environ["TALLYFS_COMPRESSION"] = "none"
-    with tempfile.TemporaryDirectory() as directory, ReleasedCluster.open(binary, Path(directory)) as cluster:
-        (cluster.dir / "expected.json").write_text(json.dumps(Maker(cluster).make(), indent=1))
+    with tempfile.TemporaryDirectory() as directory:
+        stored, copy = Path(directory, "stored"), Path(directory, "copy")
+        stored.mkdir()
+        with ReleasedCluster.open(binary, stored) as cluster:
+            maker = Maker(cluster)
+            expected = maker.make()
+        # Reading moves consumers, so the release reads a copy.
+        shutil.copytree(stored, copy, ignore=lambda parent, _: ["logs"] if Path(parent) == stored else [])
+        cursors = maker.hard_cursors | {"past a cut": failovers.SEALED_AGAIN, "reopened": failovers.REOPENED}
+        with ReleasedCluster.open(binary, copy) as cluster:
+            cluster.start(*cluster.nodes)
+            cluster.await_health()
+            expected |= failovers.record_reads(cluster, cursors, maker.tokens["admin"])
+        (stored / "expected.json").write_text(json.dumps(expected, indent=1))
         with tarfile.open(archive, "x:xz") as tar:
             for name in ["expected.json", "keys", "backup", "cursors", "nodes"]:
-                tar.add(cluster.dir / name, name, filter=anonymous)
+                tar.add(stored / name, name, filter=anonymous)
 
 
 if __name__ == "__main__":

@@ -147,6 +147,10 @@ class ReleasedCluster:
             "sasl.password": token,
         }
 
+    def has_logged(self, addr: str, line: str) -> bool:
+        logs = self.home_of(addr).rglob("*")
+        return any(line.encode() in it.read_bytes() for it in logs if it.is_file() and {"log", "ssd"} & set(it.parts))
+
     def coded_chunks(self, path: str) -> int:
         return sum(bool(chunk.get("pieces")) for chunk in self.json("locate", path)["chunks"])
 

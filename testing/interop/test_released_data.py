@@ -7,13 +7,16 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import make_released_failovers as failovers
 import pytest
+import wire
 from confluent_kafka import Consumer
 from harness import BINARY, TIMEOUT, Cluster, eventually, missing
-from released import COORDINATORS, GATEWAY, ReleasedCluster
+from released import COORDINATORS, GATEWAY, SERVERS, ReleasedCluster
 
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
 assert ARCHIVES
+NEWEST_DISK_FORMAT = 5 + wire.LEVEL
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name)
@@ -54,7 +57,11 @@ def check_names_and_rules(cluster, expected):
     assert [[it["path"], it.get("id"), it["created"]] for it in cluster.json("ls", "--recursive")] == expected["names"]
     quotas = {what: [it["quota"], it["per_token"]] for what, it in cluster.json("quota").items()}
     unlimited = {"bytes": [None, None]}
-    assert unlimited | quotas == unlimited | expected["quotas"], "an upgrade adds no limit"
+    found, wanted = unlimited | quotas, unlimited | expected["quotas"]
+    # The quotas on bytes are a share of the disks, whose size is this machine's.
+    for it in [found, wanted]:
+        it["bytes"] = [limit is None for limit in it["bytes"]]
+    assert found == wanted, "an upgrade adds no limit"
     for query, wanted in expected["queries"].items():
         assert has_fields(cluster.json(*query.split()), wanted), query
 
@@ -78,7 +85,10 @@ def check_tokens(cluster, expected):
 def undelete_trash(cluster, expected):
     assert [[it["path"], it["removed"]] for it in cluster.json("trash", "list")] == expected["trash"]
     for path, _ in expected["trash"]:
-        # Earlier releases didn't record the rules that a file had, and its directory has a limit.
+        if "reads" in expected:
+            cluster.run("undelete", path)
+            continue
+        # Releases before 0.3.0 didn't record the rules that a file had, and its directory has a limit.
         refused = cluster.attempt("undelete", path, "--timeout", "100s")
         assert refused.returncode == 2 and "would keep only" in refused.stderr and "--yes" in refused.stderr, refused
         assert path in [it["path"] for it in cluster.json("trash", "list")]
@@ -145,8 +155,34 @@ def check_features(cluster, expected):
     assert found == sent[30:]
 
 
+def may_fail(read, error):
+    """Whether the changelog has a read fail, which the release that stored the file answered."""
+    is_cursor_across_a_change = read.get("cursor") in ["past a cut", "reopened"]
+    is_doubtful_resend = read["argv"][1] == failovers.TRIMMED_FIRST_COPY and "--allow-repeats" in error
+    return is_cursor_across_a_change or is_doubtful_resend
+
+
+def check_recorded_reads(cluster, expected):
+    wrong = []
+    for read in expected["reads"]:
+        (records, error), wanted = failovers.run_read(cluster, read), read["records"]
+        if error:
+            is_right = records == wanted[: len(records)] and (read["error"] or may_fail(read, error))
+        else:
+            is_right = records == wanted and not read["error"]
+        if not is_right:
+            wrong.append(f"{read['argv']} {read.get('cursor')}: {records[-9:]} {error!r}, not {wanted[-9:]} {read['error']!r}")
+    for name, path, wanted in expected["group_reads"]:
+        found = failovers.read_as_group(cluster, expected["tokens"]["admin"], name, path, len(wanted))
+        if found != wanted:
+            wrong.append(f"{name} on {path}: {found}, not {wanted}")
+    assert not wrong, "\n".join(wrong)
+
+
 def check_everything(cluster, expected):
     check_names_and_rules(cluster, expected)
+    if "reads" in expected:
+        check_recorded_reads(cluster, expected)
     if "features" in expected:
         check_features(cluster, expected)
     undelete_trash(cluster, expected)
@@ -164,7 +200,7 @@ def test_all_that_a_release_stored_is_read_back_and_appended_to(released, expect
 
 
 def disk_formats(cluster):
-    return {identity.read_bytes()[8:12] for identity in cluster.dir.glob("nodes/*/*/identity")}
+    return {identity.read_bytes()[8] for identity in cluster.dir.glob("nodes/*/*/identity")}
 
 
 def finalize(cluster):
@@ -203,16 +239,15 @@ def is_numbered(cluster, path):
     [("backup", "unfinalized"), ("backup", "finalized"), ("backup", "killed at once"), ("directory", "unfinalized")],
 )
 def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source, upgrade):
-    formats = disk_formats(released)
     if upgrade != "unfinalized":
         released.start(*released.nodes)
         released.await_health()
         finalize(released)
         if upgrade == "finalized":
-            eventually("every disk's format has risen", lambda: disk_formats(released).isdisjoint(formats))
+            eventually("every disk's format has risen", lambda: disk_formats(released) == {NEWEST_DISK_FORMAT})
         released.kill(*released.nodes)
     # If no disk has saved the new level, it is lost with the coordinators, like any other change since the backup.
-    is_finalized = disk_formats(released) != formats
+    is_finalized = NEWEST_DISK_FORMAT in disk_formats(released)
     assert has_fields(released.json("restore", released.dir / "backup"), expected["backup"])
     first, *others = [released.dirs_of(addr)[0] for addr in COORDINATORS]
     first.rename(released.dir / "directory")
@@ -220,12 +255,6 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
         shutil.rmtree(directory)
     released.run("restore", released.dir / source, "--dir", first, "--advertise", COORDINATORS[0])
     released.start(*released.nodes)
-    if not is_finalized and "features" not in expected:
-        # Level 0 couldn't suspend the old rules and tokens.
-        refused = released.attempt("accept-loss", "--yes")
-        assert refused.returncode == 1 and "was not accepted" in refused.stderr, refused.stderr
-        finalize(released)
-        is_finalized = True
     released.run("accept-loss", "--yes")
     assert released.json("upgrade", "status")["finalized"] == is_finalized
     assert "--resume tokens" in released.attempt("ls", "--token", expected["tokens"]["admin"]).stderr
@@ -242,24 +271,53 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
     check_replicas(released)
 
 
+def previous_release():
+    if "TALLYFS_RELEASES" not in os.environ:
+        missing("TALLYFS_RELEASES isn't set")
+    return Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.3.0")
+
+
+@pytest.mark.parametrize("released", ARCHIVES[:2], ids=["0.1.0", "0.2.0"], indirect=True)
+def test_no_node_or_client_joins_a_cluster_that_runs_at_an_old_level_until_that_is_finalized(released, expected):
+    coordinator, server = COORDINATORS[0], SERVERS[0]
+    released.binary = previous_release()
+    released.start(*released.nodes)
+    released.await_health()
+    level, formats = released.json("upgrade", "status")["level"], disk_formats(released)
+    released.kill(coordinator, server)
+
+    released.binary = BINARY
+    released.start(coordinator, server)
+    assert released.processes[coordinator].wait(TIMEOUT) == 1
+    for addr in [coordinator, server]:
+        eventually("it has said why", lambda addr=addr: "stop every node" in released.log_of(addr).read_text())
+    refused = released.attempt("ls", "--timeout", "2s")
+    assert refused.returncode != 0 and "stop every node" in refused.stderr, refused
+
+    released.binary = previous_release()
+    assert (released.json("upgrade", "status")["level"], disk_formats(released)) == (level, formats)
+    released.start(coordinator)
+    eventually("it is finalized", lambda: released.attempt("upgrade", "finalize", "--yes").returncode == 0)
+    released.binary = BINARY
+    released.await_health()
+    undelete_trash(released, expected)
+    check_records_and_cursors(released, expected)
+
+
 @pytest.mark.parametrize("released", ARCHIVES[:1], ids=["0.1.0"], indirect=True)
-def test_a_producer_gets_an_epoch_only_once_the_upgrade_is_finalized(released):
+def test_a_migrated_cluster_has_the_previous_releases_features_before_it_is_finalized(released):
     released.start(*released.nodes)
     released.await_health()
     token = released.json("token", "create", "--rights", "append")["token"]
     (authority,) = released.dir.rglob("ca.pem")
     curl = ["curl", "-sS", "--noproxy", "*", "--cacert", authority, "-H", f"Authorization: Bearer {token}", "-X", "POST"]
     curl.append(f"https://{GATEWAY}/v1/producers/shipper")
-    assert "tallyfs upgrade finalize" in json.loads(subprocess.check_output(curl))["error"]
-    released.run("upgrade", "finalize", "--yes")
+    assert has_fields(released.json("upgrade", "status"), {"level": 2, "finalized": False})
     assert json.loads(subprocess.check_output(curl)).keys() == {"epoch"}
 
 
 def test_a_numbered_batch_with_an_oversized_line_is_recognised_after_its_gateways_upgrade():
-    if "TALLYFS_RELEASES" not in os.environ:
-        missing("TALLYFS_RELEASES isn't set")
-    released = Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0")
-    with Cluster.start(servers=3, binary=released) as cluster, cluster.another_gateway() as upgraded:
+    with Cluster.start(servers=3, binary=previous_release()) as cluster, cluster.another_gateway() as upgraded:
         label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": "0"}
         first, retry = (it.post("/f", b"paid\n" + b"z" * (2 << 20), headers=label) for it in [cluster.gateway, upgraded])
         assert (retry.json["offsets"], retry.headers["Tallyfs-Repeat"]) == (first.json["offsets"], "true")

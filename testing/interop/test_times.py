@@ -103,7 +103,7 @@ def test_the_guides_nightly_job_counts_each_click_once(fs, periods):
     assert counts == [[("a", 1500)], [("b", 1500)], [("c", 1500)]]
 
 
-def test_a_trim_by_age_stops_no_later_window_before_the_upgrade_is_finalized(tmp_path):
+def test_a_trim_by_age_of_records_from_0_2_0_stops_no_later_window(tmp_path):
     if "TALLYFS_RELEASES" not in os.environ:
         missing("TALLYFS_RELEASES isn't set")
     age_s = 4

@@ -7,10 +7,11 @@ use xshell::{Shell, cmd};
 
 use crate::workspace::Workspace;
 
-/// Each release's version and commit.
+/// Each release's version and commit. A cluster rolls only from the last. 0.2.0 is the last that stored a pack which can't be decoded,
+/// and tests of such packs have it make their data.
 const RELEASES: [(&str, &str); 2] = [
-    ("0.1.0", "444491b1a9b91330a6c1792e084ecb9b1203368a"),
     ("0.2.0", "1542b66d09cd52833e44567a6fa86f2f797f2cb5"),
+    ("0.3.0", "7c8f7889d67b444c2e7b1d6e07509cc75dcf5726"),
 ];
 /// Names the directory that has a `tallyfs-VERSION` for each release. Only those that it lacks are built.
 pub const VARIABLE: &str = "TALLYFS_RELEASES";

@@ -1,4 +1,4 @@
-//! The upgrade of docs/guide/operations.md, run as it is printed, from each earlier release's own binary.
+//! The upgrade of docs/guide/operations.md, run as it is printed, from the previous release's own binary.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -206,17 +206,8 @@ impl Pipe {
 }
 
 #[test]
-fn a_secured_cluster_under_load_rolls_from_the_first_release_and_back_and_forwards_and_is_finalized() {
-    roll_back_and_forwards_and_finalize("0.1.0");
-}
-
-#[test]
 fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_forwards_and_is_finalized() {
-    roll_back_and_forwards_and_finalize("0.2.0");
-}
-
-fn roll_back_and_forwards_and_finalize(version: &str) {
-    let Some(old) = &released_binary(version) else { return };
+    let Some(old) = &released_binary("0.3.0") else { return };
     let new = Path::new(BINARY);
     let mut site = Site::start(old);
     let login = site.login.clone();
@@ -329,25 +320,4 @@ fn assert_old_nodes_refuse_their_directories(site: &mut Site, old: &Path) {
         site.cluster.restart(index).unwrap();
         eventually("the node is healthy", || is_healthy(&node.addr).then_some(()));
     }
-}
-
-#[test]
-fn fsck_fails_for_chunks_of_the_trash_that_are_out_of_reach_before_finalizing() {
-    let Some(old) = &released_binary("0.2.0") else { return };
-    let mut cluster = Cluster::unstarted();
-    let shape = Shape { servers: 3, coordinators: 1, chunk_bytes: 1 << 20, ..Shape::default() };
-    cluster.start_binary(old, shape);
-    cluster.stop();
-    cluster.start(shape);
-    cluster.tallyfs("append /old").feed("one\n").ok();
-    cluster.tallyfs("rm /old").run().ok();
-    eventually("the lease is sealed", || {
-        (cluster.tallyfs("status --json").run().json()["chunks"] == 1).then_some(())
-    });
-    eventually("the trash is whole", || (cluster.tallyfs("fsck").run().code == Some(0)).then_some(()));
-    cluster.kill_together(&[1, 2, 3]);
-    let names_the_trash = |stdout: &[u8]| String::from_utf8_lossy(stdout).contains("files in the trash");
-    eventually("fsck fails", || {
-        Some(cluster.tallyfs("fsck").run()).filter(|it| it.code == Some(3) && names_the_trash(&it.stdout))
-    });
 }
