@@ -53,6 +53,11 @@ The first fix took any server at a member's address for that member. An independ
 The stories are in `stories/witness_panel.rs`, and all five failed before this. The cost is that a member with a disk that doesn't open at the boot counts as down, and that six sudden failures in a large cluster's panel stop changes, where it took seven.
 Having a majority of each witness's disks save the position was dropped by reasoning, since a server with two disks would still need both on one side.
 
+## Outcome in 0.4.0
+
+The first case below is now a loud error. The check must hear two witnesses of every change, so a panel with none to spare needs all but one member, or all of three or four. `--third-disk-timeout` keeps the earlier rule.
+[The decision](../one-running-system.md#small-clusters-wait-for-one-more-witness) has its cost. Two witnesses that both go back with the coordinators are still missed, which is three losses.
+
 ## What is left
 
 - A smaller cluster has no witness to spare. Of six servers, three confirm a change while the rest are down. The coordinators and one witness go back, the other two stay down, and the rest start.

@@ -79,7 +79,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L207](L207-four-pieces-in-one-rack.md) | Fixed | Repair left four pieces in one rack |
 | [L208](L208-two-disks-seal-without-the-third.md) | Fixed | Two disks sealed a lease without the third, and hid acknowledged records |
 | [L209](L209-a-witness-whose-disk-opens-late.md) | Fixed | A witness whose disk opens late hid lost history |
-| [L210](L210-too-few-witnesses.md) | **Partly open** | Too few witnesses, and an alarm that lapsed |
+| [L210](L210-too-few-witnesses.md) | Fixed | Too few witnesses, and an alarm that lapsed |
 | [L211](L211-a-stream-skipped-a-rotated-file.md) | Fixed | A Spark stream skipped records of a rotated file |
 | [L212](L212-a-first-batch-was-replayed-otherwise.md) | Fixed | A Spark stream's first batch wasn't replayed as it was |
 | [L213](L213-a-checkpoint-from-another-cluster.md) | Fixed | A Spark checkpoint from another cluster skipped records |

@@ -75,13 +75,17 @@ impl WitnessPanel {
     }
 
     /// Whether the members that have shown their positions include a witness of every confirmed change that still has one.
-    pub fn has_checked(&self, state: impl Fn(&PanelMember) -> WitnessState) -> bool {
-        self.count(WitnessState::Answered, &state) + witnesses_among(self.members.len()) > self.members.len()
-            || self.count(WitnessState::Silent, &state) == 0
+    ///
+    /// A witness that went back together with the coordinators shows nothing. So unless the operator vouches that no disk is
+    /// imaged, they must include two witnesses. A panel with none to spare then needs one more member.
+    pub fn has_checked(&self, trusts_disks: bool, state: impl Fn(&PanelMember) -> WitnessState) -> bool {
+        let witnesses_heard_min = if trusts_disks { 1 } else { 2 }.max(1 + self.spare_witnesses);
+        let unheard = self.members.len() - self.count(WitnessState::Answered, &state);
+        unheard + witnesses_heard_min <= self.witness_count() || self.count(WitnessState::Silent, &state) == 0
     }
 }
 
-/// A panel of three or four needs only two, so that changes and the check can both do without a server.
+/// A panel of three or four needs only two, so that changes can do without a server.
 fn witnesses_among(members: usize) -> usize {
     WITNESSES.min(members.div_ceil(2))
 }
@@ -191,11 +195,22 @@ mod tests {
             let panel = panel(size);
             let quorums = Vec::from_iter((0..1 << size).filter(|it| panel.has_witnessed(states(*it, 0))));
             for gone in (0..=size).map(|count| (1 << count) - 1) {
-                for heard in (0..1 << size).filter(|it| panel.has_checked(states(*it, gone))) {
+                for heard in (0..1 << size).filter(|it| panel.has_checked(true, states(*it, gone))) {
                     let mut survivors = quorums.iter().map(|saved| saved & !gone);
                     assert!(survivors.all(|it| it == 0 || it & heard != 0), "{size}, {gone:b}, {heard:b}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_check_that_trusts_no_disk_hears_two_witnesses_of_every_change() {
+        for (size, spare_witnesses) in (3..=WitnessPanel::SIZE_MAX as u32).map(|it| (it, 0)).chain([(9, 1)]) {
+            let panel = WitnessPanel { spare_witnesses, ..panel(size) };
+            let quorums = Vec::from_iter((0..1 << size).filter(|it| panel.has_witnessed(states(*it, 0))));
+            let checks = Vec::from_iter((0..1 << size).filter(|it| panel.has_checked(false, states(*it, 0))));
+            let shared = checks.iter().flat_map(|heard| quorums.iter().map(move |saved| saved & heard));
+            assert_eq!(shared.map(u32::count_ones).min(), Some(2), "{size}");
         }
     }
 
@@ -216,7 +231,7 @@ mod tests {
     fn a_panel_of_three_does_without_one_server_and_a_panel_of_five_without_two() {
         for size in 3..=WitnessPanel::SIZE_MAX as u32 {
             let running = states(if size < 5 { !0b1 } else { !0b11 }, 0);
-            assert!(panel(size).has_witnessed(&running) && panel(size).has_checked(&running), "{size}");
+            assert!(panel(size).has_witnessed(&running) && panel(size).has_checked(true, &running), "{size}");
         }
     }
 }

@@ -9,8 +9,10 @@ use protocol::{Addr, LogIndex, Refusal, TokenId};
 
 use super::Leader;
 use super::alarms::describe_first_few;
-use super::history_check::UNREPORTED_SERVERS_MAX;
 use crate::catalog::{Catalog, Command};
+
+/// With no more servers silent than this, one of every lease's three servers has reported.
+const UNREPORTED_SERVERS_MAX: usize = 2;
 
 fn describe_silent(silent: &[Addr]) -> Option<String> {
     (silent.len() > UNREPORTED_SERVERS_MAX).then(|| {

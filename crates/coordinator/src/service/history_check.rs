@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::level::Feature;
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::{Addr, DiskId, LogIndex, Refusal};
 use tokio::sync::SetOnce;
@@ -17,8 +16,6 @@ use super::witness_panel::{describe_remedy, is_missing};
 use crate::catalog::{Catalog, DiskNumber, DiskState, PanelMember, WitnessState};
 use crate::servers::ServerRegistry;
 
-/// With no more servers silent than this, one of every lease's three servers has reported.
-pub(super) const UNREPORTED_SERVERS_MAX: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct HistoryCheck {
@@ -30,16 +27,19 @@ pub(super) struct HistoryCheck {
     old_images: Mutex<BTreeSet<DiskId>>,
     /// The servers that have come back with a blank disk in place of each that they had.
     replaced: Mutex<BTreeSet<Addr>>,
+    /// `--third-disk-timeout` is set, by which the operator vouches that no disk is ever put back to an image.
+    trusts_disks: bool,
     done: SetOnce<()>,
 }
 
 impl HistoryCheck {
-    pub fn new(is_done: bool) -> Self {
+    pub fn new(is_done: bool, trusts_disks: bool) -> Self {
         Self {
             heard: Mutex::default(),
             shown: Mutex::default(),
             old_images: Mutex::default(),
             replaced: Mutex::default(),
+            trusts_disks,
             done: SetOnce::new_with(is_done.then_some(())),
         }
     }
@@ -93,8 +93,7 @@ impl HistoryCheck {
     }
 
     fn has_heard_panel(&self, catalog: &Catalog) -> bool {
-        !catalog.has(Feature::Witnesses)
-            || catalog.witness_panel().has_checked(|member| self.state_of(catalog, member))
+        catalog.witness_panel().has_checked(self.trusts_disks, |member| self.state_of(catalog, member))
     }
 
     /// Refuses if the check can't end without some server or disk that is missing.
@@ -112,12 +111,7 @@ impl HistoryCheck {
             }
             state => state,
         };
-        let panel = catalog.witness_panel();
-        let may_report = |(number, server): (_, &crate::catalog::Server)| {
-            !is_missing(registry, number) || self.heard.lock().contains(&server.addr)
-        };
-        let may_end = panel.has_checked(at_best)
-            || (!catalog.has(Feature::Witnesses) && catalog.servers().any(may_report));
+        let may_end = catalog.witness_panel().has_checked(self.trusts_disks, at_best);
         if may_end { Ok(()) } else { Err(self.refusal(catalog)) }
     }
 
@@ -179,8 +173,7 @@ impl Leader {
 
     /// Keeps a blank server out until the check is done, since it would agree with any history.
     pub(super) fn hold_back_if_blank(&self, register: &Register, is_partial: bool) -> Result<(), Refusal> {
-        let is_held_back = |catalog: &Catalog| catalog.has(Feature::Witnesses) && is_blank(catalog, register);
-        if !self.history_check.is_done() && self.read(is_held_back) {
+        if !self.history_check.is_done() && self.read(|catalog| is_blank(catalog, register)) {
             runtime::cover("a blank server waits for the check of the history");
             let replaced = &self.history_check.replaced;
             if !is_partial && self.read(|catalog| catalog.would_replace_every_disk(register)) {
@@ -216,8 +209,10 @@ impl Leader {
     ) -> Result<(), Refusal> {
         let check = &self.history_check;
         self.read(|catalog| {
-            let is_unnamed = catalog.has(Feature::Witnesses) && !catalog.has_named_witnesses();
-            if check.is_done() || !is_unnamed || !catalog.would_miss_a_disk(register, is_partial) {
+            if check.is_done()
+                || catalog.has_named_witnesses()
+                || !catalog.would_miss_a_disk(register, is_partial)
+            {
                 return Ok(());
             }
             check.shown.lock().extend(&register.disks);
@@ -230,15 +225,13 @@ impl Leader {
     /// That witness may be on an old image itself, so the check also waits for every other server, unless it is missing and
     /// has had as long since the first was heard.
     pub(super) async fn finish_history_check(self: Arc<Self>) {
-        let has_witnesses = self.read(|catalog| catalog.has(Feature::Witnesses));
-        let unheard_max = if has_witnesses { 0 } else { UNREPORTED_SERVERS_MAX };
         let mut first_heard = None;
         let mut is_waiting = || {
             let (registry, heard) = (self.registry.read(), self.history_check.heard.lock());
             let unheard = || registry.states().filter(|(_, state)| !heard.contains(&state.server.addr));
             let is_early = heard.is_empty()
                 || first_heard.get_or_insert_with(runtime::now).elapsed() < self.config.heartbeat_timeout;
-            unheard().count() > unheard_max && (is_early || unheard().any(|(_, state)| !state.missing))
+            unheard().next().is_some() && (is_early || unheard().any(|(_, state)| !state.missing))
         };
         while !self.history_check.is_done()
             && self.check_history().is_ok()

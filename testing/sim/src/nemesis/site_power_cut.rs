@@ -5,7 +5,6 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use protocol::level::Feature;
 use sim_runtime::Image;
 
 use super::{Fault, Nemesis, Victim};
@@ -24,7 +23,6 @@ impl Cluster {
     pub async fn run_through_a_site_power_cut(self: &Rc<Self>) {
         self.until_all_coordinators_vote().await;
         let random = self.random();
-        let has_witnesses = self.level().has(Feature::Witnesses);
         let mut images = Vec::new();
         let has_known_image = random.one_in(3);
         if has_known_image {
@@ -32,9 +30,8 @@ impl Cluster {
             runtime::sleep(KNOWN_AGE).await;
         }
         let has_operator = !self.trusts_restarts();
-        // Beside a known old image, or before the upgrade is finalized, no timeout ends the wait for the third disk.
-        let can_do_without = has_operator || self.level().has(Feature::DiskAges);
-        let mut stays_down = images.is_empty() && can_do_without && random.one_in(2);
+        // Beside a known old image, no timeout ends the wait for the third disk.
+        let mut stays_down = images.is_empty() && random.one_in(2);
         workload::resume(self);
         self.sleep_between_ms(500, 3000).await;
         // Two images this new are beyond what `third_disk_timeout` promises, and a dead server would be a third loss.
@@ -56,7 +53,7 @@ impl Cluster {
         tracing::info!(absent = absent.as_ref().map(|it| it.name()), stays_down, "the site loses power");
         site().chain(&absent).for_each(|node| node.stop(Stop::PowerCut));
         // Rot that a coordinator finds only as it starts would be a second loss beside the dead one.
-        if has_witnesses && !self.loss_budget.borrow().has_rolled_back_coordinator() && random.one_in(3) {
+        if !self.loss_budget.borrow().has_rolled_back_coordinator() && random.one_in(3) {
             let dead = random.pick(&self.coordinators).clone();
             dead.stop(Stop::PowerCut);
             self.permanent_faults.borrow_mut().push((Fault::PowerCut, dead));

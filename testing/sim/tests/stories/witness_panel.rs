@@ -90,7 +90,7 @@ fn a_panel_that_has_shrunk_hides_no_change_from_the_old_one() {
 #[test]
 fn a_witness_at_a_new_address_is_heard_by_each_leader() {
     for level in [Level::OLDEST_RUNNING, Level::NEWEST] {
-        at_level(level, 4).tell(async |cluster, client| {
+        at_level(level, 5).tell(async |cluster, client| {
             cut_power(&cluster.coordinators);
             cut_power(&cluster.servers);
             cluster.start_at_new_address("moved", &cluster.servers[0]);
@@ -98,9 +98,9 @@ fn a_witness_at_a_new_address_is_heard_by_each_leader() {
             sleep(20 * SECOND).await;
             cut_power(&cluster.coordinators);
             restart(&cluster.coordinators);
-            restart(&cluster.servers[1..3]);
+            restart(&cluster.servers[1..4]);
             sleep(20 * SECOND).await;
-            client.make_directory("/new").await.expect("three of four have been heard");
+            client.make_directory("/new").await.expect("four of five have been heard");
         });
     }
 }
@@ -194,7 +194,6 @@ fn a_large_cluster_has_a_witness_to_spare_for_an_image_that_is_not_known() {
 }
 
 #[test]
-#[should_panic(expected = "no such file or directory")] // Known bug L210
 fn a_small_cluster_has_a_witness_to_spare_for_an_image_that_is_not_known() {
     take_a_witness_back_with_the_coordinators(6, 3);
 }

@@ -207,19 +207,43 @@ fn the_panel_follows_the_running_servers_and_its_old_members_show_that_it_has() 
     });
 }
 
+/// Cuts the site's power, and starts all but one coordinator and one rack. Gives that rack's servers.
+async fn lose_a_coordinator_and_a_rack(cluster: &Cluster, client: &Client) -> Vec<Rc<Node>> {
+    sleep(5 * SECOND).await;
+    let listed = client.call(&ListServers).await.unwrap();
+    let is_dead = |node: &Rc<Node>| listed.iter().any(|it| it.addr == node.addr && it.rack == listed[0].rack);
+    let (dead, alive): (Vec<_>, Vec<_>) = cluster.servers.iter().cloned().partition(is_dead);
+    cut_power(&cluster.servers);
+    cut_power(&cluster.coordinators);
+    restart(&alive);
+    restart(&cluster.coordinators[1..]);
+    sleep(35 * SECOND).await;
+    dead
+}
+
 #[test]
 fn a_power_cut_that_kills_a_coordinator_and_a_rack_needs_no_operator() {
-    for (servers, racks) in [(4, 4), (6, 6), (6, 3), (20, 5)] {
+    let trusting = [(4, 4), (6, 3)].map(|(servers, racks)| with_servers(servers, racks).trusting_restarts());
+    for story in [with_servers(6, 6), with_servers(20, 5)].into_iter().chain(trusting) {
+        story.tell(async |cluster, client| {
+            lose_a_coordinator_and_a_rack(cluster, &client).await;
+            append_one(&client).await;
+        });
+    }
+}
+
+#[test]
+fn a_small_cluster_that_restarts_without_a_rack_names_its_servers_and_goes_on_once_they_are_forgotten() {
+    for (servers, racks) in [(4, 4), (6, 3)] {
         with_servers(servers, racks).tell(async |cluster, client| {
-            sleep(5 * SECOND).await;
-            let listed = client.call(&ListServers).await.unwrap();
-            let is_dead =
-                |node: &Node| listed.iter().any(|it| it.addr == node.addr && it.rack == listed[0].rack);
-            cut_power(&cluster.servers);
-            cut_power(&cluster.coordinators);
-            cluster.servers.iter().filter(|node| !is_dead(node)).for_each(|node| node.restart());
-            restart(&cluster.coordinators[1..]);
-            sleep(35 * SECOND).await;
+            let dead = lose_a_coordinator_and_a_rack(cluster, &client).await;
+            expect_it_waited(client.stat(PATH).await);
+            let forgets = tallyfs_sim::all_printed_forgets(&client).await;
+            assert!(forgets.iter().map(|it| &it.addr).eq(dead.iter().map(|it| &it.addr)), "{forgets:?}");
+            for forget in forgets {
+                // Each but the last is made and not yet confirmed.
+                let _ = client.change(&forget).await;
+            }
             append_one(&client).await;
         });
     }
