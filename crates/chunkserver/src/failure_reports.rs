@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::heartbeat::{Cause, ReportFailure, ReportFailures};
 use protocol::{Incarnation, LeaseId};
 use tokio::sync::oneshot;
@@ -39,7 +39,7 @@ async fn send_unsent(server: Arc<Server>) {
     // The other leases' tasks were woken by the same failure, and are waiting for a thread.
     runtime::yield_now().await;
     let mut unsent = std::mem::take(&mut *server.unsent_reports.lock()).into_iter();
-    let size = if server.identity.level().has(Feature::LeaseGroups) { REPORTS_PER_REQUEST_MAX } else { 1 };
+    let size = REPORTS_PER_REQUEST_MAX;
     let calls = (0..unsent.len().div_ceil(size)).map(|_| send(&server, unsent.by_ref().take(size).collect()));
     join_all(calls).await;
 }

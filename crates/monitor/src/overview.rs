@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator_client::CoordinatorClient;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::consumers::{GetLagReport, LagReport};
 use protocol::messages::housekeeping::{GetRepairInfo, ListServers, RepairInfo, ServerInfo};
@@ -77,9 +77,8 @@ impl Observer {
             self.ask(GetTraffic),
             self.ask(GetUpgrade),
         );
-        let has = |feature| upgrade.as_ref().is_ok_and(|upgrade| upgrade.level.has(feature));
-        let space = if has(Feature::ByteQuotas) { self.ask(GetByteReport(Added)).await.ok() } else { None };
-        let lags = if has(Feature::Consumers) { self.ask(GetLagReport(Added)).await.ok() } else { None };
+        let space = if upgrade.is_ok() { self.ask(GetByteReport(Added)).await.ok() } else { None };
+        let lags = if upgrade.is_ok() { self.ask(GetLagReport(Added)).await.ok() } else { None };
         let overview = Arc::new(Overview {
             status,
             is_history_lost: matches!(loss, Ok(Some(_))),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::DiskId;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::heartbeat::IsDiskUnneeded;
 use store::{OpenError, OrphanedLog};
 
@@ -17,7 +17,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 pub(crate) async fn keep_removing(server: Arc<Server>, log_dir: PathBuf) {
     loop {
         runtime::sleep(CHECK_INTERVAL).await;
-        if !server.identity.level().has(Feature::OrphanedLogs) || server.disks.is_any_opening() {
+        if server.disks.is_any_opening() {
             continue;
         }
         // A device that can't be listed fails its disks, which report that.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::Handle;
 use protocol::coding::PIECES;
 use protocol::inventory::Item;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 
 use super::budget::Transfer;
 use super::disk_status::{DiskStatusTable, Liveness};
@@ -132,9 +132,7 @@ pub async fn discard_parts(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[I
 pub fn classify(catalog: &Catalog, disk: DiskNumber, item: &Item) -> ReplicaState {
     match *item.piece {
         None => catalog.classify_replica(disk, item.handle),
-        Some(_) if catalog.has(Feature::Coding) => catalog.classify_piece(disk, item),
-        // A catalog that was restored from before the upgrade can't judge it yet.
-        Some(_) => ReplicaState::Undecided,
+        Some(_) => catalog.classify_piece(disk, item),
     }
 }
 

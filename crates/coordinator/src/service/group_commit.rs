@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::{LeaseId, Refusal, TokenId};
 use rpc::Turn;
 use tokio::sync::{Notify, Semaphore};
@@ -104,15 +104,14 @@ impl GroupQueue {
 impl Leader {
     /// The queue for a command that may share its entry.
     pub(super) fn group_queue(&self, command: &Command) -> Option<&GroupQueue> {
-        let queue = match command {
+        match command {
             Command::Housekeeping(
                 Housekeeping::ChangeHolders(_)
                 | Housekeeping::ChangePieces(..)
                 | Housekeeping::FinalizeSeal { .. },
             ) => Some(&self.groups.repair),
             _ => command.leased_file().map(|_| &self.groups.leases),
-        };
-        queue.filter(|_| self.read(|catalog| catalog.has(Feature::LeaseGroups)))
+        }
     }
 
     pub(super) async fn commit_groups(self: Arc<Self>, pick: fn(&GroupQueues) -> &GroupQueue) {

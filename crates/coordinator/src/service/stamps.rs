@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::heartbeat::{DiskReport, Stamp};
 use tokio::sync::Notify;
 
@@ -23,7 +23,7 @@ pub struct StampQueue {
 
 impl StampQueue {
     pub fn handle_reports(&self, catalog: &Catalog, reports: &[DiskReport]) {
-        for report in reports.iter().filter(|_| catalog.has(Feature::DiskAges)) {
+        for report in reports {
             if let Some(disk) = catalog.disk_number(report.disk)
                 && *report.stamp > catalog.stamp_of(disk)
             {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::Refusal;
-use protocol::level::Feature;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status, WideFile};
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
 use protocol::messages::housekeeping::ReplicationStats;
@@ -136,8 +135,7 @@ impl Leader {
         alarms.add_absent_disks(catalog, registry);
         alarms.add_slow_servers(registry);
         alarms.add_files_short_of_indices(catalog);
-        let is_history_whole =
-            catalog.has(Feature::Witnesses) && self.history_check.is_done() && self.check_history().is_ok();
+        let is_history_whole = self.history_check.is_done() && self.check_history().is_ok();
         alarms.add_coordinators(members, is_history_whole);
         alarms.add_stalled_coordinators(&self.leadership.stalled_members());
         alarms.warnings.extend(self.clone_alarms());

@@ -33,8 +33,6 @@ pub fn time_in_doubt() -> Refusal {
 pub struct TimeOfDayClock {
     last: Reading,
     pub votes: ClockVotes,
-    /// Whether chunkservers report their clocks. Below level 2 they don't, and the leader's clock is believed.
-    has_voters: bool,
     settled: SystemTime,
     /// From when a majority's time counts as settled. It is `None` until this leader has had a majority.
     settles_from: Option<Instant>,
@@ -47,11 +45,10 @@ pub struct TimeOfDayClock {
 }
 
 impl TimeOfDayClock {
-    pub fn resume(logged: Reading, settled: SystemTime, has_voters: bool, interval: Duration) -> Self {
+    pub fn resume(logged: Reading, settled: SystemTime, interval: Duration) -> Self {
         Self {
             last: logged,
             votes: ClockVotes::new(interval, Reading { wall: settled, ..logged }),
-            has_voters,
             settled,
             settles_from: None,
             ahead_since: None,
@@ -69,7 +66,7 @@ impl TimeOfDayClock {
         }
         let has_lasted = now - *self.ahead_since.get_or_insert(now) >= self.patience;
         let is_harmless = self.votes.majority(now).is_some() && self.settled <= shown;
-        if !self.has_voters || (has_lasted && is_harmless) {
+        if has_lasted && is_harmless {
             self.go_back(shown, now);
         } else {
             self.last = Reading { now, wall: self.last.at(now) };
@@ -106,7 +103,6 @@ impl TimeOfDayClock {
         vote: SystemTime,
         own: Reading,
     ) -> Option<SystemTime> {
-        self.has_voters = true;
         self.votes.handle_vote(server, vote, own);
         let time = self.read(own);
         let given = match (self.votes.doubt(self.last), self.votes.majority(own.now)) {
@@ -126,7 +122,7 @@ impl TimeOfDayClock {
     /// The time, and how far it may go back if only a fast clock may have reached it.
     pub fn read_with_doubt(&mut self, own: Reading) -> (SystemTime, Option<SystemTime>) {
         let time = self.read(own);
-        (time, self.votes.doubt(self.last).filter(|_| self.has_voters))
+        (time, self.votes.doubt(self.last))
     }
 
     /// The time, for a reader who needs everything up to `needed` to be settled. That is done if it has passed.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 
 use super::Leader;
 use crate::catalog::{Catalog, Command, DiskNumber, PanelMember, Server, ServerNumber, WitnessPanel};
@@ -146,7 +146,7 @@ impl Leader {
 
     fn next_panel(&self) -> Option<WitnessPanel> {
         self.read(|catalog| {
-            let named = catalog.has(Feature::WitnessPanels).then(|| catalog.named_witness_panels())?;
+            let named = catalog.named_witness_panels();
             let best = choose_panel(catalog, &self.registry.read(), &named.current);
             let is_too_early = named.current.members.is_empty() && best.members.len() < PANEL_SIZE_MIN;
             (!is_too_early && (best != named.current || best != named.previous)).then_some(best)

@@ -4,11 +4,10 @@ use anyhow::{Context, Result};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FilePath;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::housekeeping::MeasureTrashFromAbove;
 use protocol::messages::namespace::Entry;
 use protocol::messages::quotas::Usage;
-use protocol::messages::upgrade::GetLevel;
 
 use crate::units::{show_bytes, show_count};
 use crate::{Global, output};
@@ -38,12 +37,11 @@ impl Du {
     pub(super) async fn show(self, client: &Client, global: &Global) -> Result<()> {
         let top = client.stat(self.path.as_str()).await?;
         let usage = usage_of(&top)?;
-        let is_measured = client.call(&GetLevel).await?.has(Feature::TrashChecks);
-        let from_above = if is_measured { removed_from_above(client, &self.path).await? } else { 0 };
+        let from_above = removed_from_above(client, &self.path).await?;
         let mut usages = vec![(self.path.clone(), usage, usage.trash_bytes + from_above)];
         if top.file.is_none() && !self.summarize {
             // The directory's own figure has whatever left an entry when the directory itself was removed.
-            let may_have_shares = is_measured && usage.trash_bytes + from_above > 0;
+            let may_have_shares = usage.trash_bytes + from_above > 0;
             let measure = async |entry: Entry| {
                 let (path, usage) = (self.path.join(&entry.name)?, usage_of(&entry)?);
                 let share = if may_have_shares { removed_from_above(client, &path).await? } else { 0 };

@@ -1,7 +1,6 @@
 //! Planning the jobs that code a chunk, keep its nine pieces, and bring it back to replicas.
 
 use protocol::coding::{DATA_PIECES, PIECES, PieceNumber, piece_bytes};
-use protocol::level::Feature;
 
 use super::job::{Flow, Plan, Skip};
 use super::replicas::check_target_is_settled;
@@ -278,7 +277,7 @@ impl RepairManager {
                 registry.place_pieces(catalog, &staying, PIECES - staying.len(), PIECES, is_acceptable)
             };
             let Some(mut new) = place(avoided).or_else(|| place(None)) else {
-                if staying.len() < DATA_PIECES || !catalog.has(Feature::TakenBackPieces) {
+                if staying.len() < DATA_PIECES {
                     return Err(Skip::Stuck(NO_PIECE_TARGET.to_owned()));
                 }
                 let bytes = piece_bytes(row.digest().length).into();

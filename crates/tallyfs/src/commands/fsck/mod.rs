@@ -8,8 +8,8 @@ use anyhow::Result;
 use client::{Client, Location};
 use futures::{StreamExt, stream};
 use protocol::coding::piece_bytes;
-use protocol::level::{Added, Feature};
-use protocol::messages::housekeeping::{GetRepairInfo, ListTrashFiles};
+use protocol::level::Added;
+use protocol::messages::housekeeping::ListTrashFiles;
 use protocol::messages::namespace::{FilesPage, ListFiles};
 use protocol::messages::snapshots::SnapshotInfo;
 use protocol::{Addr, ChunkIndex, ChunkSize, FileId, FilePath, Handle, Request};
@@ -185,37 +185,8 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// Until the upgrade is finalized the trash can't be read. But the leader counts every chunk that is out of reach.
-    async fn check_trash_by_count(&mut self, top: &FilePath) -> Result<(), client::Error> {
-        if !self.report.problems.is_empty() || self.client.list_trash(top.as_str()).await?.is_empty() {
-            return Ok(());
-        }
-        let unavailable = self.client.call(&GetRepairInfo).await?.replication.unavailable;
-        if unavailable > 0 {
-            let problem = format!(
-                "{unavailable} of the cluster's chunks have no copy within reach, and may be those of files in the trash, \
-                 which can't be checked until the upgrade is finalized"
-            );
-            self.report.problems.push(Problem {
-                path: top.clone(),
-                snapshot: None,
-                index: ChunkIndex(0),
-                server: None,
-                problem,
-            });
-        }
-        Ok(())
-    }
-
     /// Checks the files in the trash, if the caller may see those.
     async fn check_trash(&mut self, top: &FilePath) -> Result<()> {
-        // The leader has answered by now, and one of 0.1.0 can't be asked for its level.
-        if !self.client.known_level().has(Feature::TrashChecks) {
-            return match self.check_trash_by_count(top).await {
-                Err(client::Error::Forbidden(_)) => Ok(()),
-                checked => Ok(checked?),
-            };
-        }
         let page_from = |from| ListTrashFiles { added: Added, within: top.clone(), from };
         let (mut files, _) = match list_files(self.client, page_from).await {
             Err(client::Error::Forbidden(_)) => return Ok(()),
