@@ -141,6 +141,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## Testing and measuring
 
 - [Proving upgrades](proving-upgrades.md): a killed cluster, golden layouts and a rolling test, each made with the previous release itself.
+- [One running system](one-running-system.md): older clusters are migrated to level 2 when they start, and saved logs and disks hold the old rules to account.
 - [The simulator](simulator.md): why it is our own, and what it found.
 - [Faults that never end, and a hostile client](standing-faults-and-hostile-clients.md), in the simulator.
 - [A leader that is starved of CPU](starved-leader.md) hands over, by a measure that load can't lower.

@@ -218,7 +218,8 @@ def test_all_that_a_release_stored_is_read_back_after_finalizing_and_a_restart(r
     released.start(*released.nodes)
     check_everything(released, expected)
     assert released.json("upgrade", "status")["finalized"]
-    for path in expected["records"]:
+    # In 0.3.0's archive the reopened file's numbers leap further, and the recorded reads have each of them.
+    for path in expected["records"].keys() - ({failovers.REOPENED} if "reads" in expected else set()):
         eventually(f"each record of {path} has a number", lambda path=path: is_numbered(released, path))
         # 0.1.0's records are numbered from 0 at the upgrade. Later ones had their numbers before they were trimmed.
         is_from_zero = "features" not in expected or path != "/queues/trimmed"
