@@ -77,6 +77,12 @@ impl Catalog {
         self.file(lease.file).and_then(|file| *file.windows_from).is_none_or(|first| lease.version < first)
     }
 
+    /// Whether the upgrade is finalized, and has yet to hand over a lease that stores any resend.
+    pub fn has_leases_from_before_windows(&self) -> bool {
+        self.has(Feature::ResendWindows)
+            && self.leases().any(|grant| grant.stage == Stage::Active && *grant.resends == Resends::Any)
+    }
+
     /// The part of these offsets in which a lease may have marked frames with no verdict. It begins and ends at frames'
     /// boundaries if they do. Verdicts on a part of a lease aren't taken into account.
     pub fn possible_marks(&self, lease: LeaseId, within: Range<Offset>) -> Option<Range<Offset>> {

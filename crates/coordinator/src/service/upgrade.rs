@@ -98,11 +98,13 @@ impl Leader {
         self.leadership.propose(self.clock.stamp(Command::Finalize(level.min(Level::NEWEST)))).await.map(drop)
     }
 
-    /// A lease keeps the rules of the level that it was granted at. Any that a change of leader leaves out are handed over
-    /// when their turn to rotate comes.
+    /// A lease keeps the rules of the level that it was granted at. The next leader goes on with any that are left.
     pub(super) async fn hand_over_every_lease(self: Arc<Self>) {
         self.history_check.until_done().await;
-        let leases: Vec<_> = self.read(Catalog::clone).leases().map(|grant| grant.lease.id).collect();
+        let catalog = self.read(Catalog::clone);
+        let leases =
+            Vec::from_iter(catalog.leases().map(|it| it.lease.id).filter(|it| catalog.predates_windows(*it)));
+        drop(catalog);
         for lease in leases {
             if self.read(|catalog| catalog.lease(lease).is_some_and(|grant| grant.stage == Stage::Active)) {
                 runtime::cover("a lease is handed over after an upgrade");

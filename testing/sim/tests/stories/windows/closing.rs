@@ -110,3 +110,20 @@ fn the_writers_of_a_closed_lease_that_is_skipped_go_on_in_a_window() {
         assert!(cluster.leaders_catalog().lease(lease.id).is_some() && floor(cluster) == Some(Offset(0)));
     });
 }
+
+#[test]
+fn the_next_leader_hands_over_the_old_leases_that_a_finalizing_has_left() {
+    let settings = Settings { files: 20, ..Settings::plain(CHUNK_BYTES) };
+    crate::hidden_losses::story::at_level_2(settings).tell(async |cluster, client| {
+        for file in cluster.files() {
+            let appender = client.appender(&file.path).await.unwrap();
+            send(cluster, &appender, "a").await[0].as_ref().unwrap();
+        }
+        cluster.finalize().await.unwrap();
+        assert!(cluster.leaders_catalog().has_leases_from_before_windows());
+        cluster.leader().stop(Stop::Crash);
+        sleep(10 * SECOND).await;
+        let catalog = cluster.leaders_catalog();
+        assert!(catalog.leases().all(|grant| !catalog.predates_windows(grant.lease.id)));
+    });
+}
