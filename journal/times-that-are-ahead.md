@@ -11,6 +11,6 @@ Beside Kafka 4.4, in 19 MB, it passed a record that was stamped 10 s ahead, with
 | **A period of use for each power of two** | Chosen (K8). A search goes back only into the periods in which a lead was used, and forgets one whose records have been trimmed |
 
 None of the others was built. A writer learns the leader's time from its permit and follows it with its monotonic clock, since a gateway on the producer's machine has the same fast clock.
-A client whose records are on time makes one call every ten minutes, for all its files, and logs nothing.
+A client whose records are on time makes one call in the background every five minutes, for all its files, and logs nothing.
 
 A record is still passed if it is stamped over a day after its permit was given and is then still ahead, or if the cluster's clock is set back while a permit runs.

@@ -11,6 +11,8 @@ use runtime::Instant;
 use crate::{Client, Error};
 
 const FILES_MAX: usize = 1 << 16;
+/// The least time between two renewals in the background.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The leader's permits, each with the time at which it arrived.
 #[derive(Default)]
@@ -18,15 +20,26 @@ pub(crate) struct LeadPermits {
     /// Its lead is [`FREE_LEAD`], which holds in every file.
     latest: Option<(LeadPermit, Instant)>,
     by_file: BTreeMap<FileId, (LeadPermit, Instant)>,
+    last_renewal: Option<Instant>,
 }
 
 impl LeadPermits {
-    /// This machine's time of day plays no part, since it may be the very clock that is fast.
-    fn cover(&self, file: FileId, time_ms: i64, now: Instant) -> bool {
-        self.latest.iter().chain(self.by_file.get(&file)).any(|(permit, arrived)| {
-            let age: Duration = now - *arrived;
-            age < LeadPermit::LIFETIME && lead_of(time_ms, permit.now + age) <= permit.lead
-        })
+    /// The age of the newest permit that covers a record. This machine's time of day plays no part, since it may be the very
+    /// clock that is fast.
+    fn age_of_cover(&self, file: FileId, time_ms: i64, now: Instant) -> Option<Duration> {
+        let all = self
+            .latest
+            .iter()
+            .chain(self.by_file.get(&file))
+            .map(|(permit, arrived)| (permit, now - *arrived));
+        let covering = all.filter(|(permit, age)| lead_of(time_ms, permit.now + *age) <= permit.lead);
+        covering.map(|(_, age)| age).min().filter(|age| *age < LeadPermit::LIFETIME)
+    }
+
+    fn begin_renewal(&mut self, now: Instant) -> bool {
+        let is_due = self.last_renewal.is_none_or(|last| last + RENEWAL_INTERVAL <= now);
+        self.last_renewal = if is_due { Some(now) } else { self.last_renewal };
+        is_due
     }
 
     fn insert(&mut self, file: FileId, permit: LeadPermit, now: Instant) {
@@ -42,13 +55,24 @@ impl Client {
     /// Returns once a search by time would find a record with this time in the file. It seldom has to ask the leader.
     #[doc(hidden)]
     pub async fn declare_record_time(&self, file: FileId, time_ms: i64) -> Result<(), Error> {
-        let permits = &self.shared.lead_permits;
-        if self.shared.identity.level().has(Feature::TimeLeads)
-            && !permits.lock().cover(file, time_ms, runtime::now())
-        {
-            let permit = Box::pin(self.call(&DeclareRecordTime { added: Added, file, time_ms })).await?;
-            permits.lock().insert(file, permit, runtime::now());
+        if !self.shared.identity.level().has(Feature::TimeLeads) {
+            return Ok(());
         }
+        let (permits, now) = (&self.shared.lead_permits, runtime::now());
+        let Some(age) = permits.lock().age_of_cover(file, time_ms, now) else {
+            return Box::pin(self.fetch_lead_permit(file, time_ms)).await;
+        };
+        // A busy writer then never waits for the leader, as during an election.
+        if age >= LeadPermit::LIFETIME / 2 && permits.lock().begin_renewal(now) {
+            let client = self.clone();
+            runtime::spawn(async move { _ = client.fetch_lead_permit(file, time_ms).await });
+        }
+        Ok(())
+    }
+
+    async fn fetch_lead_permit(&self, file: FileId, time_ms: i64) -> Result<(), Error> {
+        let permit = self.call(&DeclareRecordTime { added: Added, file, time_ms }).await?;
+        self.shared.lead_permits.lock().insert(file, permit, runtime::now());
         Ok(())
     }
 }

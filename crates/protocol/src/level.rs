@@ -246,10 +246,6 @@ pub enum Feature {
     #[error("keeping Kafka's producers in a full table")]
     KeptKafkaWriters,
 
-    /// A pack's headers may have any bytes as their names.
-    #[error("headers whose names aren't UTF-8")]
-    BinaryHeaderNames,
-
     /// The trash records the rules that each entry inherited, and `undelete` brings them back.
     #[error("bringing back directories' rules")]
     UndeletedRules,
@@ -385,7 +381,6 @@ impl Feature {
             | Self::EarlierOffsets
             | Self::KafkaTokens
             | Self::KeptKafkaWriters
-            | Self::BinaryHeaderNames
             | Self::UndeletedRules
             | Self::MaintenanceByUptime
             | Self::DrainedStandIns

@@ -83,7 +83,23 @@ impl Cluster {
         gateway: &Machine,
         file: &QueueFile,
     ) -> io::Result<KafkaConnection> {
-        KafkaConnection::open_as(gateway, file, self.token.get()).await
+        self.connect_to_gateway_as(gateway, file, self.token.get()).await
+    }
+
+    /// Only a token that was made after the workload's can be missing from an old image of the catalog.
+    pub(crate) async fn connect_to_gateway_as(
+        &self,
+        gateway: &Machine,
+        file: &QueueFile,
+        token: Option<TokenKey>,
+    ) -> io::Result<KafkaConnection> {
+        KafkaConnection::open_as(gateway, file, token).await.inspect_err(|error| {
+            let may_be_lost = token != self.token.get() && self.may_have_lost_history.get();
+            assert!(
+                may_be_lost || error.kind() != io::ErrorKind::PermissionDenied,
+                "a good token is refused: {error}"
+            );
+        })
     }
 }
 
@@ -98,8 +114,9 @@ impl KafkaConnection {
         let message = format!("\0token\0{}", Token { key, authority: authority() }.reveal());
         let answer =
             connection.call(&SaslAuthenticateRequest::default().with_auth_bytes(message.into())).await?;
-        assert_eq!(answer.error_code, 0, "a good token is refused: {:?}", answer.error_message);
-        Ok(connection)
+        let refusal =
+            || io::Error::new(io::ErrorKind::PermissionDenied, format!("{:?}", answer.error_message));
+        (answer.error_code == 0).then_some(connection).ok_or_else(refusal)
     }
 }
 

@@ -76,8 +76,6 @@ pub struct Contents {
     /// Their length once they are decompressed.
     pub unpacked_bytes: usize,
     pub latest_time_ms: Option<i64>,
-    /// A header's name isn't UTF-8, which readers of level 1 take for a malformed pack.
-    pub needs_level_2: bool,
 }
 
 /// Checks records that somebody else has encoded and compressed, and finds what a header has to say of them.
@@ -96,7 +94,6 @@ fn walk(mut rest: &[u8], times: Option<Times>) -> Result<Contents, BadPack> {
         contents.appended_bytes += length(record.key) + length(record.value);
         contents.appended_bytes += record.headers.appended_bytes().ok_or(BadPack::Malformed)?;
         contents.latest_time_ms = contents.latest_time_ms.max(record.time_ms);
-        contents.needs_level_2 |= record.headers.iter_bytes().any(|(name, _)| str::from_utf8(name).is_err());
         contents.records += 1;
     }
     Ok(contents)

@@ -36,23 +36,21 @@ struct Producer<'a> {
 pub(super) async fn run(cluster: Rc<Cluster>) {
     let random = cluster.random();
     while !cluster.is_liveness_phase.get() {
-        if cluster.level().has(Feature::Numbers) {
-            let next = Name { producer: random.number() >> 1, is_idempotent: !random.one_in(4), index: 0 };
-            let added = cluster.added_partitions.borrow().clone();
-            let files = if added.is_empty() || random.one_in(4) { cluster.files() } else { added };
-            let producer = Producer {
-                cluster: &cluster,
-                file: random.pick(&files).clone(),
-                next,
-                unacknowledged: VecDeque::new(),
-                connection: None,
-                id: KafkaClaim::NONE.id,
-                token: None,
-            };
-            producer
-                .write_bursts(random.spread(1..=if cluster.settings.has_kafka_groups { 20 } else { 100 }))
-                .await;
-        }
+        let next = Name { producer: random.number() >> 1, is_idempotent: !random.one_in(4), index: 0 };
+        let added = cluster.added_partitions.borrow().clone();
+        let files = if added.is_empty() || random.one_in(4) { cluster.files() } else { added };
+        let producer = Producer {
+            cluster: &cluster,
+            file: random.pick(&files).clone(),
+            next,
+            unacknowledged: VecDeque::new(),
+            connection: None,
+            id: KafkaClaim::NONE.id,
+            token: None,
+        };
+        producer
+            .write_bursts(random.spread(1..=if cluster.settings.has_kafka_groups { 20 } else { 100 }))
+            .await;
         cluster.sleep_between_ms(50, 500).await;
     }
 }
@@ -132,7 +130,7 @@ impl Producer<'_> {
     async fn connect(&self) -> io::Result<KafkaConnection> {
         let gateway = &self.cluster.random().pick(&self.cluster.clients).machine;
         let token = self.token.map(|(token, _)| token).or(self.cluster.token.get());
-        KafkaConnection::open_as(gateway, &self.file, token).await
+        self.cluster.connect_to_gateway_as(gateway, &self.file, token).await
     }
 
     /// Its connection keeps the old secret until a gateway closes it.

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use client::Client;
 use protocol::RecordNumber;
+use protocol::messages::time_leads::LeadPermit;
 use protocol::pack::{KafkaFields, NewRecord};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, Settings, Stop, Story};
@@ -70,5 +71,20 @@ fn a_search_finds_a_native_copy_whose_time_was_ahead() {
         sleep(30 * SECOND).await;
         produce_at(&mut searcher, now_ms()).await;
         assert_eq!(searcher.0.list_offset(time_ms).await.unwrap(), Ok(RecordNumber(FILLERS)));
+    });
+}
+
+#[test]
+fn a_busy_producer_needs_no_coordinator_when_its_first_permit_ends() {
+    crate::kafka_produce::tell(async |cluster, _, [mut producer, _]| {
+        let ends = runtime::now() + LeadPermit::LIFETIME;
+        while runtime::now() < ends + SECOND {
+            if runtime::now() + 2 * SECOND > ends {
+                cluster.coordinators.iter().for_each(|it| it.machine.pause());
+            }
+            runtime::timeout(2 * SECOND, produce_at(&mut producer, now_ms())).await.unwrap();
+            sleep(SECOND).await;
+        }
+        cluster.coordinators.iter().for_each(|it| it.machine.resume());
     });
 }

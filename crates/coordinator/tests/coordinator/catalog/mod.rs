@@ -8,6 +8,7 @@ mod consumers;
 mod disk_seals;
 mod expiry;
 mod holders;
+mod kafka_producers;
 mod lease_manager;
 mod leases;
 mod limits;
