@@ -60,21 +60,11 @@ pub struct Config {
     pub deprioritize_duration: Duration,
     /// How many chunks' locations to ask the coordinator for at once.
     pub locate_chunks: u32,
-    /// How long [`Client::splits`](crate::Client::splits), or a reader that allows repeats, waits for a provisional
-    /// chunk to be finalized (S16).
+    /// How long a reader that allows repeats waits for a verdict, and any reader for a damaged frame's repair (S16).
     pub finalize_timeout: Duration,
-    /// How many writers a reader's duplicate filter remembers. It grows to 16 times as many if a look-back finds
-    /// them. Forgetting a writer costs a look-back, never a duplicate.
-    pub remembered_writers: usize,
-    /// How many of the latest writers a cursor has the sequence numbers of, up to 1,024. Each takes about 25 characters.
-    /// A resend of theirs is judged even if its first copy has been trimmed or lost.
-    pub cursor_writers: usize,
-    /// The budget that each reader's table of writers is charged to, beyond its first MiB. A reader that the budget
+    /// The budget that large packs and consumers' batches are charged to. A reader that the budget
     /// refuses fails with [`Error::Unavailable`](crate::Error::Unavailable). By default there is none.
     pub reader_memory: Option<Arc<dyn ReaderMemory>>,
-    /// The most stored data that a reader which allows repeats searches for a resent record's first copy. Any other
-    /// reader searches as far as it takes (S16).
-    pub look_back_bytes_max: u64,
     /// How long after its first send a record may be stored again. A trim to a cursor keeps what was written that long
     /// before the cursor's unread records, since their look-backs need it (W8). The default is two minutes. A window of at
     /// least that much is raised to cover the longest [`give_up_after`](crate::AppendOptions::give_up_after) of the file's
@@ -106,10 +96,7 @@ impl Default for Config {
             deprioritize_duration: Duration::from_secs(10),
             locate_chunks: 1024,
             finalize_timeout: Duration::from_secs(3),
-            remembered_writers: 1 << 17,
-            cursor_writers: 32,
             reader_memory: None,
-            look_back_bytes_max: 256 << 20,
             resend_window: protocol::messages::layout::DEFAULT_RESEND_WINDOW,
         }
     }

@@ -77,16 +77,6 @@ pub enum Error {
          gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     WindowTrimmed,
-    /// A read up to a cursor can't give a record that the cursor's reader had, and a read from the cursor leaves it out.
-    #[error(
-        "a second seal has cut the record at offset {offset}, which the reader of the cursor to stop at had been given; a \
-         read from that cursor leaves out its resent copy, so to miss nothing, make this read with no stop, or up to a \
-         cursor that is beyond the copy"
-    )]
-    CutBeforeStop {
-        /// Where the record was.
-        offset: Offset,
-    },
     /// A numbered read has come to numbers that were given up, and records may have been lost there or numbered again (T5).
     /// See [`ReadOptions::allow_gaps`](crate::ReadOptions::allow_gaps).
     #[error(
@@ -119,15 +109,15 @@ pub enum Error {
          now on with `tallyfs width PATH --max 1`"
     )]
     AmbiguousLast,
-    /// The next record was resent, and its first copy may have been delivered from a part of the file that is gone
-    /// (S16). See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    /// A resent record's first copy may have been delivered from a part of the file that is gone (S16). See
+    /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(
-        "can't tell whether the record at offset {offset} is a repeat: it was resent, and the part of the file that may \
-         have held its first copy has been trimmed or lost, perhaps after it was read; to go on, make the same read once \
+        "can't tell whether the record at offset {offset}, or a later one, is a repeat: its first copy may have been read \
+         from a part of the file that has since been trimmed, lost or cut by a seal; to go on, make the same read once \
          with repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
     )]
     MayRepeat {
-        /// Where the resent record is.
+        /// Where the resent record is, or where a seal has cut what had been read.
         offset: Offset,
     },
     /// The next record is the only copy that is left of one that was resent, and a later record of its writer has been
@@ -141,8 +131,8 @@ pub enum Error {
         /// Where the resent record is.
         offset: Offset,
     },
-    /// Records have been put back at offsets that this reader, or an earlier one of its cursor, had passed, and can't be
-    /// delivered in order (S11). See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    /// Records have been put back at offsets that this reader, or an earlier one of its cursor, had passed (S11).
+    /// See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(
         "records between offsets {from} and {to} were missed: they were on a disk that was away when this reader passed \
          there, and have been put back since; to get them late and go on, read once from the same cursor with repeats \
@@ -224,7 +214,7 @@ pub enum Error {
         /// Where the resent record is.
         offset: Offset,
     },
-    /// [`MayRepeat`](Self::MayRepeat) for a consumer, whose list of committed records doesn't settle it (T11).
+    /// [`MayRepeat`](Self::MayRepeat) for a consumer.
     #[error(
         "can't tell whether the record at offset {offset} is a repeat: it was resent, and an earlier batch may have had its \
          first copy, from a part of the file that has been trimmed or lost; to get it and go on, run the consumer once with \
@@ -272,14 +262,14 @@ pub enum Error {
         /// How far the file can be read.
         offset: Offset,
     },
-    /// Whether the next record is a duplicate depends on a seal that isn't finalized yet (S13, S16). See
+    /// The next records could still be cut by a second seal, or be duplicates of ones that could (S13, S16). See
     /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(
-        "can't tell yet whether the next record is a repeat: its first copy may be near offset {offset}, where a \
-         failover's seal isn't final; try again, see `tallyfs status`, or read with `cat --allow-repeats`"
+        "the read can't go on yet, since a failover's seal near offset {offset} isn't final; try again, see `tallyfs \
+         status`, or read with repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
     )]
     Unfinalized {
-        /// Where the data that may hold the record's first copy starts.
+        /// Where the frames start that have to wait.
         offset: Offset,
     },
     /// A frame fails its checksum on every replica.

@@ -120,13 +120,10 @@ pub use protocol::messages::width::{Bucket, WidthInfo, WidthLimits};
 pub use protocol::pack::{Compression, NewRecord};
 pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Sequence, Token, WriterId};
 pub use rpc::Credentials;
-// For the model checker and the fuzzer, which run the real filter.
-#[doc(hidden)]
-pub use read::dedup::filter as duplicate_filter;
 // For the Kafka port, which passes packs on as they are stored.
 #[doc(hidden)]
 pub use read::StoredFrame;
-pub use read::dedup::memory::ReaderMemory;
 pub use read::{
-    Cursor, Gap, Headers, OnGap, ReadOptions, Reader, Record, RecordKind, SealWatch, Split, Start, Stop,
+    Cursor, Gap, Headers, OnGap, ReadOptions, Reader, ReaderMemory, Record, RecordKind, SealWatch, Split,
+    Start, Stop,
 };

@@ -74,7 +74,6 @@ impl From<Error> for Failure {
             | Error::Undecodable { .. }
             | Error::NumberTrimmed { .. }
             | Error::WindowTrimmed
-            | Error::CutBeforeStop { .. }
             | Error::Leapt { .. }
             | Error::Missed { .. }
             | Error::Lost { .. } => StatusCode::GONE,

@@ -126,12 +126,9 @@ impl Options {
         let time = |text: Option<String>| text.as_deref().map(client::parse_time).transpose();
         let from = time(since)?.map_or(from, Start::Time);
         let to = time(until)?.map(Stop::Time).or(to);
-        let hold_back_for = match (format, cursors) {
-            // It may be resumed from an offset, which can't say which records came from a chunk that then shrank.
-            (Format::Json, false) if !(allow_repeats || allow_gaps) => Duration::MAX,
-            (Format::Json, true) | (_, false) => Duration::ZERO,
-            (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
-        };
+        if cursors && format != Format::Json {
+            return Err(Failure::bad("'cursors' needs 'format=json'"));
+        }
         let offset_order = order == Some(Order::Offset);
         Ok(ReadOptions {
             from,
@@ -140,8 +137,6 @@ impl Options {
             offset_order,
             number_order: order == Some(Order::Number),
             give_up_after,
-            hold_back_for,
-            resumes: follow,
             allow_repeats,
             allow_gaps,
             ..ReadOptions::default()
@@ -220,11 +215,7 @@ pub async fn handle(
     let first = if follow {
         runtime::timeout(FIRST_RECORD_TIMEOUT, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
-        match deadline.run("waiting for the first record", pieces.next().map(Ok::<_, Failure>)).await {
-            // A retry would start the same search over, and never get further.
-            Err(_) if pieces.reader.is_catching_up() => None,
-            first => first??,
-        }
+        deadline.run("waiting for the first record", pieces.next().map(Ok::<_, Failure>)).await??
     };
     // A reader that has no records yet still needs a place to come back to.
     let first = first.or_else(|| cursors.then(|| pieces.cursor_line().into_bytes()));
@@ -413,15 +404,4 @@ impl Format {
             Self::Json => record.write_json(false, out),
         }
     }
-}
-
-#[test]
-fn a_tail_that_gives_only_offsets_to_resume_from_never_reads_a_chunk_that_could_shrink() {
-    let hold_back_for = |cursors, allow_repeats| {
-        let options =
-            Options { follow: true, format: Format::Json, cursors, allow_repeats, ..Options::default() };
-        options.into_read_options(Duration::ZERO).ok().map(|options| options.hold_back_for)
-    };
-    assert_eq!(hold_back_for(false, false), Some(Duration::MAX));
-    assert_eq!([hold_back_for(true, false), hold_back_for(false, true)], [Some(Duration::ZERO); 2]);
 }

@@ -24,8 +24,6 @@ pub struct Ack {
 pub struct Exemptions {
     /// An operator has asked for the records below this to be dropped.
     pub trimmed_below: Offset,
-    /// The ranges that readers were told are provisional or unsealed (S13), each with the last time that one was.
-    pub provisional: Vec<(Range<Offset>, Time)>,
     /// For each record that was resent, how far back an earlier copy may be (S9).
     pub look_backs: FxHashMap<AppendId, Offset>,
     /// The places of the frames that an operator has given up on (S10).

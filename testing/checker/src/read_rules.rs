@@ -92,13 +92,7 @@ impl<'a> ReadCheck<'a> {
         }
         let history = self.checker.history();
         let id = history.check_delivery(delivery, &mut |anomaly, what| self.report(report, anomaly, what));
-        let is_acked_copy = if self.is_catching_up(delivery.offset) {
-            let acks = self.checker.acks();
-            acks.binary_search_by_key(&delivery.offset, |ack| ack.offset)
-                .is_ok_and(|nth| Some(acks[nth].id) == id)
-        } else {
-            self.advance(delivery, id, report)
-        };
+        let is_acked_copy = self.advance(delivery, id, report);
         let id = id?;
         if !is_acked_copy {
             self.checker.unacked_copies.lock().check(history, delivery.offset, id, report);
@@ -163,13 +157,6 @@ impl<'a> ReadCheck<'a> {
         let ahead = segments
             .flat_map(|(segment, position)| &self.checker.acks()[position.next_ack..segment.acks.end]);
         ahead.copied().filter(|&ack| self.is_owed(ack))
-    }
-
-    /// Whether the reader has gone back for a record that was put back after it began (S11).
-    fn is_catching_up(&self, offset: Offset) -> bool {
-        self.checker.exemptions.reopened_at(offset).is_some_and(|at| self.first_began <= at)
-            && offset < self.reached
-            && !self.read.in_offset_order
     }
 
     fn start_at(&mut self, offset: Offset) {
@@ -328,17 +315,12 @@ impl<'a> ReadCheck<'a> {
         }
     }
 
-    /// Whether a look-back may pass over the copy at this offset. A reader that starts at the end, or at the last
-    /// records, doesn't wait long for a seal to be finalized. A copy that was put back counts only for a reader that began
+    /// Whether a reader may pass over the copy at this offset. One that was put back counts only for a reader that began
     /// below it, and afterwards.
     fn may_pass_over(&self, copy: Offset) -> bool {
-        if let Some(at) = self.checker.exemptions.reopened_at(copy) {
-            return self.first_began <= at
-                || !matches!(self.read.from, ReadStart::Offset(from) if from <= copy);
-        }
-        let mut provisional = self.checker.exemptions.provisional.iter();
-        !matches!(self.read.from, ReadStart::Offset(_))
-            && provisional.any(|(range, last_shown)| range.contains(&copy) && *last_shown >= self.read.began)
+        self.checker.exemptions.reopened_at(copy).is_some_and(|at| {
+            self.first_began <= at || !matches!(self.read.from, ReadStart::Offset(from) if from <= copy)
+        })
     }
 
     #[inline]

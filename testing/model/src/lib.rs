@@ -3,8 +3,8 @@
 //! One writer's records go to one lease of several chunks. Its three replicas sync, crash, and lose data in every
 //! order, while the coordinator fences them, seals, and repairs. The writer then resends under a second lease,
 //! which never fails. The replicas, the commit mark and the primary's answer to a read are the real ones of
-//! [`replication`]. The seal is the real [`coordinator::lease::seal::choose_end`], and readers are the real
-//! [`client::duplicate_filter`].
+//! [`replication`]. The seal is the real [`coordinator::lease::seal::choose_end`], and readers obey the real
+//! [`protocol::verdict::Search`].
 //!
 //! [`wide`] is a second model, of a design that is not built: a file with several leases open at once.
 

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use client::duplicate_filter::{Classification, DuplicateFilter};
 use protocol::frame::{Header, Kind};
-use protocol::{Offset, Sequence, WriterId};
+use protocol::verdict::{self, FrameSummary, Marking, Order, Search};
+use protocol::{ChunkIndex, Offset, Sequence, Version, WriterId};
 use stateright::Property;
 
 use crate::log::{CHUNKS_MAX, Lengths, Log};
@@ -99,7 +99,7 @@ fn splits_give_each_record_once(scope: &Scope, state: &State) -> bool {
     let check = |oldest_outstanding| {
         let file = file(scope, state, oldest_outstanding);
         (0..file.len()).all(|split| {
-            let delivered = [read(&file[..split], &[]), read(&file[split..], &file[..split])].concat();
+            let delivered = [read(&file[..split], &file), read(&file[split..], &file)].concat();
             delivered.into_iter().eq(0..scope.log.records)
         })
     };
@@ -145,21 +145,20 @@ fn file(scope: &Scope, state: &State, oldest_outstanding: u8) -> Vec<Frame> {
         .collect()
 }
 
-/// The sequence numbers that a reader of `frames` delivers, if a look-back would show it `earlier`.
-fn read(frames: &[Frame], earlier: &[Frame]) -> Vec<u8> {
-    let Some((start, _)) = frames.first() else { return Vec::new() };
-    let mut duplicates = DuplicateFilter::new(*start, 16);
-    let mut is_first = |(offset, header): &&Frame| loop {
-        let range = match duplicates.classify(*offset, header) {
-            Classification::LookBack(range) => range,
-            verdict => return verdict == Classification::First,
-        };
-        let mut found = duplicates.begin_look_back(range.clone(), header.writer);
-        earlier
-            .iter()
-            .filter(|(at, _)| range.contains(at))
-            .for_each(|(at, header)| found.observe(*at, header));
-        duplicates.handle_look_back(found);
+/// The sequence numbers that a reader of `frames` delivers, if the search for the second lease's verdict is shown `searched`.
+fn read(frames: &[Frame], searched: &[Frame]) -> Vec<u8> {
+    let summary = |(offset, header): &Frame| FrameSummary::of(*offset, 0, header).expect("it has a record");
+    let scope = verdict::Scope {
+        chunk_size: Log::chunk_size(),
+        marking: &Marking::default(),
+        lease: Version(2),
+        first: ChunkIndex(CHUNKS_MAX as u32),
+        concurrent: &[],
+        trimmed_to: Offset(0),
     };
-    frames.iter().filter(&mut is_first).map(|(_, header)| header.sequence.0 as u8).collect()
+    let mut search = Search::new(scope, frames.iter().map(|frame| (summary(frame), None)));
+    searched.iter().for_each(|frame| search.observe(&summary(frame), None));
+    let verdict = search.finish(Offset(0)..Offset(u64::MAX));
+    let is_live = |offset| verdict.outcome_at(offset, Order::Offsets) == Some(verdict::Outcome::Live);
+    frames.iter().filter(|(offset, _)| is_live(*offset)).map(|(_, header)| header.sequence.0 as u8).collect()
 }

@@ -312,8 +312,6 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.deprioritize_duration, 100, 10_000);
         self.vary(&mut config.locate_chunks, 1, 16);
         self.vary_ms(&mut config.finalize_timeout, 100, 3000);
-        self.vary(&mut config.remembered_writers, 1, 16);
-        self.vary(&mut config.cursor_writers, 0, 8);
         // Far too short for the writers, so that a trim to a cursor does drop chunks, and some that look-backs want.
         config.resend_window = Duration::from_secs(1);
     }

@@ -62,11 +62,6 @@ pub(crate) struct FileWireState {
     pub owners: BTreeMap<ChunkIndex, Version>,
     /// The newest version that the coordinator has given for each chunk, and when it first did.
     pub versions: BTreeMap<ChunkIndex, (Version, Duration)>,
-    /// The runs of chunks, by first index and end, that readers were told are provisional or unsealed (S13), and when one
-    /// last was.
-    pub provisional: BTreeMap<(ChunkIndex, ChunkIndex), Duration>,
-    /// The offsets, by start and end, that readers were told a second seal had taken back.
-    pub cuts: BTreeSet<(Offset, Offset)>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
     /// The offsets of the frames that an operator has given up on.

@@ -8,11 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use protocol::frame::crc;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{CommitRange, ConsumerEpoch, ConsumerHandle, ConsumerId, RenewClaim};
-use protocol::{
-    ClusterId, CommittedRecords, FileId, Nonce, Offset, RecordNumber, Sequence, WriterId, WriterRun,
-};
+use protocol::{ClusterId, CommittedRecords, FileId, Nonce, Offset, RecordNumber};
 
 use super::claim::Claim;
 use super::{RETRY_DELAY, is_passing};
@@ -36,17 +34,12 @@ pub struct Batch {
     pub(super) claim: Mutex<Option<Claim>>,
     pub(super) committed: Arc<AtomicU64>,
     pub(super) retries_without_limit: bool,
-    /// Unless the consumer is shared, its released batches, and the entry that this would be among them.
-    pub(super) rewind: Option<(Arc<Mutex<Vec<Released>>>, Released)>,
+    /// Unless the consumer is shared, the batches that it has yet to go back for.
+    pub(super) released: Option<Released>,
 }
 
-/// What a lone consumer needs to go back to a batch.
-#[derive(Clone)]
-pub(super) struct Released {
-    pub numbers: Range<RecordNumber>,
-    /// The records in the receipt of the batch before.
-    pub earlier_records: CommittedRecords,
-}
+/// The numbers of a lone consumer's released batches.
+pub(super) type Released = Arc<Mutex<Vec<Range<RecordNumber>>>>;
 
 impl Batch {
     /// The numbers that it covers. A pool's batch has the same ones each time that it is given out, so its output can be named
@@ -92,10 +85,10 @@ impl Batch {
     /// Gives the batch back, unless it has been committed. In a pool, the next worker to ask gets it at once. A lone consumer goes
     /// back to its first record, so its later batches come again too, and a commit of one of those still covers this one.
     pub async fn release(&self) {
-        if let Some((released, this)) = &self.rewind
-            && self.committed.load(Ordering::SeqCst) < this.numbers.end.0
+        if let Some(released) = &self.released
+            && self.committed.load(Ordering::SeqCst) < self.numbers().end.0
         {
-            released.lock().push(this.clone());
+            released.lock().push(self.numbers());
         }
         let claim = self.claim.lock().take();
         if let Some(claim) = claim {
@@ -131,7 +124,6 @@ impl BatchReceipt {
         consumer: ConsumerHandle,
         numbers: Range<RecordNumber>,
         claim: Option<Nonce>,
-        records: Option<CommittedRecords>,
     ) -> Self {
         Self {
             cluster,
@@ -141,7 +133,7 @@ impl BatchReceipt {
                 numbers,
                 claim,
                 metadata: String::new(),
-                records: records.into(),
+                records: None.into(),
             },
         }
     }
@@ -158,12 +150,7 @@ impl fmt::Display for BatchReceipt {
         let fields = [self.cluster.0, file.0, id.0, epoch.0, numbers.start.0, numbers.end.0]
             .into_iter()
             .chain(claim.map(|it| it.0));
-        let mut text = Vec::from_iter(fields.map(|field| format!("{field:x}"))).join("-");
-        if let Some(CommittedRecords { runs, unlisted_below }) = &*self.commit.records {
-            let runs = runs.iter().flat_map(|run| [run.writer.0, run.first.0, run.last.0, run.last_offset.0]);
-            text.push('-');
-            text.extend([unlisted_below.0].into_iter().chain(runs).map(|number| format!("_{number:x}")));
-        }
+        let text = Vec::from_iter(fields.map(|field| format!("{field:x}"))).join("-");
         write!(f, "{text}-{:08x}", crc(text.as_bytes()))
     }
 }
@@ -174,44 +161,34 @@ impl FromStr for BatchReceipt {
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
             let hex = |it| u64::from_str_radix(it, 16).ok();
-            let mut parts = text.rsplit_once('-')?.0.split('_');
-            let fields: Vec<_> = parts.next()?.split_terminator('-').map(hex).collect::<Option<_>>()?;
-            let records: Vec<_> = parts.map(hex).collect::<Option<_>>()?;
+            let (body, checksum) = text.rsplit_once('-')?;
+            (checksum == format!("{:08x}", crc(body.as_bytes()))).then_some(())?;
+            // A receipt of 0.3.0 goes on to list its records, after an underscore.
+            let fields: Vec<_> =
+                body.split('_').next()?.split_terminator('-').map(hex).collect::<Option<_>>()?;
             let &[cluster, file, id, epoch, start, end, ref claim @ ..] = &fields[..] else { return None };
+            (claim.len() <= 1).then_some(())?;
             let consumer =
                 ConsumerHandle { file: FileId(file), id: ConsumerId(id), epoch: ConsumerEpoch(epoch) };
-            let receipt = Self::new(
+            Some(Self::new(
                 ClusterId(cluster),
                 consumer,
                 RecordNumber(start)..RecordNumber(end),
                 claim.first().copied().map(Nonce),
-                records_from(&records),
-            );
-            Some(receipt).filter(|receipt| receipt.to_string() == text)
+            ))
         };
         parse().ok_or_else(|| Error::Invalid("that is not a batch's receipt, or only part of one".to_owned()))
     }
-}
-
-fn records_from(numbers: &[u64]) -> Option<CommittedRecords> {
-    let (&unlisted_below, runs) = numbers.split_first()?;
-    let run = |&[writer, first, last, last_offset]: &[u64; 4]| WriterRun {
-        writer: WriterId(writer),
-        first: Sequence(first),
-        last: Sequence(last),
-        last_offset: Offset(last_offset),
-    };
-    Some(CommittedRecords {
-        runs: runs.as_chunks().0.iter().map(run).collect(),
-        unlisted_below: Offset(unlisted_below),
-    })
 }
 
 impl Client {
     /// Like [`Batch::commit`], for a batch that another process was given.
     pub async fn commit(&self, receipt: &BatchReceipt) -> Result<(), Error> {
         self.check_receipt(receipt).await?;
-        self.send_change(&receipt.commit).await
+        // Until verdicts are stored, this has trims keep the first copies of resends that the consumer has yet to pass (W8).
+        let unlisted = CommittedRecords { runs: Vec::new(), unlisted_below: Offset(u64::MAX) };
+        let records = (!self.known_level().has(Feature::Verdicts)).then_some(unlisted);
+        self.send_change(&CommitRange { records: records.into(), ..receipt.commit.clone() }).await
     }
 
     /// Keeps the claim on a pool's batch for another 30 s, or with `release` lets it lapse now. A [`Batch`] does this itself.

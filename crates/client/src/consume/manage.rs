@@ -6,7 +6,8 @@ use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
     ChangeConsumer, ConsumerChange, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
 };
-use protocol::{FilePath, Nonce, RecordNumber, TokenId};
+use protocol::messages::layout::Locate;
+use protocol::{FilePath, Nonce, Offset, RecordNumber, TokenId};
 
 use crate::{Client, Error, Opened, ReadOptions, Reader, Start};
 
@@ -86,7 +87,6 @@ impl NamedConsumer {
     async fn create_at(&self, number: Option<RecordNumber>) -> Result<RecordNumber, Error> {
         let numbers = self.client.followed_numbers(self.opened.clone()).await?;
         numbers.place_of_seek(number)?;
-        // Only a consumer that is made this way is known to have committed nothing (T11).
         let mut place = self.place_after(ConsumerChange::Open { is_shared: false }).await?;
         // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
         let has_rosters = self.client.shared.identity.level().has(Feature::KafkaRosters);
@@ -105,6 +105,19 @@ impl NamedConsumer {
             .reader_of(self.opened.clone(), self.path.as_str(), options)
             .await
             .map_err(|error| self.explain(error))
+    }
+
+    /// An offset below which the consumer has had nothing, so that it needn't stop at a resend whose first copy was there.
+    ///
+    /// That is the file's start when it began, but among a wide file's leases the catalog moves that on past what it commits.
+    pub async fn lowest_delivered(&self, state: &ConsumerState) -> Result<Offset, Error> {
+        let start = state.known_trim.start;
+        if start == Offset(0) || start < state.file_start {
+            return Ok(Offset(0));
+        }
+        let from = self.opened.chunk_size.index_of(start);
+        let layout = self.client.call(&Locate { file: self.opened.file, from, limit: 1 }).await?;
+        Ok(if layout.start == start && layout.concurrent.is_empty() { start } else { Offset(0) })
     }
 
     /// The number that follows every record which has been acknowledged.

@@ -15,10 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use protocol::level::Feature;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
-use protocol::{CommittedRecords, RecordNumber, WriterRun};
+use protocol::{Offset, RecordNumber};
 use runtime::Instant;
 
 use self::batch::Released;
@@ -27,7 +25,7 @@ use self::claim::Claim;
 use self::filling::Filling;
 use self::manage::NamedConsumer;
 pub use self::rest::BatchRest;
-use crate::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
+use crate::{Client, Error, ReadOptions, Reader, Start, Stop};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A consumer that hasn't looked for this long makes sure that it hasn't been fenced, before it gives out a batch.
@@ -87,10 +85,10 @@ pub struct Consumer {
     live_claims: Arc<()>,
     /// How far a lone consumer's batches have been committed.
     committed: Arc<AtomicU64>,
-    /// The records in the last batch's receipt. Until they are committed, a lone consumer's next batch commits them too.
-    last_records: CommittedRecords,
+    /// No batch of this consumer's has had a record below this offset.
+    delivered_from: Offset,
     /// The batches that a lone consumer has yet to go back for.
-    released: Arc<Mutex<Vec<Released>>>,
+    released: Released,
     /// Where a lone consumer was when it went back. Batches below this were given out, and may yet be committed.
     rewound_from: RecordNumber,
     fence_checked: Instant,
@@ -113,6 +111,7 @@ impl Client {
         let state = named.change(ConsumerChange::Open { is_shared: options.shared }).await?;
         let state = state.ok_or(Error::Fenced)?;
         Ok(Consumer {
+            delivered_from: named.lowest_delivered(&state).await?,
             named,
             options,
             from: state.place,
@@ -122,7 +121,6 @@ impl Client {
             claim: None,
             live_claims: Arc::default(),
             committed: Arc::new(state.place.0.into()),
-            last_records: CommittedRecords::default(),
             released: Arc::default(),
             rewound_from: RecordNumber(0),
             fence_checked: runtime::now(),
@@ -196,19 +194,16 @@ impl Consumer {
             if !self.released.lock().is_empty() {
                 continue;
             }
-            let earlier_records = (!self.options.shared).then(|| self.last_records.clone());
             let stands_alone = self.options.shared || self.committed.load(Ordering::SeqCst) == self.from.0;
             let receipt = BatchReceipt::new(
                 self.named.opened.cluster,
                 self.state.handle,
                 numbers.clone(),
                 self.claim.as_ref().map(Claim::nonce),
-                self.records_to_commit(stands_alone),
             );
             if !self.filling.records.is_empty() || !self.filling.skipped.is_empty() {
-                let rewind = earlier_records
-                    .map(|earlier_records| (self.released.clone(), Released { numbers, earlier_records }));
-                return Ok(Some(Batch { rewind, ..self.take_batch(receipt) }));
+                let released = (!self.options.shared).then(|| self.released.clone());
+                return Ok(Some(Batch { released, ..self.take_batch(receipt) }));
             }
             // Duplicates take numbers too, and nobody else would commit them (T1).
             if !numbers.is_empty() && stands_alone {
@@ -231,43 +226,26 @@ impl Consumer {
         }
         let place = self.current_state().await?.place;
         let released = std::mem::take(&mut *self.released.lock());
-        let owed = released.into_iter().filter(|it| place < it.numbers.end && it.numbers.start < self.from);
-        if let Some(first) = owed.min_by_key(|it| it.numbers.start) {
+        let owed = released.into_iter().filter(|it| place < it.end && it.start < self.from);
+        if let Some(first) = owed.map(|it| it.start).min() {
             self.rewound_from = self.rewound_from.max(self.from);
-            self.restart_at(first.numbers.start, first.earlier_records);
+            self.restart_at(first);
         }
         if self.from < place {
             self.committed.fetch_max(place.0, Ordering::SeqCst);
-            self.restart_at(place, CommittedRecords::default());
+            self.restart_at(place);
         }
         Ok(())
     }
 
-    fn restart_at(&mut self, from: RecordNumber, earlier_records: CommittedRecords) {
+    fn restart_at(&mut self, from: RecordNumber) {
         self.from = from;
-        self.last_records = earlier_records;
         self.reader = None;
         self.filling = Filling::default();
     }
 
     async fn current_state(&mut self) -> Result<ConsumerState, Error> {
         self.named.state().await?.filter(|it| it.handle == self.state.handle).ok_or(Error::Fenced)
-    }
-
-    /// What a commit of the batch that has been filled would cover, if all of that has been read.
-    fn records_to_commit(&mut self, stands_alone: bool) -> Option<CommittedRecords> {
-        if stands_alone {
-            self.last_records = CommittedRecords::default();
-        }
-        let follows = |a: &Record, b: &Record| {
-            a.writer == b.writer && a.sequence.0.checked_add(1) == Some(b.sequence.0)
-        };
-        for run in self.filling.records.chunk_by(|a, b| follows(a, b) && a.offset < b.offset) {
-            self.last_records.add(WriterRun { first: run[0].sequence, ..run[run.len() - 1].as_run() });
-        }
-        // A gateway of 0.2.0 may be given the receipt, and can't parse a list.
-        let is_kept = self.named.client.known_level().has(Feature::CommittedRecords);
-        (is_kept && !self.is_partly_filled()).then(|| self.last_records.clone())
     }
 
     fn is_partly_filled(&self) -> bool {
@@ -280,9 +258,8 @@ impl Consumer {
             to: stop.map(Stop::Number),
             follow: self.options.follow && stop.is_none(),
             give_up_after: self.options.give_up_after,
-            at_least_once: true,
-            consumer: Some(self.named.name.clone()),
-            keeps_order: !self.options.shared && !self.options.allow_gaps,
+            ignores_order: self.options.shared,
+            delivered_from: self.delivered_from,
             allow_gaps: self.options.allow_gaps,
             on_gap: self.options.on_gap.clone(),
             skip_trimmed_below: self.state.known_trim.below,
@@ -392,7 +369,7 @@ impl Consumer {
             rest,
             committed: self.committed.clone(),
             retries_without_limit: self.options.follow,
-            rewind: None,
+            released: None,
         }
     }
 }

@@ -10,40 +10,20 @@ use protocol::messages::layout::{DEFAULT_RETRY_TIME, DeclareRetryTime, FindResen
 use super::cursor::not_a_cursor;
 use super::position::Position;
 use super::source_file::SourceFile;
-use super::{Cursor, ReadOptions, Start, Stop};
+use super::{Cursor, Stop};
 use crate::{Client, Error};
 
 impl SourceFile {
-    /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start or a seek's (W7).
-    ///
-    /// This gives the last offsets before it that second seals have taken back or yet may, since the caller may have read those.
-    /// A cut whose Kafka producers aren't known stops every later one, so after a trim it counts only for a read that `resumes`.
-    pub async fn check_offset(&self, offset: Offset, options: &ReadOptions) -> Result<Vec<Offset>, Error> {
+    /// Refuses a bare offset in the range of a concurrent lease, unless it is the file's start (W7).
+    pub async fn check_offset(&self, offset: Offset) -> Result<(), Error> {
         let index = self.chunk_size.index_of(offset);
         let layout = self.locate(index, 1).await?;
         let is_start = offset == layout.start || offset == Offset(0);
-        if !is_start
-            && !matches!(options.from, Start::Seek(_))
-            && layout.concurrent.iter().any(|lease| lease.chunks.contains(&index))
-        {
+        if !is_start && layout.concurrent.iter().any(|lease| lease.chunks.contains(&index)) {
             runtime::cover("a bare offset is refused");
             return Err(Error::AmbiguousOffset { offset });
         }
-        let last_before = |end: Offset| Offset(end.min(offset).0 - 1);
-        let mut ends =
-            Vec::from_iter(layout.provisional.iter().filter(|it| it.start < offset).map(|it| it.end));
-        if let Some(end) = layout.cuts.iter().filter(|cut| cut.start < offset).map(|cut| cut.end).max() {
-            let counts = options.resumes
-                || offset <= end
-                || layout.start < end
-                || self
-                    .list_cuts_through(last_before(end))
-                    .await?
-                    .iter()
-                    .all(|cut| cut.kafka_writers.is_some());
-            ends.extend(counts.then_some(end));
-        }
-        Ok(ends.into_iter().map(last_before).collect())
+        Ok(())
     }
 
     pub fn check_cursor(&self, cursor: &Cursor, path: &str) -> Result<(), Error> {
@@ -64,44 +44,9 @@ impl SourceFile {
         cursor.position().is_valid().then_some(()).ok_or_else(not_a_cursor)
     }
 
-    /// A read from `stop` goes by what that cursor's reader was given. So a read up to it must lack none of those records,
-    /// and give none that a second seal could yet move beyond it (S13). One that allows repeats waits for no seal.
-    pub async fn check_range_to_cursor(
-        &self,
-        from: &Position,
-        stop: &Cursor,
-        allows_repeats: bool,
-    ) -> Result<(), Error> {
-        let mut offsets = stop.position().passed().without(&from.passed());
-        // The cursor lists each record that its reader had and that could be cut.
-        let unread_below = stop.origin.map_or(Offset(u64::MAX), |origin| origin.delivered_from);
-        for range in offsets.within(Offset(0)..unread_below).ranges().iter().filter(|_| !allows_repeats) {
-            self.await_finalized(range.clone()).await?;
-        }
-        let mut deliveries = stop.provisional_deliveries.clone();
-        while let Some(offset) = deliveries.first_run_end_among(&offsets) {
-            if !allows_repeats {
-                self.await_finalized(offset..offset + 1).await?;
-            }
-            let layout = self.locate(self.chunk_size.index_of(offset), 1).await?;
-            deliveries.handle_layout(offset, &layout, self.chunk_size);
-            // The read reports a trim for itself.
-            offsets.remove(Offset(0)..layout.start);
-            if deliveries.first_run_end_among(&offsets) == Some(offset) {
-                if !layout.chunks.first().is_some_and(|chunk| chunk.provisional) {
-                    self.gaps.pass(super::Gap::Cut(offset))?;
-                }
-                offsets.remove(Offset(0)..offset + 1);
-            }
-        }
-        Ok(())
-    }
-
     pub async fn resolve_stop(&self, stop: &Stop, path: &str) -> Result<Position, Error> {
         match stop {
-            Stop::Offset(offset) => {
-                self.check_offset(*offset, &ReadOptions::default()).await.map(|_| Position::before(*offset))
-            }
+            Stop::Offset(offset) => self.check_offset(*offset).await.map(|()| Position::before(*offset)),
             Stop::Seek(offset) => Ok(Position::before(*offset)),
             Stop::Time(time) => self.position_at_time(*time, super::time::Bound::Stop).await,
             Stop::Number(_) | Stop::Cursor(Cursor { number: Some(_), .. }) => Err(Error::Invalid(
@@ -124,8 +69,7 @@ impl Client {
     /// Drops a file's oldest chunks for good, and returns where it now starts. Only whole chunks go, and none with a
     /// record that a reader starting at `before` would return. A trim to a cursor also keeps what that reader may have
     /// to look back to, which is about [`Config::resend_window`](crate::Config::resend_window) of appends. A trim to
-    /// a time keeps any chunk that was still open a few seconds before then. After a failover, any of them may keep as much
-    /// for a consumer that has more writers than it can list, unless it overtakes that consumer.
+    /// a time keeps any chunk that was still open a few seconds before then.
     ///
     /// # Errors
     ///
@@ -156,7 +100,9 @@ impl Client {
         if matches!(before, Stop::Cursor(_)) && !window.is_zero() {
             offset = offset.min(self.call(&FindResendHorizon { file: source.file, offset, window }).await?);
         }
-        if !window.is_zero() && self.shared.identity.level().has(Feature::CommittedRecords) {
+        // Until verdicts are stored, a consumer has only the first copy to tell a resend by.
+        let level = self.shared.identity.level();
+        if !window.is_zero() && level.has(Feature::CommittedRecords) && !level.has(Feature::Verdicts) {
             offset =
                 self.call(&FindConsumersHorizon { added: Added, file: source.file, offset, window }).await?;
         }

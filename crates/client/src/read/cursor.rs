@@ -1,7 +1,7 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
 //!
 //! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-nNUMBER…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
-//! The first two numbers are decimal, and the rest are hexadecimal.
+//! The first two numbers are decimal, and the rest are hexadecimal. Only old cursors list recent writers, and those are ignored.
 
 use std::str::FromStr;
 use std::{fmt, iter};
@@ -10,8 +10,7 @@ use protocol::messages::consumers::KnownTrim;
 use protocol::{ClusterId, FileId, Offset, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
 
-use super::dedup::provisional::ProvisionalDeliveries;
-use super::dedup::recent_writers::RecentWriters;
+use super::old_cursors::ProvisionalDeliveries;
 use super::position::{LeasePosition, Place, Position};
 use crate::Error;
 
@@ -34,8 +33,6 @@ pub struct Cursor {
     /// The rest of the reader's [`Position`] (W4).
     pub(super) version: Option<Version>,
     pub(super) leases: Vec<LeasePosition>,
-    #[serde(default)]
-    pub(super) recent_writers: RecentWriters,
     /// Its readers have dealt with the file's amendments up to this version. The text leaves out a 0, so that the previous
     /// release can read it.
     #[serde(default)]
@@ -51,7 +48,7 @@ pub struct Cursor {
     pub(super) known_trim: Option<KnownTrim>,
 }
 
-/// Where the first of a cursor's readers began. The two offsets differ only on a wide file.
+/// Where the first of a cursor's readers began, which decides whether they may have had a copy that is gone (S16). The two offsets differ only on a wide file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// The readers have scanned every frame that they have passed from here on.
@@ -100,7 +97,6 @@ impl Cursor {
             provisional_deliveries: ProvisionalDeliveries::default(),
             version,
             leases,
-            recent_writers: RecentWriters::default(),
             amended: Version(0),
             index_in_pack: head.index_in_pack,
             number: None,
@@ -137,18 +133,18 @@ impl Cursor {
     }
 
     /// The origin and the provisional deliveries, as the numbers that follow that field.
-    fn dedup_numbers(&self) -> impl Iterator<Item = u64> {
+    fn origin_numbers(&self) -> impl Iterator<Item = u64> {
         self.origin.into_iter().flat_map(|Origin { scanned_from, delivered_from }| {
             [scanned_from.0, delivered_from.0].into_iter().chain(self.provisional_deliveries.to_numbers())
         })
     }
 
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
-    fn checksum(&self) -> String {
+    fn checksum(&self, recent_writers: &[u64]) -> String {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into(), self.leases.len() as u64];
-        let numbers = fields.into_iter().chain(self.place_numbers()).chain(self.dedup_numbers());
+        let numbers = fields.into_iter().chain(self.place_numbers()).chain(self.origin_numbers());
         let mut bytes: Vec<_> =
-            numbers.chain(self.recent_writers.to_numbers()).flat_map(u64::to_le_bytes).collect();
+            numbers.chain(recent_writers.iter().copied()).flat_map(u64::to_le_bytes).collect();
         if self.amended > Version(0) {
             // These are four bytes, so they can't pass for another field's.
             bytes.extend(self.amended.0.to_le_bytes());
@@ -178,11 +174,8 @@ impl fmt::Display for Cursor {
         for (nth, number) in self.numbered_place().enumerate() {
             write!(f, "{}{number:x}", if nth == 0 { "-n" } else { "." })?;
         }
-        self.dedup_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
-        for (nth, number) in self.recent_writers.to_numbers().enumerate() {
-            write!(f, "{}{number:x}", if nth == 0 { "-" } else { "." })?;
-        }
-        write!(f, "-{}", self.checksum())
+        self.origin_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
+        write!(f, "-{}", self.checksum(&[]))
     }
 }
 
@@ -211,7 +204,7 @@ struct Fields<'a> {
     pack_indices: Vec<u64>,
     /// The field that begins with `n`.
     number: Vec<u64>,
-    dedup: Vec<u64>,
+    origin: Vec<u64>,
     /// The field after those, which alone among them has dots.
     recent_writers: Vec<u64>,
     checksum: &'a str,
@@ -231,7 +224,7 @@ impl<'a> Fields<'a> {
         let amended = tagged('r')?;
         let pack_indices = tagged('p')?;
         let number = tagged('n')?;
-        let dedup = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
+        let origin = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
         let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
         fields.next().is_none().then_some(Self {
             file,
@@ -240,7 +233,7 @@ impl<'a> Fields<'a> {
             amended,
             pack_indices,
             number,
-            dedup,
+            origin,
             recent_writers,
             checksum,
         })
@@ -271,15 +264,15 @@ impl<'a> Fields<'a> {
             [_, below, start] => Some(KnownTrim { below: RecordNumber(below), start: Offset(start) }),
             _ => return None,
         };
-        if !self.dedup.is_empty() {
-            let (origin, provisional) = self.dedup.split_first_chunk()?;
+        if !self.origin.is_empty() {
+            let (origin, provisional) = self.origin.split_first_chunk()?;
             let [scanned_from, delivered_from] = origin.map(Offset);
             cursor.origin = Some(Origin { scanned_from, delivered_from });
             cursor.provisional_deliveries = ProvisionalDeliveries::from_numbers(provisional)?;
         }
-        cursor.recent_writers = RecentWriters::from_numbers(&self.recent_writers)?;
         let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
-        let cursor = candidates.into_iter().find(|cursor| cursor.checksum() == self.checksum)?;
+        let cursor =
+            candidates.into_iter().find(|cursor| cursor.checksum(&self.recent_writers) == self.checksum)?;
         cursor.position().is_valid().then_some(cursor)
     }
 }
@@ -310,7 +303,7 @@ mod tests {
             Cursor { origin: origin(0, 5), ..plain.clone() },
             Cursor { version: Some(Version(4)), ..plain },
         ];
-        let checksums = std::collections::BTreeSet::from(with_the_same_numbers.map(|it| it.checksum()));
+        let checksums = std::collections::BTreeSet::from(with_the_same_numbers.map(|it| it.checksum(&[])));
         assert_eq!(checksums.len(), 4);
     }
 

@@ -8,13 +8,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::{ConcurrentLease, Offset, Version};
 
-use super::dedup::FrameSource;
 use super::frame::{self, Frame};
+use super::judged::{FrameSource, RecordBatch};
 use super::lease_stream::{LeaseStream, StreamOptions, Stretch};
 use super::lease_watch::LeaseWatch;
 use super::locate::{Locator, Scope};
 use super::merge::{Merge, Order};
-use super::plan::Finality;
 use super::position::{LeasePosition, Place, Position};
 use super::read_ahead::ReadAhead;
 use super::source_file::SourceFile;
@@ -22,13 +21,12 @@ use super::visibility::ReadMode;
 use crate::Error;
 
 /// Some frames of one lease. There may be none, if only the position has moved.
+#[derive(Default)]
 pub struct FrameBatch {
     pub frames: Vec<Frame>,
-    /// The concurrent lease that they are from, or `None` for the head.
-    pub lease: Option<Version>,
-    pub finality: Finality,
-    /// Their lease, concurrent or not, has no frame below this.
-    pub lease_floor: Offset,
+    pub lease: Version,
+    /// The same lease, if the reader keeps a position in it apart from its head.
+    pub concurrent: Option<Version>,
 }
 
 type Scanned = Result<Option<Stretch>, Error>;
@@ -43,8 +41,6 @@ pub struct FileScanner {
     merge: Merge,
     /// The reader wants whatever is left below this offset, so until it has had a frame, a trim there is no error.
     may_skip_below: Offset,
-    has_passed_void: bool,
-    holes_end: Offset,
     /// The stream of exclusive leases. There is none while a concurrent lease is being read.
     head: Option<LeaseStream>,
     /// The scans of concurrent leases that aren't running, starting with the one that ran last.
@@ -62,8 +58,6 @@ impl FileScanner {
             source: source.clone(),
             merge: Merge::new(order, source.chunk_size, from.clone(), to),
             may_skip_below: Offset(0),
-            has_passed_void: false,
-            holes_end: Offset(0),
             head: None,
             idle: VecDeque::new(),
             running: FuturesUnordered::new(),
@@ -79,39 +73,11 @@ impl FileScanner {
     pub fn skipping_trims_below(self, offset: Offset) -> Self {
         Self { may_skip_below: offset, ..self }
     }
-
-    /// A scan that goes on from where this one is, and knows what it has passed.
-    pub fn continued(&self, order: Order, to: Option<Position>) -> Self {
-        let Self { may_skip_below, has_passed_void, holes_end, .. } = *self;
-        Self {
-            may_skip_below,
-            has_passed_void,
-            holes_end,
-            ..Self::new(&self.source, order, self.position().clone(), to)
-        }
-    }
 }
 
 impl FrameSource for FileScanner {
-    fn position(&self) -> &Position {
-        self.merge.position()
-    }
-
-    fn has_passed_void(&self) -> bool {
-        self.has_passed_void
-    }
-
-    fn holes_end(&self) -> Offset {
-        self.holes_end
-    }
-
-    fn follows(&self) -> bool {
-        self.merge.order() != Order::Bounded
-    }
-
-    fn overlaps_of(&self, lease: Option<Version>) -> &[Version] {
-        let described = self.idle.front().map_or(&[][..], |scan| scan.stream.locator().concurrent());
-        described.iter().find(|it| Some(it.version) == lease).map_or(&[], |it| &it.overlaps)
+    fn progress(&self) -> RecordBatch {
+        RecordBatch::empty(self.position().clone())
     }
 
     async fn next(&mut self) -> Result<Option<FrameBatch>, Error> {
@@ -132,6 +98,10 @@ impl FrameSource for FileScanner {
 }
 
 impl FileScanner {
+    fn position(&self) -> &Position {
+        self.merge.position()
+    }
+
     fn lease_count(&self) -> usize {
         self.idle.len() + self.running.len()
     }
@@ -148,11 +118,9 @@ impl FileScanner {
         }
         let head = self.head.as_mut().expect("it was just made");
         let scanned = head.next().await;
-        self.has_passed_void |= head.has_passed_void();
         let stretch = skip_trim(scanned, head, self.may_skip_below)?;
         self.merge.handle_first_version(head.locator().first_version());
         self.merge.handle_head_version(head.locator().history().map(|history| history.version));
-        self.holes_end = self.holes_end.max(head.locator().gone().end());
         Ok(stretch.map(|stretch| self.advance(None, stretch)))
     }
 
@@ -185,8 +153,8 @@ impl FileScanner {
     }
 
     fn stream(&self, scope: Scope, from: Place, until: Offset) -> LeaseStream {
-        let mode = if self.follows() { ReadMode::Follow } else { ReadMode::Snapshot };
-        let mut locator = Locator::new(self.source.clone(), mode).scoped(
+        let mode = if self.merge.order() == Order::Bounded { ReadMode::Snapshot } else { ReadMode::Follow };
+        let mut locator = Locator::new(self.source.clone(), mode).for_delivery().scoped(
             scope,
             self.position().history(),
             self.watch.clone(),
@@ -194,7 +162,6 @@ impl FileScanner {
         locator.handle_first_version(self.merge.first_version());
         let options = StreamOptions {
             read_ahead: self.read_ahead.clone(),
-            lease_floor: self.merge.entered_at(),
             stops_at: self.source.given_up.within(from.offset..until),
             stops_in_void: !self.source.given_up.is_empty(),
             resumes_at: Some(from.offset).filter(|_| !self.source.given_up.is_empty()),
@@ -253,28 +220,25 @@ impl FileScanner {
 
     fn handle_scanned(&mut self, mut scan: LeaseScan, scanned: Scanned) -> Result<FrameBatch, Error> {
         self.merge.handle_first_version(scan.stream.locator().first_version());
-        self.has_passed_void |= scan.stream.has_passed_void();
         let version = scan.version;
         let scanned = skip_trim(scanned, &mut scan.stream, self.may_skip_below);
-        self.holes_end = self.holes_end.max(scan.stream.locator().gone().end());
         let Some(scanned) = scanned.transpose() else {
             self.merge.handle_stream_end(version);
-            let Stretch { frames, lease_floor, .. } = scan.stream.empty_stretch();
-            return Ok(FrameBatch { frames, lease: None, finality: Finality::Final, lease_floor });
+            return Ok(FrameBatch::default());
         };
         self.idle.push_front(scan);
         Ok(self.advance(Some(version), scanned?))
     }
 
-    fn advance(&mut self, lease: Option<Version>, stretch: Stretch) -> FrameBatch {
-        let Stretch { mut frames, end, finality, lease_floor, .. } = stretch;
+    fn advance(&mut self, concurrent: Option<Version>, stretch: Stretch) -> FrameBatch {
+        let Stretch { mut frames, lease, end, .. } = stretch;
         if !frames.is_empty() {
             self.may_skip_below = Offset(0);
         }
         // Frames before the reader's start are scanned only to find where the next one starts.
-        let wanted_from = self.merge.advance(lease, end);
+        let wanted_from = self.merge.advance(concurrent, end);
         frame::drop_below(&mut frames, wanted_from);
-        FrameBatch { frames, lease, finality, lease_floor }
+        FrameBatch { frames, lease, concurrent }
     }
 }
 

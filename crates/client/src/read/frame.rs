@@ -7,7 +7,6 @@ use bytes::Bytes;
 use protocol::frame::{Header, Pack};
 use protocol::{Offset, RecordNumber, Sequence};
 
-use super::offset_set::OffsetSet;
 use super::position::Place;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,11 +52,6 @@ impl Frame {
         self.place_of(0)
     }
 
-    /// The place and the sequence number of each wanted record.
-    pub fn records(&self) -> impl Iterator<Item = (Place, Sequence)> {
-        (0..self.len()).map(|nth| (self.place_of(nth), self.header.sequence + u64::from(nth)))
-    }
-
     /// The place before one of the wanted records.
     pub fn place_of(&self, nth: u32) -> Place {
         Place { index_in_pack: self.skipped + nth, ..Place::boundary(self.offset + u64::from(nth)) }
@@ -68,18 +62,16 @@ impl Frame {
         self.header.pack.map(|pack| Pack { records: self.stored_records, ..pack })
     }
 
+    /// The offset and the header of the whole frame.
+    #[inline]
+    pub fn stored(&self) -> (Offset, Header) {
+        let sequence = Sequence(self.header.sequence.0.wrapping_sub(self.skipped.into()));
+        (self.place().frame_start(), Header { sequence, pack: self.stored_pack(), ..self.header })
+    }
+
     /// The header of just the first `count` records.
     pub fn header_of_first(&self, count: u32) -> Header {
         Header { pack: self.header.pack.map(|pack| Pack { records: count, ..pack }), ..self.header }
-    }
-
-    /// The same, with their share of the payload's size, so that a pack's bytes aren't counted again for each record.
-    pub fn share_of_header(&self, count: u32) -> Header {
-        let header = self.header_of_first(count);
-        if count >= self.stored_records {
-            return header;
-        }
-        Header { payload_bytes: header.payload_bytes / self.stored_records * count, ..header }
     }
 
     /// Stops wanting the first `count` records, which must leave some.
@@ -102,17 +94,6 @@ impl Frame {
             self.advance((start.0 - self.offset.0) as u32);
             Self { header: self.header_of_first((end.0 - start.0) as u32), ..self }
         })
-    }
-
-    /// What is left without the records at these offsets.
-    pub fn without(self, offsets: &OffsetSet) -> impl Iterator<Item = Self> {
-        offsets.gaps_in(self.offsets()).filter_map(move |gap| self.clone().within(gap))
-    }
-
-    /// How many of the records are at these offsets.
-    pub fn count_in(&self, offsets: &OffsetSet) -> u64 {
-        u64::from(self.len())
-            - offsets.gaps_in(self.offsets()).map(|gap| gap.end.0 - gap.start.0).sum::<u64>()
     }
 }
 

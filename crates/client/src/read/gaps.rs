@@ -33,9 +33,6 @@ pub enum Gap {
     /// See [`Error::WindowTrimmed`].
     #[error("passed the part of the window of time that may have been trimmed")]
     TrimmedWindow,
-    /// See [`Error::CutBeforeStop`].
-    #[error("passed the record at offset {0}, which a second seal has cut")]
-    Cut(Offset),
 }
 
 impl From<Gap> for Error {
@@ -46,7 +43,6 @@ impl From<Gap> for Error {
             Gap::Leap(numbers, cause) => Self::Leapt { from: numbers.start, to: numbers.end, cause },
             Gap::TrimmedNumbers(numbers) => Self::NumberTrimmed { first: numbers.end },
             Gap::TrimmedWindow => Self::WindowTrimmed,
-            Gap::Cut(offset) => Self::CutBeforeStop { offset },
         }
     }
 }

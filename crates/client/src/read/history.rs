@@ -3,11 +3,9 @@
 //! Accepting a loss skips many chunks, but the lost history may have gone further, since a concurrent lease uses up
 //! chunks that it never fills. It also makes the file's version leap, and that is what a reader looks out for.
 
-use std::ops::Range;
-
 use protocol::messages::layout::LayoutTail;
 use protocol::messages::recovery::LOST_VERSIONS_MIN;
-use protocol::{ChunkIndex, Offset, Version};
+use protocol::{Offset, Version};
 
 use super::source_file::SourceFile;
 use crate::Error;
@@ -33,29 +31,6 @@ impl SourceFile {
             )));
         }
         Ok(())
-    }
-
-    /// The gaps between `from` and the frame at `to` across which the leases' versions leap. A lost history had its chunks there.
-    pub async fn lost_stretches(&self, mut from: Offset, to: Offset) -> Result<Vec<Range<Offset>>, Error> {
-        let version_at = async |index| {
-            let chunk = self.chunk_before(self.chunk_size.start_of(index) + 1).await?;
-            Ok::<_, Error>(chunk.map_or(0, |(_, lease)| lease.0))
-        };
-        let mut stretches = Vec::new();
-        loop {
-            let (mut low, mut high) = (self.chunk_size.index_of(from), self.chunk_size.index_of(to));
-            let leapt = version_at(low).await?.saturating_add(LOST_VERSIONS_MIN);
-            if low >= high || version_at(high).await? < leapt {
-                return Ok(stretches);
-            }
-            while low + 1 < high {
-                let middle = ChunkIndex(low.0.midpoint(high.0));
-                *(if version_at(middle).await? < leapt { &mut low } else { &mut high }) = middle;
-            }
-            from = self.chunk_size.start_of(high);
-            let last_kept = self.chunk_before(from).await?;
-            stretches.push(last_kept.map_or(Offset(0), |(chunk, _)| self.chunk_end(chunk))..from);
-        }
     }
 
     async fn has_newer_below(&self, History { version, head }: History) -> Result<bool, Error> {

@@ -1,119 +1,91 @@
-//! Estimating where a file's last records start, and refusing where nobody can know which those are (W7).
+//! Finding where a file's last records start, and refusing where nobody can know which those are (W7).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use protocol::{ConcurrentLease, Offset, Sequence, Version, WriterId};
+use protocol::verdict::Marking;
+use protocol::{ConcurrentLease, Offset, Version};
 
-use super::dedup::{DedupReader, RecordBatch};
+use super::ReadOptions;
 use super::file_scan::FileScanner;
+use super::gaps::Gaps;
+use super::judged::JudgedReader;
 use super::merge::Order;
 use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
-use super::unpack::Delivery;
 use crate::Error;
 
-/// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
-#[derive(Clone, Default)]
-pub struct Estimate {
+/// A file's last records. Nothing that a reader is given can change, so one that begins at `start` gets just these.
+#[derive(Default)]
+pub struct LastRecords {
     pub start: Place,
-    pub records: u64,
     /// The file has no record before `start`.
     pub is_whole_file: bool,
-    /// Those that were resent, and were counted as first copies.
-    pub resent: BTreeSet<(WriterId, Sequence)>,
     /// The leases that have any of the records, highest first, each with one of its chunks.
-    pub leases: Vec<(Offset, Version)>,
-}
-
-impl Estimate {
-    /// The position before the records, which are the last before `end`.
-    pub fn position(&self, end: &Position) -> Position {
-        end.clone().intersection(Position::new(self.start))
-    }
-
-    /// The estimate for a file that has too few records, of which the first is at `start`.
-    fn of_whole_file(self, start: Place) -> Self {
-        Self { start, is_whole_file: true, ..self }
-    }
-
-    /// Stops counting the resent records that come after this later record of their writer. A reader that keeps order
-    /// won't give those of an honest writer: each is a duplicate whose first copy is provisional or gone, or it stops the reader.
-    fn uncount_resends_below(&mut self, (writer, sequence): (WriterId, Sequence)) {
-        let overtaken = self.resent.extract_if((writer, Sequence(0))..(writer, sequence), |_| true);
-        self.records -= overtaken.count() as u64;
-    }
+    leases: Vec<(Offset, Version)>,
 }
 
 impl SourceFile {
-    /// Where the `count` newest records before `end` start. It reads a chunk at a time, backwards.
-    pub async fn estimate_last(
+    /// Finds the `count` newest records before `end`, in a file whose last amendment is `amended`.
+    pub async fn find_last(
         &self,
         count: u64,
         end: &Position,
-        keeps_order: bool,
-    ) -> Result<Estimate, Error> {
-        let (mut found, passed) = (Estimate { start: end.head, ..Default::default() }, end.passed());
-        // `lowest` is below `found.start` if the lowest record that has been met was counted by its resend.
-        let (mut until, mut lowest) = (end.head.offset, end.head);
-        while found.records < count
+        amended: Version,
+    ) -> Result<LastRecords, Error> {
+        let amendments = if amended > Version(0) { self.list_amendments().await? } else { Vec::new() };
+        // The read itself stops at any gap among its records, or names it.
+        let source = Self { marking: Marking::new(&amendments), gaps: Gaps::default(), ..self.clone() };
+        let found = source.count_back(count, end).await?;
+        if !found.is_whole_file {
+            self.check_is_newest(found.start.offset, &found.leases, &end.passed()).await?;
+        }
+        Ok(found)
+    }
+
+    /// It reads a chunk at a time, backwards.
+    async fn count_back(&self, mut count: u64, end: &Position) -> Result<LastRecords, Error> {
+        let (mut found, passed) = (LastRecords { start: end.head, ..Default::default() }, end.passed());
+        let mut until = end.head.offset;
+        while count > 0
             && let Some((from, lease)) = self.chunk_before(passed.end_below(until)).await?
         {
             let to = end.clone().intersection(Position::before(until));
-            let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
-            let mut dedup = DedupReader::new(self, scan, None, Default::default(), Default::default());
-            // Each has its place, its id, and whether it was resent. There are enough to make up for every counted resend,
-            // which may be met again here, and may then be uncounted.
-            let mut last = VecDeque::new();
-            let needed = (count - found.records).saturating_add(2 * found.resent.len() as u64);
-            loop {
-                let RecordBatch { deliveries, .. } = match dedup.next().await {
-                    Ok(Some(batch)) => batch,
-                    Ok(None) => break,
-                    Err(Error::Trimmed { .. }) => return Ok(found.of_whole_file(lowest)),
-                    Err(error) => return Err(error),
-                };
-                for Delivery { frame, is_resent, .. } in deliveries {
-                    let newest = frame.records().skip(u64::from(frame.len()).saturating_sub(needed) as usize);
-                    last.extend(
-                        newest.map(|(place, sequence)| (place, (frame.header.writer, sequence), is_resent)),
-                    );
-                    last.drain(..(last.len() as u64).saturating_sub(needed) as usize);
-                }
+            let places = match self.last_places(count, from, to).await {
+                Err(Error::Trimmed { .. }) => break,
+                places => places?,
+            };
+            if let Some(first) = places.front() {
+                found.start = *first;
+                found.leases.push((from, lease));
+                found.leases.dedup_by_key(|(_, lease)| *lease);
             }
-            let mut resent = Vec::new();
-            while found.records < count
-                && let Some((place, id, is_resent)) = last.pop_back()
-            {
-                lowest = place;
-                if keeps_order {
-                    found.uncount_resends_below(id);
-                }
-                if !found.resent.contains(&id) {
-                    found.leases.push((from, lease));
-                    found.leases.dedup_by_key(|(_, lease)| *lease);
-                    (found.start, found.records) = (place, found.records + 1);
-                    resent.extend(is_resent.then_some(id));
-                }
-            }
-            found.resent.extend(resent);
+            count -= places.len() as u64;
             until = from;
         }
-        Ok(if found.records < count { found.of_whole_file(lowest) } else { found })
+        Ok(LastRecords { is_whole_file: count > 0, ..found })
     }
 
-    /// Fails unless the estimate's records are known to be the newest before `end`.
-    pub async fn check_estimate(&self, estimate: &Estimate, end: &Position) -> Result<(), Error> {
-        if estimate.is_whole_file {
-            return Ok(());
+    /// The places of up to `count` of the last records in the chunk at `from`. A doubtful one counts, since the read gives it or stops.
+    async fn last_places(&self, count: u64, from: Offset, to: Position) -> Result<VecDeque<Place>, Error> {
+        let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
+        let mut reader = JudgedReader::new(self, scan, &ReadOptions::default(), None);
+        reader.is_counting = true;
+        let mut places = VecDeque::new();
+        while let Some(batch) = reader.next().await? {
+            for frame in batch.deliveries.iter().map(|it| &it.frame) {
+                let unwanted = u64::from(frame.len()).saturating_sub(count) as u32;
+                places.extend((unwanted..frame.len()).map(|nth| frame.place_of(nth)));
+                places.drain(..(places.len() as u64).saturating_sub(count) as usize);
+            }
         }
-        self.check_is_newest(estimate.start.offset, &estimate.leases, &end.passed()).await
+        Ok(places)
     }
 
     /// Fails unless every record below `start` is older than every record from there on, which are in these `leases`.
     ///
     /// Records have no times. Two are known to be in order only within one lease, or if one's lease precedes the other's.
-    pub async fn check_is_newest(
+    async fn check_is_newest(
         &self,
         start: Offset,
         leases: &[(Offset, Version)],

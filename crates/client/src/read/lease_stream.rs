@@ -34,7 +34,6 @@ pub struct LeaseStream {
     planned_to: Offset,
     decoder: Option<FrameDecoder>,
     finality: Finality,
-    has_passed_void: bool,
     stops_at: OffsetSet,
     stops_in_void: bool,
     resumes_at: Option<Offset>,
@@ -42,17 +41,14 @@ pub struct LeaseStream {
     void_at_end: Option<Range<Offset>>,
     /// The void or the gap that it has stopped at.
     lost: Option<Range<Offset>>,
-    lease_floor: Offset,
-    /// The lease that it last decoded bytes of, and where those frames end.
-    last_decoded: Option<(Version, Offset)>,
+    /// The lease that it last decoded bytes of.
+    lease: Version,
 }
 
 /// What a stream needs to know if its frames are to be delivered, and not only searched.
 #[derive(Default)]
 pub struct StreamOptions {
     pub read_ahead: ReadAhead,
-    /// The stream's first lease has no frame below this.
-    pub lease_floor: Offset,
     /// The stream doesn't pass a void that covers one of these offsets, or a lease's lost end at one.
     pub stops_at: OffsetSet,
     /// Nor does it leave a void that it turns out to be in the middle of.
@@ -65,13 +61,11 @@ pub struct StreamOptions {
 pub struct Stretch {
     pub frames: Vec<Frame>,
     /// Their lease.
-    pub lease: Option<Version>,
+    pub lease: Version,
     /// Where the stream goes on.
     pub end: Place,
     /// Whether a seal could yet cut the frames.
     pub finality: Finality,
-    /// Their lease has no frame below this.
-    pub lease_floor: Offset,
 }
 
 impl LeaseStream {
@@ -92,14 +86,12 @@ impl LeaseStream {
             planned_to: range.start,
             decoder: None,
             finality: Finality::Final,
-            has_passed_void: false,
             stops_at: options.stops_at,
             stops_in_void: options.stops_in_void,
             resumes_at: options.resumes_at,
             void_at_end: None,
             lost: None,
-            lease_floor: options.lease_floor,
-            last_decoded: None,
+            lease: Version(0),
         }
     }
 
@@ -110,11 +102,6 @@ impl LeaseStream {
     /// What the stream has learned of the file's leases and holes.
     pub fn locator(&self) -> &Locator {
         &self.locator
-    }
-
-    /// Whether it has passed a frame that an operator gave up on.
-    pub fn has_passed_void(&self) -> bool {
-        self.has_passed_void
     }
 
     /// The void that the stream has ended in the middle of.
@@ -135,13 +122,12 @@ impl LeaseStream {
 
     /// A stretch that only says where the stream is.
     pub fn empty_stretch(&self) -> Stretch {
-        let Self { finality, lease_floor, .. } = *self;
+        let Self { finality, lease, .. } = *self;
         Stretch {
             frames: Vec::new(),
-            lease: self.last_decoded.map(|(lease, _)| lease),
+            lease,
             end: self.stopped_at.unwrap_or(Place::boundary(self.at)),
             finality,
-            lease_floor,
         }
     }
 
@@ -153,7 +139,7 @@ impl LeaseStream {
                 self.locator.source().gaps.pass(super::Gap::Lost(lost.clone()))?;
                 self.lost = None;
                 self.skip_to(lost.end);
-                self.pass_void(lost);
+                self.locator.handle_void(lost);
                 return Ok(Some(self.empty_stretch()));
             }
             match self.step().await {
@@ -168,7 +154,7 @@ impl LeaseStream {
                         Some(void) if self.stops_in_void => self.lost = Some(void),
                         Some(void) => {
                             self.skip_to(void.end);
-                            self.pass_void(void);
+                            self.locator.handle_void(void);
                             return Ok(Some(self.empty_stretch()));
                         }
                         None => self.locator.handle_failure(error).await?,
@@ -177,6 +163,19 @@ impl LeaseStream {
             }
         }
         Ok(None)
+    }
+
+    /// The next frames, or `None` at the end or at any failure.
+    pub async fn next_without_retries(&mut self) -> Option<Vec<Frame>> {
+        let from = self.at;
+        while self.at == from && self.at < self.until {
+            let frames = self.step().await.ok()?;
+            if self.at > from {
+                return Some(frames);
+            }
+            self.chunks.next_offset()?;
+        }
+        None
     }
 
     /// One void may have replaced several frames since the reader stopped between two of them. Its position then looks like
@@ -193,11 +192,6 @@ impl LeaseStream {
             probe.step().await.ok()?;
         }
         probe.void_at_end
-    }
-
-    fn pass_void(&mut self, void: Range<Offset>) {
-        self.has_passed_void = true;
-        self.locator.handle_void(void);
     }
 
     /// Discards the plan and its fetches. Once one part of a layout has proved stale, none of the rest is trusted.
@@ -233,11 +227,6 @@ impl LeaseStream {
             self.at = place.offset;
             self.stopped_at = Some(place);
         }
-        let hidden = &self.locator.source().hidden;
-        if frames.first().is_some_and(|first| first.offset < hidden.end_below(self.at)) {
-            frames = frames.into_iter().flat_map(|frame| frame.without(hidden)).collect();
-        }
-        self.locator.source().retried.amend_headers(&mut frames);
         Ok(frames)
     }
 
@@ -255,6 +244,10 @@ impl LeaseStream {
         let mut plan = self.locator.next(self.at, self.until).await?;
         if let Some(place) = self.resumes_at.filter(|place| (self.at..plan.end).contains(place)) {
             self.lost = Box::pin(self.locator.source().lost_end_around(place)).await?;
+        }
+        if plan.follows_cut && self.lost.is_none() {
+            runtime::cover("a reader finds that a seal has cut frames which it had passed");
+            return Err(Error::MayRepeat { offset: self.at });
         }
         if plan.is_last && !self.locator.follows() {
             self.until = self.until.min(plan.end);
@@ -287,12 +280,7 @@ impl LeaseStream {
         let is_whole = bytes.len() == (extent.to - extent.from) as usize;
         let verified = decoder.decode(bytes, frames).is_ok();
         self.at = decoder.offset();
-        let previous = self.last_decoded.replace((handle.lease.version, self.at));
-        match (extent.finality, previous) {
-            (Finality::Committed { lease_start }, _) => self.lease_floor = lease_start,
-            (_, Some((lease, end))) if lease != handle.lease.version => self.lease_floor = end,
-            _ => {}
-        }
+        self.lease = handle.lease.version;
         let (is_padded, is_mid_frame) = (decoder.is_padded(), decoder.is_mid_frame());
         for void in decoder.take_voids() {
             if let Some(lost) = &mut self.lost {
@@ -306,7 +294,7 @@ impl LeaseStream {
             if void.start < self.until && self.until < void.end {
                 self.void_at_end = Some(void.clone());
             }
-            self.pass_void(void);
+            self.locator.handle_void(void);
         }
         // A void that ends its lease may have been followed by frames that left no trace.
         let chunk_end = self.locator.source().chunk_end(start);

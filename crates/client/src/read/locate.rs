@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader, UnsealedLease};
+use protocol::messages::layout::{Layout, TailViaLeader, UnsealedLease};
 use protocol::{ConcurrentLease, Lease, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
@@ -57,16 +57,15 @@ pub struct Locator {
     lease_watch: Option<LeaseWatch>,
     /// When the failures since the last progress began, and how many there have been.
     failing_since: Option<(Instant, u32)>,
-    /// A look-back that allows repeats has waited long enough for provisional chunks, and now skips them.
-    skips_provisional: bool,
-    /// When a follower began waiting for a seal to be finalized.
-    held_back_since: Option<Instant>,
+    /// It sees only frames that no seal can cut (S16).
+    is_committed_only: bool,
     seal_wait: Option<Arc<SealWait>>,
 }
 
 impl Locator {
     pub fn new(source: SourceFile, mode: ReadMode) -> Self {
         Self {
+            is_committed_only: mode == ReadMode::Search && !source.allows_repeats,
             source,
             mode,
             seed: runtime::random() as u32,
@@ -80,8 +79,6 @@ impl Locator {
             watch: None,
             lease_watch: None,
             failing_since: None,
-            skips_provisional: false,
-            held_back_since: None,
             seal_wait: None,
         }
     }
@@ -89,6 +86,11 @@ impl Locator {
     /// Limits it to some leases, for a reader that has seen this much of the file's history.
     pub fn scoped(self, scope: Scope, history: Option<History>, lease_watch: Option<LeaseWatch>) -> Self {
         Self { scope, history, lease_watch, ..self }
+    }
+
+    /// Has it plan only what may be delivered.
+    pub fn for_delivery(self) -> Self {
+        Self { is_committed_only: !self.source.allows_repeats, ..self }
     }
 
     pub fn source(&self) -> &SourceFile {
@@ -105,10 +107,6 @@ impl Locator {
 
     pub fn gone(&self) -> &OffsetSet {
         &self.gone
-    }
-
-    pub fn skips_provisional(&self) -> bool {
-        self.skips_provisional
     }
 
     pub fn first_version(&self) -> Option<Version> {
@@ -144,11 +142,6 @@ impl Locator {
 
     fn is_concurrent(&self, lease: &Lease) -> bool {
         self.concurrent.iter().any(|it| it.version == lease.id.version)
-    }
-
-    /// Has the next plan begin with a fresh layout.
-    pub fn forget_open_lease(&mut self) {
-        self.open = None;
     }
 
     /// Plans what to read from `at` on, with no retries. For a follower at the end of the file, this long-polls.
@@ -197,7 +190,6 @@ impl Locator {
             return Ok(());
         }
         self.handle_version(layout.version);
-        let awaits_finalization = self.awaits_finalization(&layout);
         if self.concurrent.is_empty() || !matches!(self.scope, Scope::Exclusive) {
             self.concurrent.clone_from(&layout.concurrent);
         }
@@ -207,24 +199,21 @@ impl Locator {
             at,
             until,
             first_version: *self.first_version.get_or_insert(layout.version),
-            skips_provisional: self.skips_provisional,
-            awaits_finalization,
+            is_committed_only: self.is_committed_only,
         };
         match visibility.extend_plan(layout, plan) {
-            StopReason::Unfinalized if plan.end <= at => return Err(Error::Unsealed { offset: plan.end }),
-            StopReason::Unfinalized | StopReason::Done => {}
-            StopReason::Open(lease) => {
-                self.held_back_since = None;
-                self.open = Some(lease).filter(|_| plan.end < until);
-            }
+            StopReason::Unsealed if plan.end <= at => return Err(Error::Unsealed { offset: plan.end }),
+            StopReason::Unfinalized if plan.end <= at => return Err(Error::Unfinalized { offset: plan.end }),
+            StopReason::Unsealed | StopReason::Unfinalized | StopReason::Done => {}
+            StopReason::Open(lease) => self.open = Some(lease).filter(|_| plan.end < until),
         }
         Ok(())
     }
 
     fn note_seal_wait(&mut self, planned: &Result<(), Error>) {
         let earlier = self.seal_wait.take();
-        if let Err(Error::Unsealed { offset }) = *planned {
-            self.seal_wait = Some(self.source.seal_waits.keep(earlier, offset));
+        if let Err(cause @ (Error::Unsealed { .. } | Error::Unfinalized { .. })) = planned {
+            self.seal_wait = Some(self.source.seal_waits.keep(earlier, cause.clone()));
         }
     }
 
@@ -236,14 +225,6 @@ impl Locator {
             let start = self.source.chunk_size.start_of(chunk.handle.index);
             self.gone.insert(start..start + u64::from(chunk.digest.length));
         }
-    }
-
-    fn awaits_finalization(&mut self, layout: &Layout) -> bool {
-        let is_unfinalized = layout.chunks.iter().any(|chunk| chunk.provisional)
-            || matches!(layout.tail, LayoutTail::Unsealed { .. });
-        let waits = is_unfinalized && self.mode == ReadMode::Follow;
-        self.held_back_since = waits.then(|| self.held_back_since.unwrap_or_else(runtime::now));
-        self.held_back_since.is_some_and(|since| since.elapsed() < self.source.hold_back_for)
     }
 
     /// Notes a version of the file, so that only a later one ends a wait.
@@ -351,16 +332,14 @@ impl Locator {
         }
         let (mut since, failures) = self.failing_since.take().unwrap_or((runtime::now(), 0));
         let config = self.source.client.config();
-        let may_skip = self.source.allows_repeats
-            && matches!(
-                (self.mode, &error),
-                (ReadMode::LookBack | ReadMode::Delivered, Error::Unsealed { .. })
-            );
+        let is_for_seal = matches!(error, Error::Unsealed { .. } | Error::Unfinalized { .. });
         let timeout = match (self.mode, &error) {
             _ if !error.is_transient() => return Err(error),
             (ReadMode::Follow, _) => Duration::MAX,
-            _ if may_skip => config.finalize_timeout,
-            (_, Error::Unsealed { .. }) if self.source.awaits_seals => {
+            (ReadMode::Search, _) if is_for_seal && self.source.allows_repeats => {
+                self.source.repeats_timeout()
+            }
+            _ if is_for_seal && self.source.awaits_seals => {
                 // Any other failure that follows the wait gets its whole time.
                 since = runtime::now();
                 Duration::MAX
@@ -374,9 +353,6 @@ impl Locator {
             self.failing_since = Some((since, failures.saturating_add(1)));
             let _ =
                 runtime::timeout(runtime::jitter(config.backoff(failures)), self.await_new_version()).await;
-        } else if may_skip {
-            runtime::cover("a look-back stops waiting for a provisional chunk");
-            self.skips_provisional = true;
         } else {
             return Err(error);
         }

@@ -16,8 +16,7 @@ impl Record {
             return Ok(Vec::new());
         }
         let frame = Frame::new(offset, header, payload);
-        let mut unpacker =
-            Unpacker::new(vec![Delivery { frame, kind: RecordKind::Record, is_resent: false }], None);
+        let mut unpacker = Unpacker::new(vec![Delivery { frame, kind: RecordKind::Record }], None);
         unpacker.peek()?;
         Ok(std::iter::from_fn(|| unpacker.next()).collect())
     }

@@ -42,8 +42,6 @@ pub struct Merge {
     to: Position,
     /// The file's version when the read began, which stands for W5's list. It is known before any commit mark is.
     first_version: Option<Version>,
-    /// The start of the last concurrent lease that was entered. No later lease has a frame below it.
-    entered_at: Offset,
     /// The next concurrent leases at or above the head, with none left out.
     upcoming: VecDeque<ConcurrentLease>,
 }
@@ -51,15 +49,7 @@ pub struct Merge {
 impl Merge {
     pub fn new(order: Order, chunk_size: ChunkSize, from: Position, to: Option<Position>) -> Self {
         let to = to.unwrap_or(Position::before(Offset(u64::MAX)));
-        Self {
-            order,
-            chunk_size,
-            position: from,
-            to,
-            first_version: None,
-            entered_at: Offset(0),
-            upcoming: VecDeque::new(),
-        }
+        Self { order, chunk_size, position: from, to, first_version: None, upcoming: VecDeque::new() }
     }
 
     pub fn order(&self) -> Order {
@@ -76,10 +66,6 @@ impl Merge {
 
     pub fn first_version(&self) -> Option<Version> {
         self.first_version
-    }
-
-    pub fn entered_at(&self) -> Offset {
-        self.entered_at
     }
 
     /// Whether the reader may want a lease above the head, and knows of none.
@@ -115,7 +101,6 @@ impl Merge {
             self.upcoming.clear();
             return Err(not_a_cursor());
         }
-        self.entered_at = start.offset;
         if lease.is_finished() {
             return Ok(None);
         }

@@ -70,21 +70,9 @@ impl OffsetSet {
         Self(self.0.iter().map(clip).filter(|range| !range.is_empty()).collect())
     }
 
-    /// The parts of `bounds` that aren't in the set.
-    pub fn gaps_in(&self, bounds: Range<Offset>) -> impl Iterator<Item = Range<Offset>> {
-        let starts = [bounds.start].into_iter().chain(self.0.iter().map(|range| range.end));
-        let ends = self.0.iter().map(|range| range.start).chain([bounds.end]);
-        let gaps = starts.zip(ends).map(move |(start, end)| start.max(bounds.start)..end.min(bounds.end));
-        gaps.filter(|gap| !gap.is_empty())
-    }
-
     pub fn without(&self, other: &Self) -> Self {
         let mut rest = self.clone();
         other.0.iter().for_each(|range| rest.remove(range.clone()));
         rest
-    }
-
-    pub fn intersection(&self, other: &Self) -> Self {
-        self.without(&self.without(other))
     }
 }

@@ -91,13 +91,11 @@ impl Client {
                 "offset order is for followers, since it waits for each lease to be sealed".to_owned(),
             ));
         }
-        let as_of = if let Some(Stop::Cursor(cursor)) = &options.to { Some(cursor.clone()) } else { None };
-        let amended = as_of.as_ref().map_or(*opened.amended, |cursor| cursor.amended);
+        let amended = *opened.amended;
         let source = SourceFile {
-            hold_back_for: options.hold_back_for,
             seal_waits,
             awaits_seals: options.follow,
-            allows_repeats: options.allow_repeats || matches!(options.from, Start::End | Start::Last(_)),
+            allows_repeats: options.allow_repeats,
             gaps: Gaps::of(&options),
             ..self.source(opened, options.give_up_after)
         };
@@ -112,22 +110,22 @@ impl Client {
             None => None,
         };
         let cursor_at = |position| Cursor { amended, ..source.cursor_at(position) };
-        let mut last = None;
         let mut may_skip_below = Offset(0);
         let cursor = match options.from {
-            Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
+            Start::Cursor(ref cursor) => {
+                source.check_cursor(cursor, path)?;
+                Box::pin(source.settle(cursor.clone(), amended)).await?
+            }
             Start::Seek(offset) if !options.offset_order => cursor_at(Position::new(source.place_at(offset))),
             Start::Offset(offset) | Start::Seek(offset) => {
-                let doubtful = source.check_offset(offset, &options).await?;
+                if matches!(options.from, Start::Offset(_)) {
+                    source.check_offset(offset).await?;
+                }
                 let place = source.place_at(offset);
                 let scanned_from = source.boundary_at_or_after(place);
                 let origin =
                     (offset > Offset(0)).then_some(Origin { scanned_from, delivered_from: Offset(0) });
-                let mut cursor = Cursor { origin, ..cursor_at(Position::new(place)) };
-                doubtful
-                    .into_iter()
-                    .for_each(|last| cursor.provisional_deliveries.handle_committed(last, last));
-                cursor
+                Cursor { origin, ..cursor_at(Position::new(place)) }
             }
             Start::Number(_) => unreachable!("such a read is numbered"),
             Start::Time(at) => {
@@ -163,21 +161,21 @@ impl Client {
             }
             Start::Last(count) => {
                 let end = source.find_end().await?;
-                let estimate = source.estimate_last(count, &end, !options.allow_repeats).await?;
-                source.check_estimate(&estimate, &end).await?;
-                if estimate.is_whole_file && amended > Version(0) {
-                    undated.insert(Offset(0)..estimate.start.offset + 1);
+                let last = Box::pin(source.find_last(count, &end, amended)).await?;
+                if last.is_whole_file && amended > Version(0) {
+                    undated.insert(Offset(0)..last.start.offset + 1);
                 }
-                let cursor = cursor_at(estimate.position(&end));
-                last = Some((count, end, estimate));
-                cursor
+                may_skip_below = end.lowest();
+                if !options.follow {
+                    to = Some(to.into_iter().fold(end.clone(), Position::intersection));
+                }
+                cursor_at(end.intersection(Position::new(last.start)))
             }
         };
         source.pass_losses_among(undated).await?;
-        if let Some(stop) = &as_of {
-            Box::pin(source.check_range_to_cursor(&cursor.position(), stop, options.allow_repeats)).await?;
-        }
-        Ok(Reader::new(source, cursor, Query { may_skip_below, last, ..Query::new(options, to, as_of) }))
+        let follows_none = cursor.origin.is_none() && !matches!(options.from, Start::Cursor(_));
+        let first_amended = if follows_none { amended } else { Version(0) };
+        Ok(Reader::new(source, cursor, Query { may_skip_below, first_amended, ..Query::new(options, to) }))
     }
 
     pub(super) fn source(
@@ -185,22 +183,18 @@ impl Client {
         Opened { cluster, file, chunk_size, .. }: Opened,
         give_up_after: Duration,
     ) -> SourceFile {
-        let (client, hold_back_for) = (self.clone(), Duration::ZERO);
         SourceFile {
-            client,
+            client: self.clone(),
             cluster,
             file,
             chunk_size,
             give_up_after,
-            hold_back_for,
             allows_repeats: false,
             gaps: Gaps::default(),
-            open_when_split: Default::default(),
-            hidden: Default::default(),
             given_up: Default::default(),
             newly_given_up: Default::default(),
             voids: Default::default(),
-            retried: Default::default(),
+            marking: Default::default(),
             known_amendment: None,
             seal_waits: Default::default(),
             awaits_seals: false,

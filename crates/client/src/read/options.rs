@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use protocol::messages::consumers::ConsumerName;
 use protocol::{Offset, RecordNumber};
 
 use super::{Cursor, OnGap};
@@ -79,21 +78,12 @@ pub struct ReadOptions {
     pub frames: bool,
     /// How long to retry without progress before returning an error, unless `follow` is set. The default is 30 s.
     pub give_up_after: Duration,
-    /// How long a follower waits for a failover's seal to be finalized before it returns that chunk's records. This
-    /// avoids repeats for a follower that will be resumed from a bare offset. One that is resumed from a [`Cursor`]
-    /// doesn't need it, and the default is zero.
-    pub hold_back_for: Duration,
-    /// Another reader has certainly delivered all that is before [`Start::Offset`]. If a second seal has cut Kafka batches there
-    /// whose producers nobody knows, later batches then give [`Error::MayRepeat`](crate::Error::MayRepeat) even after a trim.
-    pub resumes: bool,
     /// Prefer a possible repeat to [`Error::Unfinalized`](crate::Error::Unfinalized) and
     /// [`Error::MayRepeat`](crate::Error::MayRepeat), and a late record to [`Error::OutOfOrder`](crate::Error::OutOfOrder).
     ///
-    /// A resent record's first copy may be just before the reader's start, in a chunk whose seal isn't finalized.
-    /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
-    /// the record. A look-back also goes no further than [`Config::look_back_bytes_max`](crate::Config::look_back_bytes_max).
-    /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader, but never for a record that
-    /// the reader has returned itself or that is out of order, and no longer once it has passed a frame that was given up on.
+    /// The reader then gives records that a seal could still cut, and waits only
+    /// [`Config::finalize_timeout`](crate::Config::finalize_timeout) for a verdict. It still leaves out a duplicate, unless that
+    /// one's earlier copy is gone.
     ///
     /// It also goes back for the records of [`Error::Missed`](crate::Error::Missed), which no start implies. It never goes on
     /// without a record.
@@ -107,21 +97,13 @@ pub struct ReadOptions {
     /// Read in the order of the records' [numbers](crate::Record::number), which all readers share however wide the file is.
     /// A follower of a wide file then lags by about a second. Offsets can't bound such a read.
     pub number_order: bool,
-    /// Look back as far as it takes, but return a resent record whose first copy is gone, and not
-    /// [`Error::MayRepeat`](crate::Error::MayRepeat) or [`Error::OutOfOrder`](crate::Error::OutOfOrder).
+    /// Give a record where a read would stop with [`Error::OutOfOrder`](crate::Error::OutOfOrder), as a pool does.
     #[doc(hidden)]
-    pub at_least_once: bool,
-    /// With `at_least_once`, such a record is judged by what this consumer has committed, and gives
-    /// [`Error::MayRepeat`](crate::Error::MayRepeat) only if that can't tell.
-    #[doc(hidden)]
-    pub consumer: Option<ConsumerName>,
-    /// With `at_least_once`, [`Error::OutOfOrder`](crate::Error::OutOfOrder) is given all the same.
-    #[doc(hidden)]
-    pub keeps_order: bool,
+    pub ignores_order: bool,
     /// A numbered read passes trimmed numbers in silence, as long as none has been trimmed from this one on.
     #[doc(hidden)]
     pub skip_trimmed_below: RecordNumber,
-    /// Splits from a number may follow other jobs. None of those delivered a record below this offset.
+    /// A read from a number may follow others. None of those delivered a record below this offset.
     #[doc(hidden)]
     pub delivered_from: Offset,
 }
@@ -135,15 +117,11 @@ impl Default for ReadOptions {
             offset_order: false,
             frames: false,
             give_up_after: Duration::from_secs(30),
-            hold_back_for: Duration::ZERO,
-            resumes: false,
             allow_repeats: false,
             allow_gaps: false,
             on_gap: OnGap::default(),
             number_order: false,
-            at_least_once: false,
-            consumer: None,
-            keeps_order: false,
+            ignores_order: false,
             skip_trimmed_below: RecordNumber(0),
             delivered_from: Offset(0),
         }

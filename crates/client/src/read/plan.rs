@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use protocol::messages::layout::{Layout, LayoutTail};
 use protocol::{Chunk, ChunkIndex, ChunkSize, Coding, Handle, Holder, Lease, Offset, ReplicaSlot, Version};
 
 use super::fetch::ChunkReplicas;
@@ -26,10 +27,8 @@ pub struct Extent {
 /// Whether a seal could yet cut some frames from the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finality {
-    /// Their chunk is finalized.
+    /// Their chunk is finalized, or they are below the commit mark of an open lease.
     Final,
-    /// They are below the commit mark of an open lease, so only a loss on all three of its disks could (S10).
-    Committed { lease_start: Offset },
     /// Their chunk is provisional, or their lease has ended and isn't sealed (S13).
     Provisional,
 }
@@ -72,11 +71,37 @@ pub struct ReadPlan {
     pub end: Offset,
     /// Nothing that had been acknowledged when the read began is past `end`.
     pub is_last: bool,
+    /// The plan begins beyond the end of its chunk's frames, so a seal has cut some that the reader had passed.
+    pub follows_cut: bool,
 }
 
 impl ReadPlan {
     pub fn new(chunk_size: ChunkSize, from: Offset, seed: u32) -> Self {
-        Self { chunk_size, seed, extents: VecDeque::new(), inline_bytes: None, end: from, is_last: false }
+        Self {
+            chunk_size,
+            seed,
+            extents: VecDeque::new(),
+            inline_bytes: None,
+            end: from,
+            is_last: false,
+            follows_cut: false,
+        }
+    }
+
+    pub fn start_of(&self, index: ChunkIndex) -> Offset {
+        self.chunk_size.start_of(index)
+    }
+
+    /// Whether `end` is within a chunk that has ended before it, by a layout from that chunk on.
+    pub fn is_beyond_frames(&self, layout: &Layout) -> bool {
+        let index = self.chunk_size.index_of(self.end);
+        let length = match (layout.chunks.first(), &layout.tail) {
+            (Some(chunk), _) if chunk.handle.index == index => chunk.digest.length,
+            (None, LayoutTail::Open(lease)) if lease.unrecorded <= index => u32::MAX,
+            (None, LayoutTail::Unsealed { indices, .. }) if indices.start <= index => u32::MAX,
+            _ => 0,
+        };
+        length < self.chunk_size.position_of(self.end)
     }
 
     /// Moves `end` to the start of chunk `index`, over a gap or a chunk that the reader is to skip.
@@ -117,7 +142,7 @@ impl ReadPlan {
                 (lease.replicas.iter().map(ReplicaSlot::holder).collect(), None),
                 to,
                 ending,
-                Finality::Committed { lease_start: self.chunk_size.start_of(lease.first) },
+                Finality::Final,
             );
         }
     }
@@ -143,6 +168,18 @@ impl ReadPlan {
         }
         let covered = if ending == ExtentEnd::EndOfChunk { self.chunk_size.bytes() } else { to };
         self.end = self.end.max(start + u64::from(covered));
+    }
+
+    /// Ends the plan at a frame boundary, if it goes further.
+    pub fn end_at(&mut self, boundary: Offset) {
+        while self.extents.pop_back_if(|extent| extent.start() >= boundary).is_some() {}
+        if let Some(last) =
+            self.extents.back_mut().filter(|it| boundary < it.replicas.start + u64::from(it.to))
+        {
+            last.to = self.chunk_size.position_of(boundary);
+            last.ending = ExtentEnd::FrameBoundary;
+        }
+        self.end = self.end.min(boundary);
     }
 
     /// Keeps only what is needed for the frames that start before `until`.

@@ -78,10 +78,6 @@ impl Position {
         self.version.map(|version| History { version, head: self.head.offset })
     }
 
-    pub fn places(&self) -> impl Iterator<Item = Place> {
-        self.leases.iter().map(|lease| lease.next).chain([self.head])
-    }
-
     pub fn passed(&self) -> OffsetSet {
         let mut passed = OffsetSet::from(Offset(0)..self.head.offset);
         self.leases.iter().for_each(|lease| passed.remove(lease.next.offset..lease.end));

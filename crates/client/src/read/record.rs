@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::SystemTime;
 
-use protocol::{Offset, RecordNumber, Sequence, WriterId, WriterRun, pack};
+use protocol::{Offset, RecordNumber, Sequence, WriterId, pack};
 
 use crate::Bytes;
 
@@ -39,10 +39,6 @@ pub struct Record {
 }
 
 impl Record {
-    pub(crate) fn as_run(&self) -> WriterRun {
-        WriterRun { writer: self.writer, first: self.sequence, last: self.sequence, last_offset: self.offset }
-    }
-
     /// The size of its data, its key and its headers together.
     #[inline]
     pub fn appended_bytes(&self) -> usize {

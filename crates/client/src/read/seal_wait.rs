@@ -4,7 +4,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::Offset;
 use runtime::Instant;
 
 use crate::Error;
@@ -15,7 +14,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One scan's wait, which ends when it is dropped.
 pub struct SealWait {
-    pub offset: Offset,
+    /// The error that a reader which didn't wait would give.
+    cause: Error,
     since: Instant,
 }
 
@@ -24,25 +24,23 @@ pub struct SealWait {
 pub struct SealWaits(Arc<Mutex<Vec<Weak<SealWait>>>>);
 
 impl SealWaits {
-    pub fn begin(&self, offset: Offset) -> Arc<SealWait> {
-        let wait = Arc::new(SealWait { offset, since: runtime::now() });
+    pub fn begin(&self, cause: Error) -> Arc<SealWait> {
+        let wait = Arc::new(SealWait { cause, since: runtime::now() });
         let mut waits = self.0.lock();
         waits.retain(|wait| wait.strong_count() > 0);
         waits.push(Arc::downgrade(&wait));
         wait
     }
 
-    /// Goes on with the `earlier` wait if it is at `offset`, and otherwise begins one.
-    pub fn keep(&self, earlier: Option<Arc<SealWait>>, offset: Offset) -> Arc<SealWait> {
-        earlier.filter(|wait| wait.offset == offset).unwrap_or_else(|| self.begin(offset))
+    /// Goes on with the `earlier` wait if it has this cause, and otherwise begins one.
+    pub fn keep(&self, earlier: Option<Arc<SealWait>>, cause: Error) -> Arc<SealWait> {
+        earlier.filter(|wait| wait.cause == cause).unwrap_or_else(|| self.begin(cause))
     }
 
-    /// The lowest offset at which a scan has waited for long.
-    pub fn overdue(&self) -> Option<Offset> {
-        let waits = self.0.lock();
-        let overdue =
-            waits.iter().filter_map(Weak::upgrade).filter(|wait| wait.since.elapsed() >= QUIET_TIME);
-        overdue.map(|wait| wait.offset).min()
+    /// The cause of the oldest wait, if that has been long.
+    fn overdue(&self) -> Option<Error> {
+        let oldest = self.0.lock().iter().find_map(Weak::upgrade)?;
+        (oldest.since.elapsed() >= QUIET_TIME).then(|| oldest.cause.clone())
     }
 }
 
@@ -59,9 +57,9 @@ impl SealWatch {
         Self { waits, reported: None }
     }
 
-    /// [`Error::Unsealed`], for as long as the reader is waiting.
+    /// [`Error::Unsealed`] or [`Error::Unfinalized`], for as long as the reader is waiting.
     pub fn waiting(&self) -> Option<Error> {
-        self.waits.overdue().map(|offset| Error::Unsealed { offset })
+        self.waits.overdue()
     }
 
     /// Like [`waiting`](Self::waiting), but gives each wait only once.

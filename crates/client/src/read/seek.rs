@@ -26,13 +26,8 @@ const PACK_SEARCH_BYTES: u32 = 4096;
 impl SourceFile {
     /// Finds a position that is after every acknowledged record, and before every record that is appended later.
     pub async fn find_end(&self) -> Result<Position, Error> {
-        self.find_end_and_marks().await.map(|(end, _)| end)
-    }
-
-    /// The same, with the range from the start to the commit mark of each open lease that has unrecorded frames.
-    async fn find_end_and_marks(&self) -> Result<(Position, Vec<Range<Offset>>), Error> {
         let (list, marks) = self.find_marks().await?;
-        Ok(self.end_of(list, marks))
+        Ok(self.end_of(list, marks).0)
     }
 
     /// The leases that were open at one moment, and the commit mark that each has reached since (W5).
@@ -161,28 +156,24 @@ impl SourceFile {
         }
     }
 
-    /// Waits until no chunk in `range` can be truncated any more (S13).
-    pub async fn await_finalized(&self, range: Range<Offset>) -> Result<(), Error> {
-        let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
-        let mut from = self.chunk_size.index_of(range.start);
-        while self.chunk_size.start_of(from) < range.end {
-            let layout = self.locate(from, u32::MAX).await?;
-            retries.handle_version(layout.version);
-            let provisional = layout.chunks.iter().find(|chunk| chunk.provisional);
-            let unfinalized = match &layout.tail {
-                LayoutTail::Unsealed { indices, .. } if provisional.is_none() => Some(indices.start),
-                _ => provisional.map(|chunk| chunk.handle.index),
+    /// Whether the frame that began at `offset` can still be read. It fails if its holders are only out of reach.
+    pub async fn has_frame_at(&self, offset: Offset) -> Result<bool, Error> {
+        let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
+        loop {
+            let fetching = async {
+                let plan = locator.next(offset, offset + 1).await?;
+                let extent =
+                    plan.extents.front().filter(|it| it.start() == offset && !it.replicas.holders.is_empty());
+                let Some(extent) = extent else { return Ok(false) };
+                let (bytes, _) = self.client.fetch_frame(&extent.replicas, extent.from).await?;
+                Ok(Header::decode(&bytes).is_ok_and(|header| header.records() > 0))
             };
-            if let Some(offset) =
-                unfinalized.map(|it| self.chunk_size.start_of(it)).filter(|it| *it < range.end)
-            {
-                retries.handle_failure(Error::Unfinalized { offset }).await?;
-                continue;
+            match fetching.await {
+                Err(Error::Trimmed { .. } | Error::Damaged { .. }) => return Ok(false),
+                Err(error) => locator.handle_failure(error).await?,
+                found => return found,
             }
-            let Some(next) = layout.next_page().filter(|next| *next > from) else { break };
-            from = next;
         }
-        Ok(())
     }
 
     /// Fetches the frame with the record at `offset`, with no retries. It takes any bytes that verify for a frame.
@@ -225,12 +216,9 @@ impl Client {
     /// The cursor that a reader from `since` would give at the file's present end, found without reading. It is for a
     /// job that reads from `since` [up to](crate::Stop::Cursor) this cursor, and then goes on from it.
     ///
-    /// It can't list the records that the job will get from a provisional chunk, so it waits for those to be finalized.
-    ///
     /// # Errors
     ///
-    /// [`Error::Unfinalized`] if that takes longer than [`Config::timeout`](crate::Config::timeout), and otherwise as
-    /// [`reader`](Self::reader).
+    /// As [`reader`](Self::reader).
     pub async fn cursor_at_end(&self, path: &str, since: &Cursor) -> Result<Cursor, Error> {
         self.cursor_at_end_of(self.open(path, false).await?, path, since).await
     }
@@ -251,29 +239,11 @@ impl Client {
             return Ok(Cursor { origin: Some(Origin::at(Offset(0))), ..end });
         }
         let start = since.position();
-        let (end, committed) = source.find_end_and_marks().await?;
-        source.await_finalized(start.lowest()..end.head.offset).await?;
+        let end = source.find_end().await?;
         let origin =
             Origin { scanned_from: source.boundary_at_or_after(start.head), delivered_from: start.lowest() };
-        let mut provisional_deliveries = since.provisional_deliveries.clone();
-        // No reader prunes this cursor, so each scan does, until it meets an offset that has to stay.
-        while let Some(asked) =
-            provisional_deliveries.random_offset(|offset| !committed.iter().any(|it| it.contains(&offset)))
-        {
-            let before = provisional_deliveries.clone();
-            let layout = source.locate(source.chunk_size.index_of(asked), u32::MAX).await?;
-            if *layout.amended == amended {
-                provisional_deliveries.handle_layout(asked, &layout, source.chunk_size);
-            }
-            if provisional_deliveries == before {
-                break;
-            }
-        }
-        for Range { start, end } in committed {
-            provisional_deliveries.handle_committed(start, Offset(end.0 - 1));
-        }
         let origin = since.origin.unwrap_or(origin).lowered_to(source.catch_up_start(since, amended).await?);
-        Ok(Cursor { origin: Some(origin), amended, provisional_deliveries, ..source.cursor_at(end) })
+        Ok(Cursor { origin: Some(origin), amended, ..source.cursor_at(end) })
     }
 
     /// Reads the one record that starts at `offset`, such as an offset that an [`Ack`](crate::Ack) gave. It returns

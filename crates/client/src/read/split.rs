@@ -15,7 +15,7 @@ use super::locate::Locator;
 use super::numbered::splits::NumberedPart;
 use super::offset_set::OffsetSet;
 use super::pipeline::Query;
-use super::plan::{Extent, Finality, ReadPlan};
+use super::plan::Extent;
 use super::position::{LeasePosition, Place, Position};
 use super::visibility::ReadMode;
 use super::window::check_window;
@@ -55,11 +55,7 @@ pub struct Split {
     /// The commit marks of the concurrent leases that were open in the range. The split ends at each, so that it
     /// doesn't grow with them.
     marks: Vec<LeasePosition>,
-    /// What the earlier splits have of each lease that was open. A loss on all three of its disks can take a record from
-    /// there after one of them has delivered it.
-    #[serde(default)]
-    open_before: Vec<Range<Offset>>,
-    /// The version of the file's last amendment when the splits were made. They all see the file as it was then.
+    /// The version of the file's last amendment when the splits were made.
     #[serde(default)]
     amended: Version,
     /// The path that its file had when the splits were made.
@@ -103,10 +99,6 @@ impl Split {
 impl Client {
     /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each. For a directory,
     /// it divides every file beneath that, in the order of their paths.
-    ///
-    /// A record in a provisional chunk (S13) might be delivered by one split, truncated, and then not found by the
-    /// next split's look-back. So this waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) for such a
-    /// chunk to be finalized, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
         self.splits_between(path, None, None, target_bytes).await
     }
@@ -148,10 +140,6 @@ impl Client {
     ) -> Result<Vec<Split>, Error> {
         let Some(first) = window.ranges().first() else { return Ok(Vec::new()) };
         let splits = self.splits_of(opened.clone(), first.start..window.end(), target_bytes).await?;
-        if let (Some(last), [_, _, ..]) = (splits.last(), window.ranges()) {
-            // Each of the window's ranges begins a split, and none may begin above a provisional seal (W8).
-            self.source(opened.clone(), self.config().timeout).await_finalized(first.start..last.to).await?;
-        }
         Ok(splits.iter().flat_map(|split| split.parts_within(window)).collect())
     }
 
@@ -246,7 +234,7 @@ impl Client {
         let mut locator =
             Locator::new(self.source(opened.clone(), self.config().timeout), ReadMode::Snapshot);
         let mut splitter = Splitter::new(opened.clone(), target_bytes);
-        let (mut at, finalize_deadline) = (offsets.start, runtime::now() + self.config().finalize_timeout);
+        let mut at = offsets.start;
         let mut start = offsets.start;
         loop {
             let mut plan = match locator.next(at, offsets.end.max(at)).await {
@@ -264,11 +252,6 @@ impl Client {
             locator.handle_progress();
             let mark = locator.pass_open_lease(&plan);
             plan.is_last &= mark.is_none();
-            if runtime::now() < finalize_deadline && goes_past_provisional_chunk(&plan) {
-                runtime::sleep(self.config().stall_timeout).await;
-                locator.forget_open_lease();
-                continue;
-            }
             plan.extents.iter().for_each(|extent| splitter.add(extent));
             if plan.is_last || plan.end >= offsets.end {
                 if *opened.amended > Version(0) {
@@ -292,7 +275,6 @@ impl Client {
     /// Like [`read_split`](Self::read_split), with what to call for each gap if the split [allows them](Split::allow_gaps).
     pub async fn read_split_reporting(&self, split: &Split, on_gap: OnGap) -> Result<Reader, Error> {
         let options = ReadOptions {
-            from: Start::Seek(split.from),
             allow_repeats: split.allow_repeats || split.allow_gaps,
             allow_gaps: split.allow_gaps,
             on_gap,
@@ -325,18 +307,13 @@ impl Client {
             source.place_at(split.from)
         });
         let delivered_from = if split.follows_window { Offset(0) } else { split.origin };
-        let mut cursor = Cursor {
-            origin: Some(Origin { scanned_from: split.origin, delivered_from }),
-            amended: split.amended,
-            ..source.cursor_at(from)
-        };
-        for open in split.open_before.iter().filter(|open| !open.is_empty()) {
-            cursor.provisional_deliveries.handle_committed(open.start, Offset(open.end.0 - 1));
-            source.open_when_split.insert(open.clone());
-        }
+        // A split that goes on past a reopened seal can't know whether an earlier one had its records.
+        let scanned_from = if options.allow_repeats { split.from } else { split.origin };
+        let origin = Some(Origin { scanned_from, delivered_from });
+        let cursor = Cursor { origin, amended: split.amended, ..source.cursor_at(from) };
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
-        let as_of = Cursor { amended: split.amended, ..source.cursor_at(Position::before(split.to)) };
-        let query = Query { delivered_mode: ReadMode::OtherSplits, ..Query::new(options, to, Some(as_of)) };
+        let first_amended = if split.follows_window { Version(0) } else { split.amended };
+        let query = Query { job_amended: Some(split.amended), first_amended, ..Query::new(options, to) };
         Ok(Reader::new(source, cursor, query))
     }
 }
@@ -356,24 +333,13 @@ struct Splitter {
     opened: Opened,
     target_bytes: u64,
     splits: Vec<Split>,
-    /// A provisional chunk has been added, and no split may begin above it (W8).
-    is_unfinalized: bool,
     /// The commit marks that have been passed since the last extent. The last split ends before them if it may.
     marks: Vec<LeasePosition>,
-    /// What has been added of each open lease.
-    open: Vec<Range<Offset>>,
 }
 
 impl Splitter {
     fn new(opened: Opened, target_bytes: u64) -> Self {
-        Self {
-            opened,
-            target_bytes,
-            splits: Vec::new(),
-            is_unfinalized: false,
-            marks: Vec::new(),
-            open: Vec::new(),
-        }
+        Self { opened, target_bytes, splits: Vec::new(), marks: Vec::new() }
     }
 
     fn bare_split(&self, offsets: Range<Offset>) -> Split {
@@ -390,7 +356,6 @@ impl Splitter {
             allow_repeats: false,
             allow_gaps: false,
             marks: Vec::new(),
-            open_before: Vec::new(),
             amended: *self.opened.amended,
             path: String::new(),
             numbered: None,
@@ -414,37 +379,22 @@ impl Splitter {
         let origin = self.splits.first().map_or(from, |first| first.from);
         let has_room = |last: &Split| self.marks.is_empty() && last.bytes + bytes / 2 <= self.target_bytes;
         match self.splits.last_mut() {
-            Some(last) if self.is_unfinalized || extent.from > 0 || has_room(last) => {
+            Some(last) if extent.from > 0 || has_room(last) => {
                 (last.to, last.bytes) = (from + bytes, last.bytes + bytes);
                 last.marks.append(&mut self.marks);
             }
             _ => {
                 let servers = extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
-                let open_before = self.open.clone();
                 let split = Split {
                     starts_with_frame: true,
                     origin,
                     bytes,
                     servers,
-                    open_before,
                     ..self.bare_split(from..from + bytes)
                 };
                 self.splits.push(split);
             }
         }
-        if let Finality::Committed { lease_start } = extent.finality {
-            self.open.pop_if(|open| open.start == lease_start);
-            self.open.push(lease_start..from + bytes);
-        }
-        self.is_unfinalized |= extent.finality == Finality::Provisional;
         self.marks.clear();
     }
-}
-
-fn goes_past_provisional_chunk(plan: &ReadPlan) -> bool {
-    plan.extents
-        .iter()
-        .rev()
-        .skip(usize::from(plan.is_last))
-        .any(|extent| extent.finality == Finality::Provisional)
 }

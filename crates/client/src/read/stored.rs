@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use protocol::frame::Pack;
-use protocol::{RecordNumber, Version, WriterRun};
+use protocol::{RecordNumber, Version};
 
 use super::Reader;
-use super::unpack::Delivery;
 use crate::{Client, Error, FileNumbers, Opened};
 
 /// A frame as it is stored, with its checksum verified.
@@ -43,9 +42,7 @@ impl Reader {
     }
 
     fn next_ready_frame(&mut self) -> Option<StoredFrame> {
-        let Delivery { frame, is_resent, .. } = self.ready.skip_front()?;
-        self.origin = Some(self.origin_after(&frame));
-        self.handle_delivery(WriterRun::all(frame.offset, &frame.header), is_resent);
+        let frame = self.take_frame()?;
         let skipped = frame.place().index_in_pack;
         Some(StoredFrame {
             number: frame.number.expect("the read is numbered"),

@@ -1,9 +1,10 @@
 //! Turning the frames that are to be delivered into records.
 //!
 //! A pack is decompressed only when its first record is asked for. So a reader holds one unpacked pack at a time, however
-//! well the file compresses, and never unpacks a duplicate or anything that a look-back reads.
+//! well the file compresses, and never unpacks a duplicate or anything that a search reads.
 
 use std::collections::VecDeque;
+use std::fmt::Debug;
 use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -11,7 +12,6 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use protocol::pack::{self, BadPack, Bookmark, Unpacked};
 
-use super::dedup::memory::ReaderMemory;
 use super::frame::Frame;
 use super::record::{Headers, Record, RecordKind};
 use crate::Error;
@@ -19,23 +19,16 @@ use crate::Error;
 /// What an unpacked pack has beyond this is charged for.
 const UNCHARGED_PACK_BYTES: usize = 4 << 20;
 
+/// Memory that readers share, for [`Config::reader_memory`](crate::Config::reader_memory).
+pub trait ReaderMemory: Debug + Send + Sync {
+    /// Sets `bytes` aside until the result is dropped, or says why it can't. It must not wait.
+    fn reserve(&self, bytes: usize) -> Result<Box<dyn Send + Sync>, String>;
+}
+
 /// Some records of one frame, which a reader is to return.
 pub struct Delivery {
     pub frame: Frame,
     pub kind: RecordKind,
-    /// They may follow later records of their writer, if repeats are allowed.
-    pub is_resent: bool,
-}
-
-/// Adds a delivery to a list, as part of the last one if it continues that, so that their pack is unpacked once.
-pub fn push_delivery(deliveries: &mut Vec<Delivery>, new: Delivery) {
-    match deliveries.last_mut() {
-        // Frames are further apart than that, since each has a header.
-        Some(last) if last.frame.offsets().end == new.frame.offset && last.kind == new.kind => {
-            last.frame.header = last.frame.header_of_first(last.frame.len() + new.frame.len());
-        }
-        _ => deliveries.push(new),
-    }
 }
 
 #[derive(Default)]
@@ -58,7 +51,7 @@ impl Unpacker {
 
     /// The first wanted record of a frame.
     pub fn first_record(frame: Frame) -> Result<Record, Error> {
-        Self::new(vec![Delivery { frame, kind: RecordKind::Record, is_resent: false }], None).read_record()
+        Self::new(vec![Delivery { frame, kind: RecordKind::Record }], None).read_record()
     }
 
     /// The delivery that begins with the next record.
@@ -191,7 +184,7 @@ fn a_pack_that_there_is_no_memory_for_is_not_decompressed() {
         let pack = Pack { codec: Codec::Zstd, records: 1, appended_bytes, is_kafka: false };
         let header = Header::of(protocol::WriterId(1), protocol::Sequence(0), Some(pack), b"no pack");
         let frame = Frame::new(protocol::Offset(0), header, "no pack".into());
-        let delivery = Delivery { frame, kind: RecordKind::Record, is_resent: false };
+        let delivery = Delivery { frame, kind: RecordKind::Record };
         Unpacker::new(vec![delivery], Some(Arc::new(Full))).peek().map(drop)
     };
     assert!(matches!(peek(15 << 20), Err(Error::Unavailable(_))));

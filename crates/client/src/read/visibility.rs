@@ -8,19 +8,15 @@ use protocol::{Chunk, Lease, LeaseId, Offset, Version};
 
 use super::plan::ReadPlan;
 
-/// What a scan is for, which decides how it treats provisional chunks and newer leases.
+/// What a scan is for, which decides how it treats newer leases and lost chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
     /// What the file held when the read began, and perhaps a little more.
     Snapshot,
     /// Everything, including what is appended later.
     Follow,
-    /// A search for a record's first copy. It sees only frames that can no longer be truncated (S16).
-    LookBack,
-    /// A look-back over frames that a cursor's readers have delivered. They count even if they are provisional.
-    Delivered,
-    /// A look-back over frames that a job's earlier splits deliver. None is provisional, and none may be skipped.
-    OtherSplits,
+    /// A search for earlier copies. It passes over a finalized chunk that has no holder.
+    Search,
 }
 
 /// The reader's state, as far as it decides what is visible.
@@ -31,17 +27,17 @@ pub struct Visibility {
     pub until: Offset,
     /// The file's version when the read began. No later lease holds anything that a snapshot must see.
     pub first_version: Version,
-    /// The reader allows repeats, has waited long enough for provisional chunks, and now skips them.
-    pub skips_provisional: bool,
-    /// A follower is still waiting for a seal to be finalized.
-    pub awaits_finalization: bool,
+    /// It sees only frames that no seal can cut (S16).
+    pub is_committed_only: bool,
 }
 
 /// Why a plan goes no further.
 pub enum StopReason {
     /// That is all that was wanted, or all that the layout has.
     Done,
-    /// What comes next has to be sealed first, or its seal finalized.
+    /// What comes next has to be sealed first.
+    Unsealed,
+    /// What comes next has to wait until its seal is final.
     Unfinalized,
     /// Only this lease's primary knows what comes next (S15).
     Open(Lease),
@@ -49,30 +45,36 @@ pub enum StopReason {
 
 impl Visibility {
     /// Adds to `plan` what may be read of `layout`.
-    pub fn extend_plan(&self, layout: Layout, plan: &mut ReadPlan) -> StopReason {
+    pub fn extend_plan(&self, mut layout: Layout, plan: &mut ReadPlan) -> StopReason {
         plan.end = self.at.max(layout.start);
+        plan.follows_cut = self.is_committed_only && plan.is_beyond_frames(&layout);
         if let (LayoutTail::More, [], Some(next)) = (&layout.tail, &layout.chunks[..], layout.next_page()) {
             plan.skip_to(next);
         }
-        self.plan_chunks(layout.chunks, plan).unwrap_or_else(|| self.plan_tail(layout.tail, plan))
+        let chunks = std::mem::take(&mut layout.chunks);
+        let tail = std::mem::replace(&mut layout.tail, LayoutTail::More);
+        self.plan_chunks(chunks, &layout, plan).unwrap_or_else(|| self.plan_tail(tail, &layout, plan))
     }
 
     /// Adds the visible recorded chunks to `plan`. `None` if the plan gets past all of them.
-    fn plan_chunks(&self, chunks: Vec<Chunk>, plan: &mut ReadPlan) -> Option<StopReason> {
+    fn plan_chunks(&self, chunks: Vec<Chunk>, layout: &Layout, plan: &mut ReadPlan) -> Option<StopReason> {
         for chunk in chunks {
             plan.is_last = self.is_too_new(chunk.handle.lease);
             plan.skip_to(chunk.handle.index);
-            let (has_no_holder, next) = (chunk.holders.is_empty(), chunk.handle.index + 1);
+            if plan.is_last || plan.end >= self.until {
+                return Some(StopReason::Done);
+            }
+            let limit = self.limit_in(chunk.handle.lease, layout, plan);
+            let end = plan.start_of(chunk.handle.index) + u64::from(chunk.digest.length);
             match self.mode {
-                _ if plan.is_last || plan.end >= self.until => return Some(StopReason::Done),
-                _ if chunk.provisional && self.skips_provisional => plan.skip_to(next),
-                ReadMode::LookBack if chunk.provisional => return Some(StopReason::Unfinalized),
                 // A provisional chunk with no holder isn't lost yet: a second seal may find its bytes.
-                ReadMode::Delivered if chunk.provisional && has_no_holder => {
+                ReadMode::Search if chunk.holders.is_empty() && chunk.provisional => {
                     return Some(StopReason::Unfinalized);
                 }
-                ReadMode::LookBack | ReadMode::Delivered if has_no_holder => plan.skip_to(next),
-                ReadMode::Follow if chunk.provisional && self.awaits_finalization => {
+                ReadMode::Search if chunk.holders.is_empty() => plan.skip_to(chunk.handle.index + 1),
+                _ if chunk.provisional && limit < end => {
+                    plan.add_recorded(chunk);
+                    plan.end_at(limit);
                     return Some(StopReason::Unfinalized);
                 }
                 _ => plan.add_recorded(chunk),
@@ -81,7 +83,7 @@ impl Visibility {
         None
     }
 
-    fn plan_tail(&self, tail: LayoutTail, plan: &mut ReadPlan) -> StopReason {
+    fn plan_tail(&self, tail: LayoutTail, layout: &Layout, plan: &mut ReadPlan) -> StopReason {
         match tail {
             _ if plan.end >= self.until => {}
             LayoutTail::More => {}
@@ -100,20 +102,26 @@ impl Visibility {
                 plan.skip_to(lease.unrecorded);
                 return StopReason::Open(lease);
             }
-            LayoutTail::Unsealed { indices, .. } if self.skips_provisional => {
-                plan.skip_to(indices.end);
-                plan.is_last = plan.end == self.at;
-            }
-            LayoutTail::Unsealed { indices, verified, .. } => {
+            LayoutTail::Unsealed { lease, indices, verified } => {
                 plan.skip_to(indices.start);
-                if self.mode != ReadMode::LookBack && !self.awaits_finalization && !verified.is_empty() {
+                let limit = self.limit_in(lease, layout, plan);
+                if plan.end < limit && !verified.is_empty() {
                     runtime::cover("a reader reads what restarted replicas have verified");
                     plan.add_verified(verified);
+                    plan.end_at(limit);
                 }
-                return StopReason::Unfinalized;
+                return StopReason::Unsealed;
             }
         }
         StopReason::Done
+    }
+
+    /// How far the plan may go into a lease whose end isn't final. A reader that has no more to read there loses nothing by a cut.
+    fn limit_in(&self, lease: LeaseId, layout: &Layout, plan: &ReadPlan) -> Offset {
+        match self.is_committed_only {
+            true => layout.mark_of(lease.version).map_or(plan.end, |mark| mark.max(plan.end)),
+            false => Offset(u64::MAX),
+        }
     }
 
     fn is_too_new(&self, lease: LeaseId) -> bool {

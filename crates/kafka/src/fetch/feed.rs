@@ -342,9 +342,25 @@ impl Shared {
                 Err(Error::Leapt { to, cause, .. }) => {
                     return Err(self.stop_at_loss(self.first_stored_from(to).await?, cause));
                 }
+                Err(Error::MayRepeat { .. } | Error::OutOfOrder { .. }) => {
+                    let number = reader.next_number().expect("the read is numbered");
+                    let cause =
+                        "the record was resent, and its first copy, if it had one, has been trimmed or lost";
+                    return Err(self.stop_at_loss(self.end_of_frame(number).await?, cause));
+                }
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    /// The number after the doubtful frame that has this one.
+    async fn end_of_frame(&self, number: RecordNumber) -> Result<RecordNumber, Error> {
+        let Partition { opened, path, .. } = &self.partition;
+        let options =
+            ReadOptions { from: Start::Number(number), allow_repeats: true, ..ReadOptions::default() };
+        let frames =
+            self.client.reader_of(opened.clone(), path.as_str(), options).await?.next_frames().await?;
+        Ok(frames.iter().flatten().next().map_or(number + 1, |it| it.number + it.wanted.len() as u64))
     }
 
     /// K5: a rename ends the file's leases. So if the file has its name now, it had it for every record of the leases so far.
@@ -408,7 +424,7 @@ impl Shared {
 
     async fn open_reader(&self) -> Result<Reader, Error> {
         let from = Start::Number(self.recipient.from);
-        let options = ReadOptions { from, follow: true, at_least_once: true, ..ReadOptions::default() };
+        let options = ReadOptions { from, follow: true, ..ReadOptions::default() };
         self.client.reader_of(self.partition.opened.clone(), self.partition.path.as_str(), options).await
     }
 

@@ -255,10 +255,9 @@ fn a_trim_excuses_only_what_it_may_have_taken() {
     assert_eq!(read(&checker, from(0), &IN_ORDER[2..]), []);
 }
 
-/// A history with no acknowledgements, whose file ends up with these copies, and was all provisional until 9 s.
+/// A history with no acknowledgements, whose file ends up with these copies.
 fn sealed_twice(copies: &[(u32, u64)]) -> Checker {
     let mut checker = checker(&[]);
-    checker.exemptions.provisional.push((Offset(0)..Offset(u64::MAX), 9.0));
     assert_eq!(store(&mut checker, copies), []);
     checker
 }
@@ -300,13 +299,11 @@ fn a_copy_that_was_cut_excuses_no_repeat() {
 }
 
 #[test]
-fn a_reader_from_the_end_may_pass_over_a_first_copy_only_while_its_own_chunk_is_provisional() {
-    let (mut checker, second_copy) = (sealed_twice(&[(0, 0), (0, 2000)]), [(0, 2000)]);
-    assert_eq!(read(&checker, FROM_THE_END, &second_copy), []);
-    assert_eq!(read(&checker, from(1000), &second_copy), [Repeated]);
-    assert_eq!(read(&checker, Read { began: 9.1, ..FROM_THE_END }, &second_copy), [Repeated]);
-    checker.exemptions.provisional = vec![(Offset(1000)..Offset(3000), 9.0)];
-    assert_eq!(read(&checker, FROM_THE_END, &second_copy), [Repeated]);
+fn no_reader_may_pass_over_a_first_copy_before_its_start() {
+    let (checker, second_copy) = (sealed_twice(&[(0, 0), (0, 2000)]), [(0, 2000)]);
+    for start in [FROM_THE_END, from(1000)] {
+        assert_eq!(read(&checker, start, &second_copy), [Repeated]);
+    }
 }
 
 #[test]

@@ -1,11 +1,11 @@
-//! A chunk's frames, and the reader's duplicate filter.
+//! A chunk's frames, and the search for duplicates among them.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use client::duplicate_filter::{Classification, DuplicateFilter};
 use protocol::frame::{self, HEADER_BYTES, Header, Kind};
-use protocol::{ChunkDigest, Handle, Offset, Sequence, WriterId};
+use protocol::verdict::{FrameSummary, Marking, Order, Outcome, Scope, Search};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Handle, Offset, Sequence, Version, WriterId};
 use serde::Deserialize;
 
 use crate::damage::{self, Edit};
@@ -14,8 +14,8 @@ use crate::draw::{Input, KnownValues};
 #[derive(Deserialize)]
 enum Subject {
     Chunk { handle: Handle, frames: Vec<Frame>, is_padded: bool, edits: Vec<Edit>, restamp: bool },
-    HonestWriters { start: u8, remembered: u8 },
-    AnyHeaders { start: u8, remembered: u8 },
+    HonestWriters { start: u8, together: u8 },
+    AnyHeaders { start: u8, together: u8 },
 }
 
 /// A record as any writer might send it.
@@ -52,13 +52,13 @@ pub fn run(input: &[u8]) {
             assert!(restamp || written.starts_with(good), "damage was taken for a frame");
             assert!(bytes != written || good == written);
         }
-        Subject::HonestWriters { start, remembered } => {
+        Subject::HonestWriters { start, together } => {
             let (file, mut seen) = (honest_file(input.rest()), BTreeSet::new());
             let start = usize::from(start).min(file.len());
             let is_first = |at: &usize| seen.insert((file[*at].writer, file[*at].sequence)) && *at >= start;
-            assert_eq!(deliver(&file, start, remembered), Vec::from_iter((0..file.len()).filter(is_first)));
+            assert_eq!(deliver(&file, start, together), Vec::from_iter((0..file.len()).filter(is_first)));
         }
-        Subject::AnyHeaders { start, remembered } => {
+        Subject::AnyHeaders { start, together } => {
             let header = |(writer, sequence, look_back_to)| {
                 Header::decode(
                     &Frame { look_back_to, payload: Bytes::new() }.header(writer, sequence).encode(),
@@ -66,7 +66,7 @@ pub fn run(input: &[u8]) {
                 .ok()
             };
             let headers = std::iter::from_fn(|| input.next(&KnownValues::default())).filter_map(header);
-            deliver(&Vec::from_iter(headers.take(256)), start.into(), remembered);
+            deliver(&Vec::from_iter(headers.take(256)), start.into(), together);
         }
     }
 }
@@ -106,12 +106,12 @@ fn verified_length(bytes: &[u8], handle: Handle) -> usize {
     digest.length as usize
 }
 
-/// A frame at each offset, from writers that send, lose sends, get answers, and resend at each failover (S8).
+/// A frame in each chunk, from writers that send, lose sends, get answers, and resend at each failover (S8).
 fn honest_file(steps: &[u8]) -> Vec<Header> {
     let (mut first_sent_at, mut file): ([Vec<Offset>; 16], Vec<Header>) = Default::default();
     let (mut oldest, mut next) = ([0; 16], [0; 16]);
     for step in steps.iter().take(512) {
-        let (writer, end) = (usize::from(step % 16), Offset(file.len() as u64));
+        let (writer, end) = (usize::from(step % 16), offset_of(file.len()));
         match step / 16 {
             0 => next = oldest,
             1..4 => oldest[writer] = next[writer].min(oldest[writer] + 2),
@@ -128,22 +128,28 @@ fn honest_file(steps: &[u8]) -> Vec<Header> {
     file
 }
 
-/// The offsets that a reader delivers from `start` on. One look-back must be enough for any record.
-fn deliver(file: &[Header], start: usize, remembered: u8) -> Vec<usize> {
-    let mut filter = DuplicateFilter::new(Offset(start as u64), usize::from(remembered % 20));
-    let is_delivered = |at: &usize| {
-        let (offset, header) = (Offset(*at as u64), &file[*at]);
-        let mut verdict = filter.classify(offset, header);
-        if let Classification::LookBack(range) = verdict {
-            let mut found = filter.begin_look_back(range.clone(), header.writer);
-            for earlier in range.start.0..range.end.0.min(offset.0) {
-                found.observe(Offset(earlier), &file[earlier as usize]);
-            }
-            filter.handle_look_back(found);
-            verdict = filter.classify(offset, header);
-        }
-        assert!(!matches!(verdict, Classification::LookBack(_)), "a reader would look back for ever");
-        verdict == Classification::First
+fn offset_of(place: usize) -> Offset {
+    ChunkSize::DEFAULT.start_of(ChunkIndex(place as u32))
+}
+
+/// The places that a reader delivers from `start` on. Each frame has a lease of its own, and is judged `together` with up to
+/// that many later ones, which must change nothing.
+fn deliver(file: &[Header], start: usize, together: u8) -> Vec<usize> {
+    let summaries = Vec::from_iter((0..file.len()).map(|at| FrameSummary::of(offset_of(at), 0, &file[at])));
+    let is_delivered = |&at: &usize| {
+        let scope = Scope {
+            chunk_size: ChunkSize::DEFAULT,
+            marking: &Marking::default(),
+            lease: Version(1),
+            first: ChunkIndex(at as u32),
+            concurrent: &[],
+            trimmed_to: Offset(0),
+        };
+        let frames = summaries[at..].iter().take(1 + usize::from(together % 4)).flatten();
+        let mut search = Search::new(scope, frames.map(|frame| (*frame, None)));
+        summaries[..at].iter().flatten().for_each(|frame| search.observe(frame, None));
+        let verdict = search.finish(offset_of(at)..offset_of(file.len()));
+        verdict.outcome_at(offset_of(at), Order::Offsets) == Some(Outcome::Live)
     };
     (start..file.len()).filter(is_delivered).collect()
 }

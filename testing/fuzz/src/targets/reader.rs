@@ -58,14 +58,14 @@ enum Read {
 pub fn run(input: &[u8]) {
     simulate(input, async |world, input| {
         let (mut input, mut cluster) = (Input::new(input), Cluster::start(&world, |_| {}).await);
-        let (read_bytes, remembered_writers): (u8, bool) = input.any();
+        // The corpus has a flag here.
+        let (read_bytes, _): (u8, bool) = input.any();
         let appended = write(&cluster, &mut input).await;
         let all = cluster.read(FILE, ReadOptions::default()).await.unwrap();
         assert_eq!(all.len(), appended, "records were lost or repeated");
 
         let config = client::Config {
             read_bytes: 16 + 4 * u32::from(read_bytes),
-            remembered_writers: 1 + usize::from(remembered_writers),
             timeout: Duration::from_secs(1),
             ..client::Config::default()
         };

@@ -1,4 +1,4 @@
-//! The duplicate filter of a wide file (W6). The client's own can't be used, since it covers one range of offsets.
+//! Which frames of a wide file are duplicates (W6), as a reader would find for itself by looking back.
 
 use super::Shortcut::*;
 use super::file::File;

@@ -126,15 +126,11 @@ pub(crate) fn on_bare_offsets(cluster: &Cluster, file: FileId, offsets: &[Offset
     }
 }
 
-/// A reader gets nothing below the offset of a cursor that it gave, so a trim to that takes nothing unread (W8). The
-/// exception is a record that was put back after the read began (S11).
-pub(crate) fn is_above_cursor(cluster: &Cluster, recorded: &RecordedRead, offset: Offset) {
+/// A reader gets nothing below the offset of a cursor that it gave, so a trim to that takes nothing unread (W8).
+pub(crate) fn is_above_cursor(recorded: &RecordedRead, offset: Offset) {
     let RecordedRead { read, file, cursor_offset, .. } = recorded;
-    let mut wire_state = cluster.wire_state.borrow_mut();
-    let is_late =
-        wire_state.file(*file).reopened().any(|(range, at)| range.contains(&offset) && read.began <= at);
     require!(
-        offset >= *cursor_offset || is_late,
+        offset >= *cursor_offset,
         "a {} of file {file} got offset {offset}, after giving a cursor at {cursor_offset}",
         read.name
     );
@@ -202,15 +198,15 @@ fn require_delivered<'a>(
     }
 }
 
-/// A read up to a cursor gives what the reader that gave the cursor had, unless that has dropped out since.
+/// A read up to a cursor gives what the reader that gave the cursor had, unless that has been trimmed or added to since.
 pub(crate) fn on_read_to_cursor(cluster: &Cluster, giver: usize, read: usize) {
     let history = cluster.history.borrow();
     let (giver, read) = (&history.reads[giver], &history.reads[read]);
     let offsets = |read: &RecordedRead| BTreeSet::from_iter(read.deliveries.iter().map(|it| it.offset));
     let mut wire_state = cluster.wire_state.borrow_mut();
     let wire_state = wire_state.file(read.file);
-    let is_excused = wire_state.released_below > Offset(0)
-        || wire_state.provisional.values().any(|at| at.as_secs_f64() >= giver.read.began);
+    let is_excused =
+        wire_state.released_below > Offset(0) || wire_state.reopened().any(|(_, at)| at >= giver.read.began);
     let (given, got) = (offsets(giver), offsets(read));
     require!(
         is_excused || given == got,
@@ -236,10 +232,6 @@ fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemption
     let look_backs =
         wire_state.look_backs.iter().filter_map(|(&record, &to)| Some((history.id_of(file, record)?, to)));
     let start_of = |index| cluster.chunk_size().start_of(index);
-    let provisional = wire_state
-        .provisional
-        .iter()
-        .map(|(&(first, end), at)| (start_of(first)..start_of(end), at.as_secs_f64()));
     let void = |&start: &Offset| {
         let chunk_end = start_of(cluster.chunk_size().index_of(start) + 1);
         start..contents.range(start..chunk_end).next().map_or(chunk_end, |(next, _)| *next)
@@ -247,7 +239,6 @@ fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemption
     Exemptions {
         voids: wire_state.given_up.iter().map(void).filter(|void| !void.is_empty()).collect(),
         trimmed_below: wire_state.released_below,
-        provisional: provisional.collect(),
         look_backs: look_backs.collect(),
         reopened: wire_state.reopened().collect(),
     }

@@ -139,11 +139,4 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             locate.file
         );
     }
-    file.cuts.extend(layout.cuts.iter().map(|cut| (cut.start, cut.end)));
-    if let LayoutTail::Unsealed { indices, .. } = &layout.tail {
-        file.provisional.insert((indices.start, indices.end), now);
-    }
-    for chunk in layout.chunks.iter().filter(|chunk| chunk.provisional) {
-        file.provisional.insert((chunk.handle.index, chunk.handle.index + 1), now);
-    }
 }

@@ -161,11 +161,6 @@ impl FileReader<'_> {
         drop(follower);
 
         let read = self.begin(Read { name: "scan to a cursor", ..Read::FINAL });
-        {
-            // It sees the file as the follower did, without what has been put back since (S16).
-            let reads = &mut self.cluster.history.borrow_mut().reads;
-            reads[read].read.began = reads[giver].read.began;
-        }
         let mut reader = self.open(ReadOptions { to, ..ReadOptions::default() }).await?;
         while self.advance(read, &mut reader).await? {}
         self.cluster.history.borrow_mut().reads[read].reached_end = false;

@@ -68,13 +68,7 @@ impl FileReader<'_> {
         let mut read = NumberedRead::begin(self.cluster, self.file.id);
         let mut from = Start::Last(self.cluster.random().spread(0..=50) as u64);
         for _ in 0..self.cluster.random().spread(1..=6) {
-            let options = ReadOptions {
-                from,
-                follow: true,
-                number_order: true,
-                resumes: true,
-                ..ReadOptions::default()
-            };
+            let options = ReadOptions { from, follow: true, number_order: true, ..ReadOptions::default() };
             let mut reader = self.open(options).await?;
             let time = Duration::from_millis(self.cluster.random().spread(1..=8000) as u64);
             runtime::timeout(time, drain(&mut read, &mut reader)).await.unwrap_or(Ok(()))?;

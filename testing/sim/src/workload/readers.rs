@@ -1,14 +1,12 @@
 //! The workload's readers: scans, splits and reads at an offset, and those of [`cursors`](super::cursors).
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use checker::{Read, ReadStart};
 use client::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
 use protocol::Offset;
-use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::numbers::LeapCause;
 
 use crate::history::{RecordId, RecordedRead};
@@ -67,10 +65,6 @@ pub(crate) struct FileReader<'a> {
     pub file: QueueFile,
     /// The default outlasts most faults, so a reader that has it seldom has to decide between an error and an end.
     give_up_after: Duration,
-    /// Whether the reader that was opened last asked for offset order.
-    is_in_offset_order: Cell<bool>,
-    /// The offsets of the records that its readers have given.
-    delivered: RefCell<BTreeSet<Offset>>,
     /// Its last reader takes it that some other has given all that is before this.
     pub(super) resumed_at: Cell<Offset>,
 }
@@ -82,8 +76,6 @@ impl<'a> FileReader<'a> {
             client,
             file,
             give_up_after: ReadOptions::default().give_up_after,
-            is_in_offset_order: Cell::new(false),
-            delivered: RefCell::default(),
             resumed_at: Cell::default(),
         }
     }
@@ -125,13 +117,7 @@ impl<'a> FileReader<'a> {
     }
 
     pub fn may_repeat(&self, offset: Offset) -> bool {
-        true_stops::may_repeat(
-            self.cluster,
-            self.file.id,
-            offset,
-            &self.delivered.borrow(),
-            self.resumed_at.get(),
-        )
+        true_stops::may_repeat(self.cluster, self.file.id, offset, self.resumed_at.get())
     }
 
     /// Splits together make one read, as they do for a batch job.
@@ -161,25 +147,20 @@ impl<'a> FileReader<'a> {
     pub fn check_error(&self, error: &Error) {
         tracing::debug!(file = %self.file.id, %error, "a reader gives up");
         let released_below = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below;
-        let start = self.cluster.wire_state.borrow_mut().file(self.file.id).shown_start();
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
             Error::MayRepeat { offset } => self.may_repeat(*offset),
             Error::OutOfOrder { offset } => true_stops::may_be_late(self.cluster, self.file.id, *offset),
-            // A follower in offset order is stopped even by a record that was never acknowledged. So is any
-            // reader, if a trim takes that record before it has caught up.
-            Error::Missed { from, to } => {
-                let mut wire_state = self.cluster.wire_state.borrow_mut();
-                wire_state.file(self.file.id).amendments.values().any(|(it, _)| {
-                    it.offsets == (*from..*to)
-                        && matches!(it.kind, AmendmentKind::Reopened { was_committed, .. }
-                            if was_committed || self.is_in_offset_order.get() || *from < start)
-                })
-            }
+            Error::Missed { from, to } => self
+                .cluster
+                .wire_state
+                .borrow_mut()
+                .file(self.file.id)
+                .reopened()
+                .any(|(it, _)| it == (*from..*to)),
             Error::Lost { from, .. } => {
                 self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.contains(from)
             }
-            Error::CutBeforeStop { offset } => true_stops::was_cut(self.cluster, self.file.id, *offset),
             Error::NumberTrimmed { .. } => released_below > Offset(0),
             Error::Leapt { cause, .. } => match cause {
                 LeapCause::GivenUp => {
@@ -199,7 +180,6 @@ impl<'a> FileReader<'a> {
     }
 
     pub(super) async fn open(&self, options: ReadOptions) -> Result<Reader, Error> {
-        self.is_in_offset_order.set(options.offset_order);
         self.resumed_at.set(match (&options.from, &options.to) {
             (Start::Offset(offset), _) => *offset,
             (Start::Number(_), _) | (Start::Time(_), Some(Stop::Time(_))) => Offset(u64::MAX),
@@ -243,12 +223,11 @@ impl<'a> FileReader<'a> {
         tracing::trace!(read, offset = %record.offset, writer = %record.writer, sequence = %record.sequence, "delivered");
         let delivery = read_once::on_delivery(self.cluster, self.file.id, record);
         let recorded = &mut self.cluster.history.borrow_mut().reads[read];
-        read_once::is_above_cursor(self.cluster, recorded, record.offset);
+        read_once::is_above_cursor(recorded, record.offset);
         if recorded.deliveries.last().is_some_and(|last| last.offset > record.offset) {
             runtime::cover("a reader goes back to a lower lease");
         }
         recorded.deliveries.push(delivery);
-        self.delivered.borrow_mut().insert(record.offset);
         recorded.last_writer = Some(record.writer);
     }
 

@@ -446,8 +446,11 @@ fn a_lone_consumers_resent_commit_is_confirmed_after_another_has_taken_its_name(
 
 /// Only the primary ever stored the first copy of "b", so no secondary's answer shows that copy to the checker.
 #[test]
-fn a_pool_that_dropped_a_resend_is_told_when_a_trim_takes_the_first_copy_from_an_unfinished_batch() {
-    Story::on(plain()).tell(async |cluster, client| {
+fn below_level_3_a_pool_that_dropped_a_resend_is_told_when_a_trim_takes_the_first_copy_from_an_unfinished_batch()
+ {
+    let mut settings = plain();
+    settings.cluster.level = protocol::level::Level(2).into();
+    Story::on(settings).tell(async |cluster, client| {
         cluster.keep_checking_numbers();
         let file = cluster.files().remove(0);
         let (lease, [_, secondaries @ ..]) = story::append(cluster, &client, "a").await;

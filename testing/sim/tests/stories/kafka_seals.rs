@@ -9,7 +9,7 @@ use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
-use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, with_two_clients};
+use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, tell_at, with_two_clients};
 use crate::numbered_reads::expect_by_number;
 
 /// Leaves a batch on only the second of these servers, and stops the other two.
@@ -48,62 +48,68 @@ async fn lose_that_disk(
     expect_by_number(client, "abcd").await;
 }
 
-/// Has a second seal cut a batch, which is read once. Gives the offset at which a reader had its first record before that.
+/// Has a second seal cut a batch, which no reader is given. Gives the offset that the batch had.
 async fn cut_a_batch(cluster: &Cluster, client: &Client, [one, other]: [&mut Gateway; 2]) -> client::Offset {
+    let following = |from| ReadOptions { from, follow: true, ..ReadOptions::default() };
+    let mut early = client.reader(PATH, following(Start::Beginning)).await.unwrap();
     let servers = fail_with_a_batch_on_one_disk(cluster, one).await;
     sleep(5 * SECOND).await;
-    let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
-    let mut last = client::Offset(0);
-    for letter in *b"ab" {
-        let record = early.next().await.unwrap().unwrap();
-        assert_eq!(record.data[0], letter);
-        last = record.offset;
-    }
+    let had = drain_for(&mut early, SECOND).await;
+    assert!("a".starts_with(&had), "a reader got {had}, which may be cut");
+    let mut lenient =
+        client.reader(PATH, ReadOptions { allow_repeats: true, ..Default::default() }).await.unwrap();
+    lenient.next().await.unwrap();
+    let cut = lenient.next().await.unwrap().unwrap().offset;
+    // This one begins within the batch, so that its producer's earlier record is before its start.
+    let mut within = client.reader(PATH, following(Start::Seek(cut + 1))).await.unwrap();
+    assert_eq!(drain_for(&mut within, SECOND).await, "");
+    let cursor = early.cursor().to_string().parse().unwrap();
+
     lose_that_disk(cluster, client, other, servers).await;
-    let from = Start::Cursor(early.cursor());
-    let mut resumed = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-    for letter in [Some(b'c'), Some(b'd'), None] {
-        assert_eq!(resumed.next().await.unwrap().map(|record| record.data[0]), letter);
+    let mut resumed = client.reader(PATH, following(Start::Cursor(cursor))).await.unwrap();
+    for reader in [&mut early, &mut resumed] {
+        assert_eq!(had.clone() + &drain_for(reader, 5 * SECOND).await, "abcd");
     }
-    last
+    assert_eq!(drain_for(&mut within, 5 * SECOND).await, "bcd");
+    cut
+}
+
+/// What a follower gives until it has had nothing for this long.
+async fn drain_for(follower: &mut client::Reader, time: std::time::Duration) -> String {
+    let mut letters = String::new();
+    while let Ok(record) = runtime::timeout(time, follower.next()).await {
+        letters.push(record.unwrap().unwrap().data[0].into());
+    }
+    letters
 }
 
 /// The story goes on with the offset of the cut batch's retry.
 fn after_a_cut_batch(
-    story: impl AsyncFnOnce(&Rc<Cluster>, Client, Gateway, client::Offset) + Send + 'static,
+    story: impl AsyncFnOnce(&Rc<Cluster>, Client, Gateway, client::Offset) + Clone + Send + 'static,
 ) {
-    tell(async move |cluster, client, [mut one, mut other]| {
-        let last = cut_a_batch(cluster, &client, [&mut one, &mut other]).await;
-
-        // Like a cursor that has had too many writers, a bare offset can't say whose records were cut.
-        let from = Start::Offset(last + 1);
-        let mut blind = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-        let next = blind.next().await.map(|record| record.map(|it| char::from(it.data[0])));
-        let Err(client::Error::MayRepeat { offset }) = next else { panic!("it got {next:?}") };
-        story(cluster, client, other, offset).await;
-    });
+    for level in [Level(2), Level::NEWEST] {
+        let story = story.clone();
+        tell_at(level, async move |cluster, client, [mut one, mut other]| {
+            let cut = cut_a_batch(cluster, &client, [&mut one, &mut other]).await;
+            let options = ReadOptions { from: Start::Offset(cut + 1), ..ReadOptions::default() };
+            let retry = client.reader(PATH, options).await.unwrap().next().await.unwrap().unwrap();
+            story(cluster, client, other, retry.offset).await;
+        });
+    }
 }
 
-async fn first_letter(client: &Client, from: client::Offset, resumes: bool) -> Result<char, client::Error> {
-    let options = ReadOptions { from: Start::Offset(from), resumes, ..ReadOptions::default() };
+async fn first_letter(client: &Client, from: client::Offset) -> Result<char, client::Error> {
+    let options = ReadOptions { from: Start::Offset(from), ..ReadOptions::default() };
     Ok(client.reader(PATH, options).await?.next().await?.unwrap().data[0].into())
 }
 
 #[test]
-fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
-    after_a_cut_batch(async |_, client, _, offset| {
-        assert_eq!(first_letter(&client, offset, false).await, Err(client::Error::MayRepeat { offset }));
-    });
-}
-
-#[test]
-fn a_cut_batch_stops_a_read_from_an_offset_even_after_a_trim() {
+fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once_even_after_a_trim() {
     after_a_cut_batch(async |cluster, client, _, offset| {
+        assert_eq!(first_letter(&client, offset).await, Ok('b'));
         cluster.release(&cluster.files()[0], offset);
-        let trim = client.prepare_trim(PATH, &client::Stop::Offset(offset)).await.unwrap();
-        client.change(&trim).await.unwrap();
-        assert_eq!(first_letter(&client, offset, false).await, Err(client::Error::MayRepeat { offset }));
-        assert_eq!(first_letter(&client, offset, true).await, Err(client::Error::MayRepeat { offset }));
+        assert_eq!(client.trim(PATH, &client::Stop::Offset(offset)).await, Ok(offset));
+        assert_eq!(first_letter(&client, offset).await, Ok('b'));
     });
 }
 
@@ -118,17 +124,16 @@ fn a_cut_stops_no_read_from_an_offset_at_a_batch_that_came_long_after() {
         while let Some(record) = reader.next().await.unwrap() {
             last = record.offset;
         }
-        let read = first_letter(&client, last, false).await;
+        let read = first_letter(&client, last).await;
         assert_ne!(read, Err(client::Error::MayRepeat { offset: last }), "a new batch is doubted");
         assert_eq!(read, Ok('j'));
         let newcomer = tallyfs_sim::KafkaClaim { id: 8, epoch: 0, sequence: 0 };
         gateway.produce(newcomer.batch(["N".into()])).await.unwrap();
-        assert_eq!(first_letter(&client, last + 1, true).await, Ok('N'));
+        assert_eq!(first_letter(&client, last + 1).await, Ok('N'));
     });
 }
 
 #[test]
-#[should_panic(expected = "a new batch is doubted")] // Known bug W545b
 fn a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long_after() {
     tell(async |cluster, client, [mut one, mut other]| {
         let servers = fail_with_a_batch_on_one_disk(cluster, &mut one).await;
@@ -144,7 +149,7 @@ fn a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long
         other.produce(batch("e")).await.unwrap();
         let options = ReadOptions { from: Start::Last(1), ..ReadOptions::default() };
         let offset = client.reader(PATH, options).await.unwrap().next().await.unwrap().unwrap().offset;
-        let read = first_letter(&client, offset, false).await;
+        let read = first_letter(&client, offset).await;
         assert_ne!(read, Err(client::Error::MayRepeat { offset }), "a new batch is doubted");
         assert_eq!(read, Ok('e'));
     });

@@ -164,9 +164,9 @@ async fn expect_each_once_in_order(client: &Client, follow: bool) {
     assert!(follow || reader.next().await.unwrap().is_none(), "a record is repeated");
 }
 
-/// Reads a few records with each reader, and trims to its cursor. That lists no writers, as if many others had appended.
+/// Reads a few records with each reader, and trims to its cursor.
 async fn consume(cluster: &Cluster) {
-    let config = client::Config { cursor_writers: 0, resend_window: 20 * SECOND, ..Default::default() };
+    let config = client::Config { resend_window: 20 * SECOND, ..Default::default() };
     let client = Client::with_credentials(cluster.coordinator_addrs(), config, None);
     let (mut expected, mut from, mut start) = (Expected::all(), Start::Beginning, Offset(0));
     while !expected.is_empty() {

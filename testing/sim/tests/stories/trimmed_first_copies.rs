@@ -1,8 +1,9 @@
-//! Readers that go on from a number meet a resend, and its first copy has been trimmed (S16, T11, W8).
+//! Readers that go on from a number meet a resend, after a trim that was aimed at its first copy (S16, T11, W8).
 
 use std::slice::from_ref;
 
 use client::{Appender, Client, ConsumeOptions, Error, ReadOptions, Start, Stop};
+use protocol::level::Level;
 use protocol::{COMMITTED_RUNS_MAX, Offset, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Settings, Story};
@@ -52,41 +53,111 @@ async fn trim(cluster: &Cluster, client: &Client, offset: Offset) -> Offset {
     client.trim(PATH, &Stop::Offset(offset)).await.unwrap()
 }
 
+fn at_level_2(mut settings: Settings) -> Story {
+    settings.cluster.level = Level(2).into();
+    Story::on(settings).damaging_disks()
+}
+
+fn old_cluster() -> Story {
+    at_level_2(Settings::plain(CHUNK_BYTES))
+}
+
+/// Trims to `offset` as retention does, which keeps nothing for any consumer.
+async fn trim_keeping_nothing(cluster: &Cluster, client: &Client, offset: Offset) -> Offset {
+    cluster.release(&cluster.files()[0], offset);
+    let config = client::Config { resend_window: std::time::Duration::ZERO, ..client.config().clone() };
+    Client::new(cluster.coordinator_addrs(), config).trim(PATH, &Stop::Offset(offset)).await.unwrap()
+}
+
 #[test]
-fn a_consumer_gets_a_resend_only_if_it_has_not_committed_the_trimmed_copy() {
+fn no_reader_that_has_had_a_first_copy_is_stopped_or_given_the_second_after_a_trim() {
     usual().tell(async |cluster, client| {
         let second_copy = store_b_twice(cluster, &client).await;
-        for name in ["single", "pool", "lenient", "moved"] {
+        for name in ["single", "pool", "lenient", "moved pool", "forced", "forced and lenient"] {
             assert_eq!(consume(&client, name, 2, false).await.unwrap(), "ab");
         }
-        assert_eq!(consume(&client, "behind", 1, false).await.unwrap(), "a");
-        assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
-        for (name, allow_gaps, rest) in [
-            ("single", false, "c"),
-            ("pool", false, "c"),
-            ("lenient", true, "c"),
-            ("moved", false, "c"),
-            ("behind", true, "bc"),
-            ("new", false, "bc"),
-            ("new pool", false, "bc"),
-        ] {
-            assert_eq!(consume(&client, name, 9, allow_gaps).await.unwrap(), rest, "{name}");
+        client.seek_consumer("moved pool", PATH, Start::Number(RecordNumber(2)), false).await.unwrap();
+        trim_keeping_nothing(cluster, &client, second_copy).await;
+        for name in ["single", "pool", "moved pool"] {
+            assert_eq!(consume(&client, name, 9, false).await.unwrap(), "c", "{name}");
         }
-        client.seek_consumer("moved", PATH, Start::Beginning, false).await.unwrap();
-        assert_eq!(consume(&client, "moved", 9, false).await.unwrap(), "bc");
+        assert_eq!(consume(&client, "lenient", 9, true).await.unwrap(), "c");
+        assert_eq!(consume(&client, "new", 9, false).await.unwrap(), "abc");
+        cluster.force_trim(&cluster.files()[0], second_copy).await;
+        assert_eq!(consume(&client, "forced", 9, false).await.unwrap(), "c");
+        assert_eq!(consume(&client, "forced and lenient", 9, true).await.unwrap(), "bc");
+
+        let splits =
+            client.splits_by_number(PATH, Start::Number(RecordNumber(2)), None, u64::MAX).await.unwrap();
+        assert_eq!(drain(&mut client.read_split(&splits[0]).await.unwrap()).await, ("c".to_owned(), None));
+        let from = Start::Seek(second_copy);
+        let options = ReadOptions { from, follow: true, offset_order: true, ..Default::default() };
+        assert_eq!(client.reader(PATH, options).await.unwrap().next().await.unwrap().unwrap().data[0], b'c');
+    });
+}
+
+/// The cursor is just behind retention, on a wide file whose many writers are all resending.
+#[test]
+fn a_cursor_that_is_just_ahead_of_the_trims_of_a_wide_file_is_not_stopped_by_a_failover_among_many_writers() {
+    usual().tell(async |cluster, client| {
+        let limits = client::WidthLimits { min: 2, max: 2 };
+        client.set_width_limits(PATH, Some(limits)).await.unwrap();
+        let appenders = futures::future::try_join_all((0..80).map(|_| client.appender(PATH))).await.unwrap();
+        let append_all = async || {
+            let append = async |it| cluster.append(it, "x".into()).await.unwrap().await.unwrap();
+            futures::future::join_all(appenders.iter().map(append)).await;
+        };
+        append_all().await;
+        let request = protocol::messages::layout::ListLeases { file: cluster.files()[0].id };
+        let [_, secondary, _] = cluster.replicas(&client.call(&request).await.unwrap().leases[0].lease);
+        secondary.machine.pause();
+        append_all().await;
+        secondary.machine.resume();
+        sleep(30 * SECOND).await;
+
+        let (mut from, mut count) = (Start::Beginning, 0);
+        loop {
+            let mut reader = client.reader(PATH, ReadOptions { from, ..Default::default() }).await.unwrap();
+            if reader.next().await.unwrap().is_none() {
+                break;
+            }
+            count += 1;
+            let cursor = reader.cursor();
+            cluster.release(&cluster.files()[0], cursor.offset());
+            let config =
+                client::Config { resend_window: std::time::Duration::ZERO, ..client.config().clone() };
+            let trimming = Client::new(cluster.coordinator_addrs(), config);
+            trimming.trim(PATH, &Stop::Cursor(cursor.clone())).await.unwrap();
+            from = Start::Cursor(cursor);
+        }
+        assert_eq!(count, 2 * appenders.len());
     });
 }
 
 #[test]
-fn a_consumer_that_a_seek_has_made_has_committed_nothing() {
-    usual().tell(async |cluster, client| {
-        let second_copy = store_b_twice(cluster, &client).await;
-        assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
+fn below_level_3_a_consumer_stops_at_a_resend_only_if_it_may_have_had_the_trimmed_copy() {
+    old_cluster().tell(async |cluster, client| {
+        let offset = store_b_twice(cluster, &client).await;
+        for name in ["single", "pool"] {
+            assert_eq!(consume(&client, name, 2, false).await.unwrap(), "ab");
+        }
+        assert_eq!(trim_keeping_nothing(cluster, &client, offset).await, offset);
         let first = client.numbers(PATH).await.unwrap().start;
-        for (name, start) in [("single", Start::Beginning), ("pool", Start::Number(first))] {
+        for (name, start) in [("sought", Start::Beginning), ("sought pool", Start::Number(first))] {
             client.seek_consumer(name, PATH, start, true).await.unwrap();
+        }
+        for name in ["new", "new pool", "sought", "sought pool"] {
             assert_eq!(consume(&client, name, 9, false).await.unwrap(), "bc", "{name}");
         }
+        for _ in 0..2 {
+            for name in ["single", "pool"] {
+                assert_eq!(consume(&client, name, 9, false).await, Err(Error::ConsumerMayRepeat { offset }));
+            }
+            cluster.finalize().await.unwrap();
+        }
+        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "bc");
+        client.seek_consumer("pool", PATH, Start::Beginning, false).await.unwrap();
+        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "bc");
     });
 }
 
@@ -95,7 +166,7 @@ fn a_consumer_that_a_seek_has_made_has_committed_nothing() {
 fn a_lone_consumer_keeps_a_writers_order_though_a_trim_cuts_among_first_copies() {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.chunkserver.replication.eager_bytes = 1;
-    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+    at_level_2(settings).tell(async |cluster, client| {
         let (_, [_, secondary, _]) = append(cluster, &client, "abc").await;
         let appender = client.appender(PATH).await.unwrap();
         secondary.machine.pause();
@@ -113,77 +184,31 @@ fn a_lone_consumer_keeps_a_writers_order_though_a_trim_cuts_among_first_copies()
         assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "ed");
         let stop = consume(&client, "single", 9, false).await;
         let Err(Error::ConsumerOutOfOrder { offset }) = stop else { panic!("{stop:?}") };
-        assert_eq!(trim(cluster, &client, offset).await, offset);
-        assert_eq!(consume(&client, "single", 9, false).await, stop);
-        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "d");
+        assert_eq!(trim_keeping_nothing(cluster, &client, offset).await, offset);
+        assert_eq!(consume(&client, "single", 9, false).await, Err(Error::ConsumerMayRepeat { offset }));
+        assert_eq!(consume(&client, "single", 9, true).await.unwrap(), "de");
     });
 }
 
 #[test]
-fn a_commit_lists_the_earlier_batches_that_it_covers_and_a_pool_doubts_an_unfinished_one() {
-    usual().tell(async |cluster, client| {
-        let offset = store_b_twice(cluster, &client).await;
-        let mut batches = Vec::new();
-        for (name, shared) in [("single", false), ("pool", true)] {
-            let options = ConsumeOptions { shared, batch_records: 1, ..Default::default() };
-            let mut consumer = client.consumer(name, PATH, options).await.unwrap();
-            for _ in 0..2 {
-                batches.push(consumer.next().await.unwrap().unwrap());
-            }
-        }
-        let first_writer = format!("_{:x}_", batches[0].records[0].writer.0);
-        assert!(batches[1].receipt().to_string().contains(&first_writer));
-        trim(cluster, &client, offset).await;
-        batches[1].commit().await.unwrap();
-        assert_eq!(consume(&client, "single", 9, false).await.unwrap(), "c");
-
-        batches[2].commit().await.unwrap();
-        assert_eq!(consume(&client, "pool", 9, false).await, Err(Error::ConsumerMayRepeat { offset }));
-        batches[3].commit().await.unwrap();
-        assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "c");
-    });
-}
-
-#[test]
-fn a_seek_forgets_no_commit_below_its_place() {
-    for committed in ["ab", "abc"] {
-        usual().tell(async move |cluster, client| {
-            let offset = store_b_twice(cluster, &client).await;
-            assert_eq!(consume(&client, "pool", committed.len(), false).await.unwrap(), committed);
-            let options = ConsumeOptions { shared: true, ..Default::default() };
-            let mut worker = client.consumer("pool", PATH, options).await.unwrap();
-            let _unfinished = worker.next().await.unwrap();
-            client.seek_consumer("pool", PATH, Start::Number(RecordNumber(2)), false).await.unwrap();
-            // A seek back over a commit leaves the earlier ones unlisted, so the trim keeps the failed lease.
-            assert_eq!(trim(cluster, &client, offset).await == offset, committed == "ab");
-            assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "c");
-        });
-    }
-}
-
-#[test]
-fn a_trim_keeps_a_failed_lease_for_a_consumer_that_has_more_writers_than_it_can_list() {
-    Story::on(Settings::plain(1 << 20)).damaging_disks().tell(async |cluster, client| {
-        for _ in 0..COMMITTED_RUNS_MAX {
-            append(cluster, &client, "-").await;
-        }
+fn below_level_3_a_trim_keeps_a_failed_lease_until_its_consumers_are_beyond_the_resends() {
+    old_cluster().tell(async |cluster, client| {
         let second_copy = store_b_twice(cluster, &client).await;
-        assert!(consume(&client, "pool", COMMITTED_RUNS_MAX + 2, false).await.unwrap().ends_with("ab"));
-        consume(&client, "overtaken", COMMITTED_RUNS_MAX + 1, false).await.unwrap();
+        assert_eq!(consume(&client, "pool", 2, false).await.unwrap(), "ab");
+        consume(&client, "overtaken", 1, false).await.unwrap();
         assert_eq!(trim(cluster, &client, second_copy).await, Offset(0));
         assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "c");
 
         sleep(200 * SECOND).await;
-        append(cluster, &client, &"-".repeat(1100)).await;
+        append(cluster, &client, "defghijklm").await;
         sleep(5 * SECOND).await;
         client.seek_consumer("pool", PATH, Start::End, false).await.unwrap();
-        let next_chunk = second_copy + (1 << 20);
-        assert_eq!(trim(cluster, &client, next_chunk).await, next_chunk);
+        assert_eq!(trim(cluster, &client, second_copy).await, second_copy);
     });
 }
 
-/// Appends "a", and then has the pool commit the records of so many writers that it forgets that one and the next.
-async fn commit_and_forget_a(cluster: &Cluster, client: &Client) -> Appender {
+/// Appends "a", and then has the pool commit that and the records of many other writers.
+async fn commit_a_among_many(cluster: &Cluster, client: &Client) -> Appender {
     let appender = cluster.client().appender(PATH).await.unwrap();
     cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
     let others = COMMITTED_RUNS_MAX + 1;
@@ -206,9 +231,9 @@ async fn move_lease_for_b(cluster: &Cluster, appender: &Appender) -> Offset {
 }
 
 #[test]
-fn a_trim_keeps_a_lease_that_was_moved_for_a_writer_that_a_consumer_has_forgotten() {
-    usual().tell(async |cluster, client| {
-        let appender = commit_and_forget_a(cluster, &client).await;
+fn below_level_3_a_trim_keeps_a_lease_that_was_moved_for_a_consumer() {
+    old_cluster().tell(async |cluster, client| {
+        let appender = commit_a_among_many(cluster, &client).await;
         let resend = move_lease_for_b(cluster, &appender).await;
         trim(cluster, &client, resend).await;
         assert_eq!(consume(&client, "pool", 9, false).await.unwrap(), "b");
@@ -221,7 +246,7 @@ fn a_trim_keeps_a_lease_that_was_moved_for_a_writer_that_a_consumer_has_forgotte
 #[test]
 fn a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend() {
     usual().tell(async |cluster, client| {
-        let appender = commit_and_forget_a(cluster, &client).await;
+        let appender = commit_a_among_many(cluster, &client).await;
         let second_chunk = Offset(CHUNK_BYTES.into());
         assert_eq!(trim(cluster, &client, second_chunk).await, second_chunk);
         // The trim has passed the writer's commit mark, so nothing can show that "b" never arrived (S9).
@@ -256,7 +281,7 @@ fn a_consumer_that_committed_at_level_1_stops_at_such_a_resend() {
 
 #[test]
 fn splits_from_a_number_and_a_resumed_follower_in_offset_order_stop_at_such_a_resend() {
-    usual().tell(async |cluster, client| {
+    old_cluster().tell(async |cluster, client| {
         let offset = store_b_twice(cluster, &client).await;
         trim(cluster, &client, offset).await;
         let first = client.numbers(PATH).await.unwrap().start;
@@ -275,9 +300,9 @@ fn splits_from_a_number_and_a_resumed_follower_in_offset_order_stop_at_such_a_re
 }
 
 #[test]
-fn a_trim_keeps_a_failed_lease_until_a_kafka_group_is_beyond_its_resends() {
+fn below_level_3_a_trim_keeps_a_failed_lease_until_a_kafka_group_is_beyond_its_resends() {
     for by_kafka in [false, true] {
-        kafka_produce::tell(async move |cluster, client, _| {
+        kafka_produce::tell_at(Level(2), async move |cluster, client, _| {
             let offset = store_b_twice(cluster, &client).await;
             let mut member = Member::join(cluster).await;
             assert_eq!(member.commit(2).await, None);
@@ -316,7 +341,6 @@ fn a_group_holds_no_trim_back_where_kafkas_producers_have_had_no_failover() {
 }
 
 #[test]
-#[should_panic(expected = "a fetched record came again")] // Known bug W830
 fn a_kafka_consumer_that_changes_its_gateway_does_not_get_such_a_resend() {
     kafka_produce::tell(async |cluster, client, _| {
         let offset = store_b_twice(cluster, &client).await;
@@ -327,6 +351,23 @@ fn a_kafka_consumer_that_changes_its_gateway_does_not_get_such_a_resend() {
         };
         assert!(fetch(0, 0, 2).await.starts_with("ab"));
         trim(cluster, &client, offset).await;
-        assert!(!fetch(1, 2, 4).await.contains('b'), "a fetched record came again");
+        assert_eq!(fetch(1, 2, 4).await, "c", "a fetched record came again");
+        cluster.force_trim(&cluster.files()[0], offset).await;
+        assert_eq!(fetch(0, 2, 4).await, "c", "a fetched record came again");
+    });
+}
+
+#[test]
+fn below_level_3_a_kafka_consumer_is_stopped_at_such_a_resend() {
+    kafka_produce::tell_at(Level(2), async |cluster, client, [mut gateway, _]| {
+        let offset = store_b_twice(cluster, &client).await;
+        assert_eq!(trim(cluster, &client, offset).await, offset);
+        let (mut records, mut from, mut error) = (Vec::new(), RecordNumber(2), None);
+        while error.is_none() {
+            error = gateway.0.fetch_once(&mut records, &mut from).await.unwrap().err();
+            assert!(records.is_empty(), "a record that may have been fetched came again");
+        }
+        assert_eq!(error, Some(kafka_protocol::ResponseError::InvalidRecord));
+        assert_eq!(gateway.0.fetch(RecordNumber(3), RecordNumber(4)).await.unwrap()[0].1[0], b'c');
     });
 }

@@ -18,7 +18,8 @@ use crate::read::read_ahead::ReadAhead;
 use crate::read::source_file::SourceFile;
 use crate::read::visibility::ReadMode;
 
-/// It reads one concurrent lease, or exclusive leases one after another.
+/// It reads one concurrent lease, or exclusive leases one after another. It reads provisional chunks too, since no seal cuts a
+/// record that has a number (T2).
 pub struct CountedStream {
     stream: LeaseStream,
     concurrent: Option<ConcurrentLease>,
@@ -81,7 +82,7 @@ impl CountedStream {
 
     /// Whether the buffered records are of this lease, and can't be cut by its seal.
     pub fn has_committed_records_of(&self, lease: Version) -> bool {
-        self.stretch.lease == Some(lease) && self.stretch.finality != Finality::Provisional
+        self.stretch.lease == lease && self.stretch.finality != Finality::Provisional
     }
 
     /// Reads on, once all the buffered records have been taken. It may find none.
@@ -109,12 +110,10 @@ impl CountedStream {
             self.next.ordinal += frame.len();
             frames.push(frame);
         }
-        let (lease, lease_floor) = (self.concurrent.as_ref().map(|it| it.version), self.stretch.lease_floor);
-        // No ordinary seal cuts a record that has a number (T2).
-        (FrameBatch { frames, lease, finality: Finality::Final, lease_floor }, start..self.next.ordinal)
+        (FrameBatch { frames, lease: self.stretch.lease, concurrent: None }, start..self.next.ordinal)
     }
 
-    pub fn holes_end(&self) -> Offset {
+    fn holes_end(&self) -> Offset {
         self.stream.locator().gone().end()
     }
 }

@@ -1,16 +1,13 @@
 //! Reading in the order of records' numbers, which all readers share (T9).
 //!
 //! [`runs`] takes the place of [`merge`](super::merge), and says which lease goes next. [`run_scan`] takes the frames from a
-//! [`counted_stream`] in each lease. [`scan`] passes them to the usual duplicate filter, once [`restored`] has judged those
-//! that a reopened seal concerns.
+//! [`counted_stream`] in each lease.
 
 mod counted_stream;
 mod end_start;
 mod queries;
-mod restored;
-mod run_scan;
-mod runs;
-mod scan;
+pub mod run_scan;
+pub mod runs;
 pub mod splits;
 
 use std::ops::Range;
@@ -22,9 +19,7 @@ use protocol::messages::layout::ListLeases;
 
 use self::run_scan::RunScanner;
 use self::runs::Tolerance;
-use self::scan::NumberedScanner;
 use super::cursor::Origin;
-use super::dedup::{DedupReader, RecordBatch};
 use super::gaps::{Gap, Gaps};
 use super::offset_set::OffsetSet;
 use super::pipeline::Query;
@@ -100,7 +95,7 @@ impl SourceFile {
         if let Some(lost) = loss {
             self.gaps.pass(Gap::Lost(lost))?;
         }
-        Ok(Reader::new(self, cursor, Query::new(options, None, None)))
+        Ok(Reader::new(self, cursor, Query::new(options, None)))
     }
 
     /// A wide file's window by number also has older records, which a trim above its first number may have taken.
@@ -149,7 +144,7 @@ impl SourceFile {
         let mut cursor = match &options.from {
             Start::Cursor(cursor) => number_of(cursor).map(|_| cursor.clone())?,
             Start::Number(number) => Cursor {
-                origin: (options.resumes || number.0 > 0).then_some(Origin::at(Offset(0))),
+                origin: (number.0 > 0).then_some(Origin::at(options.delivered_from)),
                 ..self.cursor_at_number(*number)
             },
             Start::Beginning => {
@@ -250,16 +245,19 @@ impl SourceFile {
         Ok(self.first_behind(given_up, None, numbers.start).await?.map(|loss| loss.offsets))
     }
 
-    /// A reader that passes every trim and leap.
+    /// A reader that passes every trim and leap, and stops at no doubtful record.
     fn lenient_reader(&self, numbers: Range<RecordNumber>) -> Reader {
         let options = ReadOptions {
             to: Some(Stop::Number(numbers.end)),
-            allow_repeats: true,
             skip_trimmed_below: RecordNumber(u64::MAX),
             ..ReadOptions::default()
         };
         let source = Self { gaps: Gaps::ignored(), ..self.clone() };
-        Reader::new(source, self.cursor_at_number(numbers.start), Query::new(options, None, None))
+        Reader::new(
+            source,
+            self.cursor_at_number(numbers.start),
+            Query { is_counting: true, ..Query::new(options, None) },
+        )
     }
 
     /// The runs of these numbers that a reader returns. It unpacks nothing.
@@ -277,14 +275,9 @@ impl SourceFile {
         }
         Ok(runs)
     }
-}
 
-/// The stages of a numbered reader, up to the duplicate filter.
-pub struct NumberedReader(DedupReader<NumberedScanner>);
-
-impl NumberedReader {
-    /// `source` hides the offsets that reopened seals have filled.
-    pub fn new(source: &SourceFile, options: &ReadOptions, cursor: Cursor) -> Self {
+    /// The scan of a numbered reader that goes on from `cursor`.
+    pub fn numbered_scan(&self, options: &ReadOptions, cursor: &Cursor) -> RunScanner {
         let from = cursor.number.expect("the read is numbered");
         let tolerance = Tolerance {
             trim: cursor
@@ -292,20 +285,7 @@ impl NumberedReader {
                 .unwrap_or(KnownTrim { below: options.skip_trimmed_below, ..Tolerance::ANY.trim }),
             leaps: false,
         };
-        let runs = RunScanner::new(source, from..options.to_number(), options.follow, tolerance);
-        let scanner = NumberedScanner::new(source, runs, !(options.allow_repeats || options.at_least_once));
-        // Every copy with a lower number counts, but only those from the origin on may have been delivered.
-        let delivered_from = cursor.origin.map_or(Offset(u64::MAX), |origin| origin.delivered_from);
-        let origin = Origin { scanned_from: Offset(0), delivered_from };
-        let mut dedup =
-            DedupReader::new(source, scanner, Some(origin), Default::default(), cursor.recent_writers);
-        dedup.apply(options);
-        Self(dedup)
-    }
-
-    pub async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {
-        let end = numbered_position();
-        Ok(self.0.next().await?.map(|batch| RecordBatch { lease: None, start: end.head, end, ..batch }))
+        RunScanner::new(self, from..options.to_number(), options.follow, tolerance)
     }
 }
 

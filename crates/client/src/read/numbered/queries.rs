@@ -86,7 +86,7 @@ impl SourceFile {
         loop {
             if self.awaits_seals {
                 let skipped = self.skipped_offset().await?;
-                seal_wait = skipped.map(|offset| self.seal_waits.keep(seal_wait, offset));
+                seal_wait = skipped.map(|offset| self.seal_waits.keep(seal_wait, Error::Unsealed { offset }));
             }
             if let Some(end) = self.call(&request).await? {
                 return Ok(end);

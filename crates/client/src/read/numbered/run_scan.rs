@@ -5,15 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use protocol::messages::numbers::{AwaitRuns, ChunkOrdinal, LiveLease, Run, RunPage};
-use protocol::{ConcurrentLease, Offset, RecordNumber, Version};
+use protocol::{Offset, RecordNumber, Version};
 use runtime::Instant;
 
 use super::counted_stream::{CountedStream, Filled};
 use super::runs::{Next, Runs, Tolerance};
 use crate::Error;
 use crate::read::file_scan::FrameBatch;
-use crate::read::offset_set::OffsetSet;
-use crate::read::plan::Finality;
+use crate::read::judged::{FrameSource, RecordBatch};
 use crate::read::read_ahead::ReadAhead;
 use crate::read::seal_wait::{SealWait, SealWatch};
 use crate::read::source_file::SourceFile;
@@ -22,7 +21,6 @@ use crate::read::visibility::ReadMode;
 /// Yields every stored copy of each record, with its number.
 pub struct RunScanner {
     source: SourceFile,
-    is_reopened: bool,
     follows: bool,
     tolerance: Tolerance,
     /// The numbers that are still wanted.
@@ -35,11 +33,10 @@ pub struct RunScanner {
     /// The last live lease that has been read to its end.
     ended_live: Version,
     /// The newest lease that it has begun to read.
-    pub newest_lease: Version,
+    newest_lease: Version,
     /// The stream of each concurrent lease, and under `None` that of the exclusive ones.
     streams: BTreeMap<Option<Version>, CountedStream>,
     read_ahead: ReadAhead,
-    holes_end: Offset,
     /// When a new stream first lacked the next record.
     missing_since: Option<Instant>,
     seal_wait: Option<Arc<SealWait>>,
@@ -53,9 +50,7 @@ impl RunScanner {
         tolerance: Tolerance,
     ) -> Self {
         Self {
-            // Ordinals count every record of a chunk.
-            source: SourceFile { hidden: OffsetSet::default(), ..source.clone() },
-            is_reopened: !source.hidden.is_empty(),
+            source: source.clone(),
             follows,
             tolerance,
             wanted,
@@ -66,33 +61,20 @@ impl RunScanner {
             newest_lease: Version(0),
             streams: BTreeMap::new(),
             read_ahead: ReadAhead::default(),
-            holes_end: Offset(0),
             missing_since: None,
             seal_wait: None,
         }
     }
+}
 
-    /// Every lower number has been returned or passed.
-    pub fn next_number(&self) -> RecordNumber {
-        self.wanted.start
+impl FrameSource for RunScanner {
+    fn progress(&self) -> RecordBatch {
+        let (next_number, newest_lease) = (Some(self.wanted.start), Some(self.newest_lease));
+        RecordBatch { next_number, newest_lease, ..RecordBatch::empty(super::numbered_position()) }
     }
 
-    pub fn follows(&self) -> bool {
-        self.follows
-    }
-
-    pub fn holes_end(&self) -> Offset {
-        self.holes_end
-    }
-
-    /// Describes the concurrent lease that the last batch was from.
-    pub fn concurrent(&self, lease: Option<Version>) -> Option<&ConcurrentLease> {
-        self.streams.get(&lease)?.concurrent()
-    }
-
-    /// The next frames, of which there are none if only the number has moved. `None` is the end. After an error, it can be
-    /// asked again.
-    pub async fn next(&mut self) -> Result<Option<FrameBatch>, Error> {
+    /// There are no frames if only the number has moved.
+    async fn next(&mut self) -> Result<Option<FrameBatch>, Error> {
         while !self.wanted.is_empty() {
             match self.step().await {
                 Ok(None) => {}
@@ -111,7 +93,9 @@ impl RunScanner {
         }
         Ok(None)
     }
+}
 
+impl RunScanner {
     async fn step(&mut self) -> Result<Option<FrameBatch>, Error> {
         let next = match &mut self.runs {
             Some(runs) => runs.next_past_gap(self.wanted.start, self.tolerance, &self.source.gaps)?,
@@ -122,13 +106,7 @@ impl RunScanner {
             Next::SkipTo(number) => {
                 self.wanted.start = number.min(self.wanted.end);
                 self.streams.clear();
-                let frames = Vec::new();
-                return Ok(Some(FrameBatch {
-                    frames,
-                    lease: None,
-                    finality: Finality::Final,
-                    lease_floor: Offset(0),
-                }));
+                return Ok(Some(FrameBatch::default()));
             }
             Next::AnotherPage => {
                 let page = self.source.list_runs(self.wanted.clone()).await?;
@@ -176,7 +154,8 @@ impl RunScanner {
             if !self.follows {
                 return Err(Error::Unsealed { offset });
             }
-            self.seal_wait = earlier.or_else(|| Some(self.source.seal_waits.begin(offset)));
+            self.seal_wait =
+                earlier.or_else(|| Some(self.source.seal_waits.begin(Error::Unsealed { offset })));
         }
         self.handle_page(page).await?;
         Ok(())
@@ -186,7 +165,7 @@ impl RunScanner {
     async fn read_live(&mut self, run: Run) -> Result<Option<FrameBatch>, Error> {
         self.seal_wait = None;
         let mut seals = SealWatch::new(self.source.seal_waits.clone());
-        let reopened = self.is_reopened.then(|| self.source.clone());
+        let reopened = self.source.marking.reopened().next().map(|_| self.source.clone());
         let settled = until_settled(reopened, self.wanted.clone(), run.lease);
         tokio::select! {
             biased;
@@ -215,7 +194,6 @@ impl RunScanner {
         }
         let Some(key) = self.seek(run).await? else { return Ok(None) };
         let stream = self.streams.get_mut(&key).expect("it has been opened");
-        self.holes_end = self.holes_end.max(stream.holes_end());
         if is_live && stream.next() == ChunkOrdinal::start_of(run.start.chunk + 1) {
             run.start = stream.next();
         }

@@ -111,7 +111,7 @@ impl SourceFile {
         crate::Reader::new(
             self,
             cursor,
-            super::Query { within: part.within.clone(), ..super::Query::new(options, None, None) },
+            super::Query { within: part.within.clone(), ..super::Query::new(options, None) },
         )
     }
 }

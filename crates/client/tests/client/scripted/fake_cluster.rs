@@ -7,9 +7,13 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use protocol::frame::{Header, Kind};
+use protocol::level::Level;
+use protocol::messages::amendments::{Amendment, ListAmendments};
 use protocol::messages::data::{Read, ReportDamage};
 use protocol::messages::layout::{Layout, LayoutTail, LeaseList, ListLeases, Locate, Watch};
 use protocol::messages::namespace::Open;
+use protocol::messages::verdicts::AwaitVerdict;
+use protocol::verdict::Verdict;
 use protocol::{Chunk, ChunkDigest, ChunkIndex, DiskId, Handle, Holder, LeaseId, Refusal, Version};
 use rpc::{Identity, Router};
 use sim_runtime::{Machine, World};
@@ -26,6 +30,9 @@ pub struct Script {
     pub reported: Vec<(u64, u32)>,
     pub bytes_served: usize,
     pub layouts_served: usize,
+    pub amendments: Vec<Amendment>,
+    /// What the leader has judged. Only a cluster at level 3 is asked.
+    pub verdicts: Vec<Verdict>,
 }
 
 pub struct FakeCluster {
@@ -34,11 +41,22 @@ pub struct FakeCluster {
     script: Arc<Mutex<Script>>,
 }
 
-/// Runs a test on enough seeds that each replica gets to be tried first.
+/// Runs a test at level 2, where a reader searches for copies itself.
 pub fn on_fake_cluster(test: impl AsyncFn(FakeCluster) + Copy + 'static) {
+    on_fake_cluster_at(Level(2), test);
+}
+
+/// Runs a test on enough seeds that each replica gets to be tried first.
+pub fn on_fake_cluster_at(level: Level, test: impl AsyncFn(FakeCluster) + Copy + 'static) {
     for seed in 0..12 {
-        sim_runtime::run(seed, move |world| async move { test(FakeCluster::new(&world)).await });
+        sim_runtime::run(seed, move |world| async move { test(FakeCluster::new(&world, level)).await });
     }
+}
+
+pub fn identity_at(level: Level) -> Identity {
+    let identity = Identity::outsider();
+    identity.raise_level(level);
+    identity
 }
 
 /// The first send of record `sequence` of the one writer. Its payload is 100 bytes.
@@ -52,7 +70,7 @@ pub fn resent(sequence: u64) -> (u64, Kind) {
 }
 
 impl FakeCluster {
-    fn new(world: &World) -> Self {
+    fn new(world: &World, level: Level) -> Self {
         let tail = LayoutTail::End { next: ChunkIndex(0) };
         let layout = Layout {
             cluster: CLUSTER,
@@ -74,19 +92,20 @@ impl FakeCluster {
             reported: Vec::new(),
             bytes_served: 0,
             layouts_served: 0,
+            amendments: Vec::new(),
+            verdicts: Vec::new(),
         };
         let script = Arc::new(Mutex::new(script));
         let serve = |name: &str| {
             let (machine, router, addr) = (world.machine(name), router(&script), format!("{name}:1"));
             machine.spawn(async move {
-                rpc::serve(runtime::net::listen(&addr).await.unwrap(), Identity::default(), router).await;
+                rpc::serve(runtime::net::listen(&addr).await.unwrap(), identity_at(level), router).await;
             });
             machine
         };
         serve("coordinator");
         let servers = ["s0", "s1", "s2"].map(serve).into();
-        // Its cursors list no writers, as if the file had too many, so that they rely on look-backs.
-        let config = Config { read_bytes: 300, locate_chunks: 3, cursor_writers: 0, ..Config::default() };
+        let config = Config { read_bytes: 300, locate_chunks: 3, ..Config::default() };
         Self { client: Client::new([Addr::from("coordinator:1")], config), servers, script }
     }
 
@@ -208,15 +227,16 @@ pub async fn drain(reader: &mut Reader) -> (Vec<u64>, Result<(), Error>) {
 fn router(script: &Arc<Mutex<Script>>) -> Router {
     let mut router = Router::default();
     router
-        .call(script, |_, _: Open| async {
+        .call(script, |script, _: Open| async move {
             Ok(Opened {
                 cluster: CLUSTER,
                 file: FILE,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
                 lost_through: Version(0),
-                amended: Default::default(),
+                amended: script.lock().layout.amended,
             })
         })
+        .call(script, |script, _: ListAmendments| async move { Ok(script.lock().amendments.clone()) })
         .call(script, |script, Locate { from, limit, .. }| async move {
             script.lock().layouts_served += 1;
             let mut layout = script.lock().layout.clone();
@@ -232,6 +252,14 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
                 unimplemented!("no test asks for the end of a file that has an unsealed lease");
             };
             Ok(LeaseList { version, leases: Vec::new(), next })
+        })
+        .call(script, |script, AwaitVerdict { offset, .. }| async move {
+            runtime::sleep(Duration::from_millis(20)).await;
+            let script = script.lock();
+            if offset < script.layout.start {
+                return Err(Refusal::Trimmed { start: script.layout.start });
+            }
+            Ok(script.verdicts.iter().find(|verdict| verdict.offsets.contains(&offset)).cloned())
         })
         .call(script, |script, _: Watch| async move {
             runtime::sleep(Duration::from_millis(20)).await;

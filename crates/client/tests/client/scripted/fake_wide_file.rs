@@ -1,4 +1,4 @@
-//! A fake cluster with one wide file, whose leases a test grants, fills, skips and seals by hand.
+//! A fake cluster at level 2 with one wide file, whose leases a test grants, fills, skips and seals by hand.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use protocol::frame::{Header, Kind};
+use protocol::level::Level;
 use protocol::messages::LONG_POLL;
 use protocol::messages::consumers::FindConsumersHorizon;
 use protocol::messages::data::{CommitMark, Read, Tail};
@@ -17,10 +18,10 @@ use protocol::{
     Chunk, ChunkDigest, ChunkIndex, ConcurrentLease, DiskId, Incarnation, Lease, LeaseId, Refusal,
     ReplicaSlot, Version,
 };
-use rpc::{Identity, Router};
+use rpc::Router;
 use tallyfs_client::*;
 
-use crate::scripted::fake_cluster::{CHUNK_BYTES, CLUSTER};
+use crate::scripted::fake_cluster::{CHUNK_BYTES, CLUSTER, identity_at};
 use crate::scripted::offset_of;
 
 const FILE: FileId = FileId(1);
@@ -313,12 +314,9 @@ pub fn on_wide_cluster_with(seeds: Range<u64>, test: impl AsyncFn(WideCluster) +
             let file = Arc::default();
             let router = router(&file);
             world.machine("server").spawn(async move {
-                rpc::serve(runtime::net::listen(SERVER).await.unwrap(), Identity::default(), router).await;
+                rpc::serve(runtime::net::listen(SERVER).await.unwrap(), identity_at(Level(2)), router).await;
             });
-            let client = Client::new(
-                [SERVER.into()],
-                Config { locate_chunks: 3, cursor_writers: 0, ..Config::default() },
-            );
+            let client = Client::new([SERVER.into()], Config { locate_chunks: 3, ..Config::default() });
             let running = test(WideCluster { client, file });
             runtime::timeout(Duration::from_secs(3600), running).await.expect("the test is stuck");
         });
@@ -437,8 +435,9 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
             let stored = lease.and_then(|it| it.stored().find(|(chunk, _)| chunk.handle == read.handle));
             // A replica that a seal has shortened has a new version, and refuses reads at the old one.
             let end = (read.position + read.length) as usize;
+            let is_for_one_frame = end > CHUNK_BYTES as usize;
             let is_current = |(chunk, bytes): &(Chunk, Vec<u8>)| {
-                !chunk.holders.is_empty() && (chunk.digest.padded || end <= bytes.len())
+                !chunk.holders.is_empty() && (chunk.digest.padded || end <= bytes.len() || is_for_one_frame)
             };
             let (_, bytes) = stored.filter(is_current).ok_or(Refusal::NoReplica)?;
             Ok(((), bytes.into_iter().take(end).skip(read.position as usize).collect::<Bytes>()))

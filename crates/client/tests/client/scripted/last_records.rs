@@ -14,6 +14,7 @@ fn add_slow_seal(cluster: &FakeCluster, resends: Range<u64>) {
     cluster.add_frames(0, |_| vec![frame(1, first(2)), frame(2, first(9)), frame(1, first(3))]);
     cluster.script().layout.chunks[0].provisional = true;
     cluster.add_chunk(1, resends.map(resent));
+    cluster.later(SECOND, |script| script.layout.chunks[0].provisional = false);
 }
 
 /// A writer's record 2 has been trimmed. Its record 3 is left, before two other writers' records 8 and 9.
@@ -23,13 +24,6 @@ fn add_trimmed_first_copy(cluster: &FakeCluster) {
     trim_first_chunk(cluster);
 }
 
-/// A reader of the last records that remembers only one writer.
-async fn forgetful_reader(count: u64) -> Reader {
-    let config = Config { remembered_writers: 1, ..Config::default() };
-    let options = ReadOptions { from: Start::Last(count), ..Default::default() };
-    Client::new(["coordinator:1".into()], config).reader("/file", options).await.unwrap()
-}
-
 async fn expect_next(reader: &mut Reader, sequences: &[u64]) {
     for &expected in sequences {
         assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, expected);
@@ -37,10 +31,9 @@ async fn expect_next(reader: &mut Reader, sequences: &[u64]) {
 }
 
 /// Follows from the last record, which is 3. The first copy of record 2 is just before it.
-async fn follow_from_record_3(cluster: &FakeCluster, is_provisional: bool) -> Reader {
+async fn follow_from_record_3(cluster: &FakeCluster) -> Reader {
     cluster.add_chunk(0, (0..3).map(first));
     cluster.add_chunk(1, [first(3)]);
-    cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = is_provisional);
     let options = ReadOptions { from: Start::Last(1), follow: true, ..Default::default() };
     let mut follower = cluster.client.reader("/file", options).await.unwrap();
     assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 3);
@@ -50,20 +43,21 @@ async fn follow_from_record_3(cluster: &FakeCluster, is_provisional: bool) -> Re
 #[test]
 fn a_reader_of_the_last_records_does_not_reorder_a_record_from_before_its_start() {
     on_fake_cluster(async |cluster| {
-        let mut follower = follow_from_record_3(&cluster, false).await;
+        let mut follower = follow_from_record_3(&cluster).await;
         trim_first_chunk(&cluster);
         cluster.add_chunk(2, (2..5).map(resent));
-        assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 4);
+        assert_eq!(follower.next().await, Err(Error::OutOfOrder { offset: offset_of(2, 0) }));
     });
 }
 
-/// Only the seal can say whether record 2 is a duplicate, or is late.
+/// Only the seal can say which record is the last, and whether record 2 is a duplicate.
 #[test]
-fn a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that_cuts_a_record() {
-    for is_cut in [false, true] {
+fn a_follower_from_the_last_records_waits_for_a_slow_seal() {
+    for (is_cut, expected) in [(false, &[3, 4][..]), (true, &[1, 2, 3, 4])] {
         on_fake_cluster(async move |cluster| {
-            let mut follower = follow_from_record_3(&cluster, true).await;
-            cluster.add_chunk(2, (2..5).map(resent));
+            cluster.add_chunk(0, (0..3).map(first));
+            cluster.add_chunk(1, [first(3)]);
+            cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = true);
             cluster.later(100 * SECOND, move |script| {
                 script.layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = false);
                 if is_cut {
@@ -71,33 +65,34 @@ fn a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that
                     script.layout.chunks.remove(1);
                 }
             });
-            let expected = if is_cut { Err(Error::OutOfOrder { offset: offset_of(2, 0) }) } else { Ok(4) };
-            assert_eq!(follower.next().await.map(|record| record.unwrap().sequence.0), expected);
+            let options = ReadOptions { from: Start::Last(1), ..following() };
+            let mut follower = cluster.client.reader("/file", options).await.unwrap();
+            cluster.add_chunk(2, (2..5).map(resent));
+            expect_next(&mut follower, expected).await;
         });
     }
 }
 
-/// The first copies are provisional when the records are counted, and finalized by the time that they are read.
 #[test]
-fn the_last_records_are_not_short_in_silence_if_a_counted_resend_proves_to_be_a_duplicate() {
+fn the_last_records_are_not_short_in_silence_if_a_resend_proves_to_be_a_duplicate() {
     on_fake_cluster(async |cluster| {
         add_slow_seal(&cluster, 2..4);
         let mut reader = cluster.reader(Start::Last(3)).await;
-        cluster.script().layout.chunks[0].provisional = false;
         assert_eq!(drain(&mut reader).await, (vec![2, 9, 3], Ok(())));
         assert_eq!(cluster.read(Start::Last(3)).await, [2, 9, 3]);
     });
 }
 
-/// Record 2 is late, and its first copy was before the reader's start, so the reader leaves it out.
+/// Record 2 is late, and its first copy was trimmed.
 #[test]
-fn the_last_records_of_a_file_at_rest_make_up_for_a_resend_that_is_left_out() {
+fn the_last_records_of_a_file_at_rest_stop_at_a_late_resend() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, [first(2)]);
         cluster.add_frames(1, |_| vec![frame(2, first(8)), frame(2, first(9)), frame(1, first(3))]);
         trim_first_chunk(&cluster);
         cluster.add_chunk(2, [resent(2)]);
-        assert_eq!(cluster.read(Start::Last(2)).await, [9, 3]);
+        let out_of_order = Err(Error::OutOfOrder { offset: offset_of(2, 0) });
+        assert_eq!(drain(&mut cluster.reader(Start::Last(2)).await).await, (vec![3], out_of_order));
     });
 }
 
@@ -109,24 +104,21 @@ fn a_slow_seal_neither_fails_nor_shortens_the_last_records() {
             add_slow_seal(&cluster, 2..3);
             let options = ReadOptions { from: Start::Last(2), follow, ..Default::default() };
             let mut reader = cluster.client.reader("/file", options).await.unwrap();
-            cluster.script().layout.chunks[0].provisional = false;
             expect_next(&mut reader, &[9, 3]).await;
             assert!(follow || reader.next().await == Ok(None));
         });
     }
 }
 
-/// The second copy of record 2 comes after the first of record 3. A reader that begins between the first copies needs the seal.
 #[test]
-fn the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted() {
+fn the_last_records_are_not_guessed_while_a_seal_is_not_final() {
     on_fake_cluster(async |cluster| {
-        add_slow_seal(&cluster, 2..4);
-        assert_eq!(cluster.read(Start::Last(3)).await, [2, 9, 3]);
-
-        cluster.script().layout.chunks.pop();
+        cluster.add_chunk(0, (2..4).map(first));
+        cluster.script().layout.chunks[0].provisional = true;
         cluster.add_chunk(1, [resent(2)]);
-        let unfinalized = Err(Error::Unfinalized { offset: Offset(0) });
-        assert_eq!(drain(&mut cluster.reader(Start::Last(2)).await).await, (vec![], unfinalized));
+        let opened =
+            cluster.client.reader("/file", ReadOptions { from: Start::Last(2), ..Default::default() });
+        assert_eq!(opened.await.err(), Some(Error::Unfinalized { offset: Offset(0) }));
     });
 }
 
@@ -135,20 +127,20 @@ fn the_last_records_are_not_reordered_in_silence_past_a_void() {
     on_fake_cluster(async |cluster| {
         add_void_and_resend(&cluster);
         let out_of_order = Err(Error::OutOfOrder { offset: offset_of(1, 1) });
-        assert_eq!(drain(&mut cluster.reader(Start::Last(3)).await).await, (vec![1, 3], out_of_order));
+        assert_eq!(drain(&mut cluster.reader(Start::Last(3)).await).await, (vec![3], out_of_order));
         let options = ReadOptions { from: Start::Last(4), allow_repeats: true, ..Default::default() };
         let mut reader = cluster.client.reader("/file", options).await.unwrap();
         assert_eq!(drain(&mut reader).await, (vec![1, 3, 2, 4], Ok(())));
     });
 }
 
-/// Record 2 is counted by its second copy, since its first was trimmed. By then the reader has no memory of record 3.
+/// Record 2 is counted by its second copy, since its first was trimmed.
 #[test]
-fn the_last_records_are_not_reordered_in_silence_by_a_reader_that_has_forgotten_their_writer() {
+fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_first_copy() {
     on_fake_cluster(async |cluster| {
         add_trimmed_first_copy(&cluster);
         cluster.add_chunk(2, [resent(2)]);
-        let mut reader = forgetful_reader(4).await;
+        let mut reader = cluster.reader(Start::Last(4)).await;
         let out_of_order = Err(Error::OutOfOrder { offset: offset_of(2, 0) });
         assert_eq!(drain(&mut reader).await, (vec![3, 8, 9], out_of_order));
     });
@@ -156,56 +148,14 @@ fn the_last_records_are_not_reordered_in_silence_by_a_reader_that_has_forgotten_
 
 /// As above, but record 3 is trimmed once it has been given, so the look-back can't find it either.
 #[test]
-fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_forgotten_writers_record() {
+fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_record_that_was_given() {
     on_fake_cluster(async |cluster| {
         add_trimmed_first_copy(&cluster);
         cluster.add_frames(2, |_| vec![frame(3, first(10)), frame(1, resent(2))]);
-        let mut reader = forgetful_reader(5).await;
+        let mut reader = cluster.reader(Start::Last(5)).await;
         expect_next(&mut reader, &[3, 8, 9, 10]).await;
         trim_first_chunk(&cluster);
         assert_eq!(drain(&mut reader).await, (vec![], Err(Error::MayRepeat { offset: offset_of(2, 1) })));
-    });
-}
-
-/// A provisional chunk has five records, of which the first is a writer's record 2, and the third its record 3. Only two can be seen yet.
-fn add_short_seal(cluster: &FakeCluster) {
-    let frames = [(1, 2), (4, 7), (1, 3), (2, 8), (3, 9)];
-    cluster.add_frames(0, |_| frames.map(|(writer, sequence)| frame(writer, first(sequence))).into());
-    seal_first_chunk(&mut cluster.script(), 2, true);
-}
-
-fn seal_first_chunk(script: &mut Script, frames: u32, is_provisional: bool) {
-    let chunk = &mut script.layout.chunks[0];
-    (chunk.digest.length, chunk.provisional) = (frames * FRAME_BYTES as u32, is_provisional);
-}
-
-/// Record 2 is counted by its second copy, before record 3 can be seen. The reader passes record 3 and forgets it, and a
-/// later seal then cuts it. Record 2 must not follow record 3. Three other records go as record 3 appears, so that it
-/// would make up the count if it did.
-#[test]
-fn the_last_records_are_not_reordered_in_silence_after_a_cut_of_a_forgotten_writers_record() {
-    on_fake_cluster(async |cluster| {
-        add_short_seal(&cluster);
-        cluster.add_frames(1, |_| (20..23).map(|sequence| frame(5, first(sequence))).collect());
-        cluster.script().layout.chunks[1].provisional = true;
-        cluster.add_chunk(2, [resent(2)]);
-        let mut reader = forgetful_reader(5).await;
-        seal_first_chunk(&mut cluster.script(), 5, true);
-        cluster.script().layout.chunks.remove(1);
-        cluster.later(10 * SECOND, |script| seal_first_chunk(script, 2, false));
-        assert_eq!(drain(&mut reader).await, (vec![2, 7], Ok(())));
-    });
-}
-
-/// Record 2 is counted by its second copy, and so is left out by a reader that begins after its first and meets record 3.
-#[test]
-fn a_reader_of_more_records_than_the_file_has_begins_at_its_start() {
-    on_fake_cluster(async |cluster| {
-        add_short_seal(&cluster);
-        cluster.add_chunk(1, [resent(2)]);
-        let mut reader = cluster.reader(Start::Last(10)).await;
-        seal_first_chunk(&mut cluster.script(), 5, false);
-        assert_eq!(drain(&mut reader).await, (vec![2, 7, 3, 8, 9], Ok(())));
     });
 }
 
@@ -241,8 +191,8 @@ async fn check_count(cluster: &FakeCluster, first_copies: &[u64], resends: &[u64
     cluster.add_frames(0, |_| first_copies.iter().map(|&it| frame(1 + it / 10, first(it))).collect());
     cluster.script().layout.chunks[0].provisional = true;
     cluster.add_frames(1, |_| resends.iter().map(|&it| frame(1 + it / 10, resent(it))).collect());
+    cluster.later(SECOND / 100, |script| script.layout.chunks[0].provisional = false);
     let mut reader = cluster.reader(Start::Last(count)).await;
-    cluster.script().layout.chunks[0].provisional = false;
     let (given, end) = drain(&mut reader).await;
     let all = cluster.read(Start::Beginning).await;
     let last = &all[all.len().saturating_sub(count as usize)..];
@@ -252,15 +202,6 @@ async fn check_count(cluster: &FakeCluster, first_copies: &[u64], resends: &[u64
         assert!(given.iter().filter(|it| *it / 10 == writer).is_sorted_by(|a, b| a < b), "{case}");
     }
     assert_eq!(cluster.read(Start::Last(count)).await, last, "{case}");
-}
-
-/// A provisional chunk has records 0 to 4. The reader has counted the last three, and has room for them or hasn't.
-async fn open_before_a_cut(cluster: &FakeCluster, options: ReadOptions, has_room: bool) -> Reader {
-    cluster.add_chunk(0, (0..5).map(first));
-    cluster.script().layout.chunks[0].provisional = true;
-    let little = Config { reads_ahead: 1, read_bytes: FRAME_BYTES as u32, ..Config::default() };
-    let client = Client::new(["coordinator:1".into()], if has_room { Config::default() } else { little });
-    client.reader("/file", ReadOptions { from: Start::Last(3), ..options }).await.unwrap()
 }
 
 fn cut_records_3_and_4(script: &mut Script) {
@@ -274,62 +215,20 @@ fn following() -> ReadOptions {
 
 #[test]
 fn a_reader_of_the_last_records_does_not_begin_short_after_a_second_seal() {
-    for (follow, has_room) in [(true, true), (true, false), (false, true), (false, false)] {
+    for (follow, count) in [(true, 3), (true, 10), (false, 3), (false, 10)] {
         on_fake_cluster(async move |cluster| {
-            let mut reader =
-                open_before_a_cut(&cluster, ReadOptions { follow, ..following() }, has_room).await;
-            cut_records_3_and_4(&mut cluster.script());
+            cluster.add_chunk(0, (0..5).map(first));
+            cluster.script().layout.chunks[0].provisional = true;
+            cluster.later(10 * SECOND, cut_records_3_and_4);
+            let options = ReadOptions { from: Start::Last(count), follow, ..Default::default() };
+            let mut reader = cluster.client.reader("/file", options).await.unwrap();
             expect_next(&mut reader, &[0, 1, 2]).await;
-            assert!(follow || reader.next().await == Ok(None));
-        });
-    }
-}
-
-/// Their writer then resends the records that were cut, which neither the follower nor its cursor gives again.
-#[test]
-fn a_follower_gives_the_last_records_that_it_counted_though_a_seal_cuts_them_after_the_first() {
-    on_fake_cluster(async |cluster| {
-        let mut follower = open_before_a_cut(&cluster, following(), true).await;
-        expect_next(&mut follower, &[2]).await;
-        cut_records_3_and_4(&mut cluster.script());
-        cluster.add_chunk(1, (3..6).map(resent));
-        expect_next(&mut follower, &[3]).await;
-        assert_eq!(cluster.read(Start::Cursor(follower.cursor())).await, [4, 5]);
-        expect_next(&mut follower, &[4, 5]).await;
-    });
-}
-
-#[test]
-fn a_follower_waits_for_the_seal_of_last_records_that_it_holds_back_or_has_no_room_for() {
-    for (hold_back_for, has_room) in [(Duration::MAX, true), (Duration::ZERO, false)] {
-        on_fake_cluster(async move |cluster| {
-            let options = ReadOptions { hold_back_for, ..following() };
-            let mut follower = open_before_a_cut(&cluster, options, has_room).await;
-            cluster.later(100 * SECOND, cut_records_3_and_4);
-            expect_next(&mut follower, &[0, 1, 2]).await;
-        });
-    }
-}
-
-/// Record 3 is in the next chunk, and the reader has no room to read ahead. A follower waits for a seal, so only the
-/// loss of committed data can do this to it.
-#[test]
-fn a_reader_of_the_last_records_says_so_if_some_are_truncated_while_it_reads_them_again() {
-    for follow in [true, false] {
-        on_fake_cluster(async move |cluster| {
-            cluster.add_chunk(0, (0..3).map(first));
-            cluster.add_chunk(1, [first(3)]);
-            cluster.script().layout.chunks[1].provisional = !follow;
-            let config = Config { reads_ahead: 1, read_bytes: 200, locate_chunks: 1, ..Config::default() };
-            let options = ReadOptions { from: Start::Last(2), follow, ..Default::default() };
-            let client = Client::new(["coordinator:1".into()], config);
-            let mut reader = client.reader("/file", options).await.unwrap();
-            expect_next(&mut reader, &[2]).await;
-            cluster.script().layout.chunks.pop();
-            // Python polls like this, with a new call each time.
-            let polls = std::future::poll_fn(|context| std::pin::pin!(reader.next()).poll(context));
-            let end = runtime::timeout(SECOND, polls).await;
-            assert!(matches!(end, Ok(Err(Error::Unavailable(_)))), "{end:?}");
+            cluster.add_chunk(1, (3..6).map(resent));
+            assert_eq!(cluster.read(Start::Cursor(reader.cursor())).await, [3, 4, 5]);
+            match follow {
+                true => expect_next(&mut reader, &[3, 4, 5]).await,
+                false => assert_eq!(reader.next().await, Ok(None)),
+            }
         });
     }
 }

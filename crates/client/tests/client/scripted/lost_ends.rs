@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use protocol::frame::{Header, Kind};
-use tallyfs_client::{Config, Error, Offset, ReadOptions, Reader, Start, Stop};
+use tallyfs_client::{Error, ReadOptions, Reader, Start, Stop};
 
-use crate::scripted::fake_wide_file::{Stage, WideCluster, WideFile, given, name, on_wide_cluster, saved};
+use crate::scripted::fake_wide_file::{WideCluster, WideFile, given, name, on_wide_cluster, saved};
 
 /// Grants a lease with five records, which fill one chunk and begin another.
 fn add_open_lease(cluster: &WideCluster, grant: fn(&mut WideFile) -> usize) -> usize {
@@ -16,8 +16,8 @@ fn add_open_lease(cluster: &WideCluster, grant: fn(&mut WideFile) -> usize) -> u
     lease
 }
 
-/// Seals the lease with `kept` frames. The next has a new record, and then a resend of x1, whose offset is returned.
-fn seal_and_resend(cluster: &WideCluster, lease: usize, kept: usize) -> Offset {
+/// Seals the lease with `kept` frames. The next has a new record, and then a resend of x1.
+fn seal_and_resend(cluster: &WideCluster, lease: usize, kept: usize) {
     let mut file = cluster.file();
     file.leases[lease].committed = kept;
     file.seal_without_tail(lease);
@@ -25,20 +25,19 @@ fn seal_and_resend(cluster: &WideCluster, lease: usize, kept: usize) -> Offset {
     file.append(next, "v0");
     file.resend(next, "x1", first_sent);
     file.append(next, "x2");
-    file.leases[next].offset_of(1)
 }
 
 async fn next(reader: &mut Reader) -> Result<String, Error> {
     reader.next().await.map(|record| name(&record.unwrap()))
 }
 
-/// The reader misses nothing of the next lease, and gives the resend only once repeats are allowed.
-async fn assert_stops_at(cluster: &WideCluster, mut reader: Reader, offset: Offset) {
-    assert_eq!(next(&mut reader).await.unwrap(), "v0");
-    assert_eq!(next(&mut reader).await, Err(Error::MayRepeat { offset }));
-    assert_eq!(next(&mut cluster.reader(saved(&reader)).await).await, Err(Error::MayRepeat { offset }));
-    let options = ReadOptions { from: saved(&reader), allow_gaps: true, ..Default::default() };
-    assert_eq!(given(&mut cluster.open(options).await.unwrap()).await, "x1 x2");
+/// The reader stops where the lease has lost what it had, and misses nothing once repeats are allowed.
+async fn assert_stops(cluster: &WideCluster, mut reader: Reader, lease: usize) {
+    let stop = Err(Error::MayRepeat { offset: cluster.file().leases[lease].offset_of(5) });
+    assert_eq!(next(&mut reader).await, stop);
+    assert_eq!(next(&mut cluster.reader(saved(&reader)).await).await, stop);
+    let options = ReadOptions { from: saved(&reader), allow_repeats: true, ..Default::default() };
+    assert_eq!(given(&mut cluster.open(options).await.unwrap()).await, "v0 x1 x2");
 }
 
 #[test]
@@ -50,43 +49,21 @@ fn a_cursor_repeats_nothing_in_silence_after_all_three_disks_lose_the_end_of_a_l
             for _ in 0..5 {
                 next(&mut reader).await.unwrap();
             }
-            let resend = seal_and_resend(&cluster, lease, kept);
-            assert_stops_at(&cluster, cluster.reader(saved(&reader)).await, resend).await;
+            seal_and_resend(&cluster, lease, kept);
+            assert_stops(&cluster, cluster.reader(saved(&reader)).await, lease).await;
         });
     }
-}
-
-#[test]
-fn a_cursor_that_was_saved_under_a_provisional_seal_notices_that_a_second_seal_dropped_committed_records() {
-    on_wide_cluster(async |cluster| {
-        let lease = add_open_lease(&cluster, WideFile::grant_exclusive);
-        let mut follower = cluster.follower(Start::Beginning).await;
-        assert_eq!(given(&mut follower).await, "y0 z0 w0 x0 x1");
-        cluster.file().end(lease, Stage::Provisional);
-        for _ in 0..3 {
-            assert_eq!(given(&mut follower).await, "");
-        }
-        let resend = seal_and_resend(&cluster, lease, 4);
-        assert_stops_at(&cluster, cluster.reader(saved(&follower)).await, resend).await;
-    });
 }
 
 #[test]
 fn a_running_reader_repeats_nothing_in_silence_after_a_lease_loses_its_end() {
-    for remembered_writers in [100, 1] {
-        on_wide_cluster(async move |cluster| {
-            let cluster =
-                cluster.with_config(Config { remembered_writers, cursor_writers: 0, ..Config::default() });
-            let lease = add_open_lease(&cluster, WideFile::grant_exclusive);
-            let mut follower = cluster.follower(Start::Beginning).await;
-            assert_eq!(given(&mut follower).await, "y0 z0 w0 x0 x1");
-            let resend = seal_and_resend(&cluster, lease, 3);
-            match remembered_writers {
-                1 => assert_stops_at(&cluster, follower, resend).await,
-                _ => assert_eq!(given(&mut follower).await, "v0 x2"),
-            }
-        });
-    }
+    on_wide_cluster(async move |cluster| {
+        let lease = add_open_lease(&cluster, WideFile::grant_exclusive);
+        let mut follower = cluster.follower(Start::Beginning).await;
+        assert_eq!(given(&mut follower).await, "y0 z0 w0 x0 x1");
+        seal_and_resend(&cluster, lease, 3);
+        assert_stops(&cluster, follower, lease).await;
+    });
 }
 
 #[test]
@@ -100,10 +77,10 @@ fn incremental_scans_repeat_nothing_in_silence_after_a_lease_loses_its_end() {
             let mut scan = cluster.open(ReadOptions { from, to, ..Default::default() }).await.unwrap();
             assert_eq!(given(&mut scan).await, "y0 z0 w0 x0 x1");
 
-            let resend = seal_and_resend(&cluster, lease, kept);
+            seal_and_resend(&cluster, lease, kept);
             let mut scan = cluster.reader(Start::Cursor(end)).await;
             match kept {
-                4 => assert_stops_at(&cluster, scan, resend).await,
+                4 => assert_stops(&cluster, scan, lease).await,
                 _ => assert_eq!(given(&mut scan).await, "v0 x2"),
             }
         });
@@ -147,10 +124,10 @@ fn cursors_stay_short_over_many_leases() {
 }
 
 /// The splits are made while a lease drains. It fails once they have its mark, and its writer's resend is below the mark
-/// of its successor. The first copy is then read, and is kept, given up on or cut off.
+/// of its successor. The first copy is then read, and is kept or given up on.
 #[test]
 fn a_job_of_splits_repeats_nothing_in_silence_after_a_lease_that_was_open_loses_a_record() {
-    for (kept, is_given_up) in [(5, false), (5, true), (4, false)] {
+    for is_given_up in [false, true] {
         on_wide_cluster(async move |cluster| {
             let lease = add_open_lease(&cluster, WideFile::grant);
             let (successor, first_sent) = {
@@ -170,13 +147,11 @@ fn a_job_of_splits_repeats_nothing_in_silence_after_a_lease_that_was_open_loses_
                     file.leases[lease].frames[4] =
                         Header { kind: Kind::Void, payload_bytes, payload_checksum, ..Header::PAD };
                 }
-                file.leases[lease].committed = kept;
-                file.seal_without_tail(lease);
+                file.seal(lease);
             }
             let mut reader = cluster.client.read_split(&last).await.unwrap();
             assert_eq!(next(&mut reader).await.unwrap(), "v0");
-            let is_lost = is_given_up || kept < 5;
-            let expected = if is_lost { Err(Error::MayRepeat { offset: resend }) } else { Ok(None) };
+            let expected = if is_given_up { Err(Error::MayRepeat { offset: resend }) } else { Ok(None) };
             assert_eq!(reader.next().await.map(|record| record.as_ref().map(name)), expected);
         });
     }

@@ -2,7 +2,7 @@
 
 use protocol::messages::housekeeping::Keep;
 use protocol::messages::recovery::LOST_VERSIONS_MIN;
-use tallyfs_client::{Cursor, Error, ReadOptions, Start, Stop};
+use tallyfs_client::{Cursor, Error, ReadOptions, Reader, Start, Stop};
 
 use crate::scripted::SECOND;
 use crate::scripted::fake_cluster::CHUNK_BYTES;
@@ -17,6 +17,19 @@ fn restore(cluster: &WideCluster, backup: WideFile, skipped_chunks: u32) {
     cluster.file().append(lease, "y0");
 }
 
+/// A reader that `is_behind` the new records gets them, though it first stops if it had a record of the lost history.
+async fn expect_y0_or_a_refusal(cluster: &WideCluster, reader: &mut Reader, is_behind: bool) {
+    let mut next = runtime::timeout(60 * SECOND, reader.next()).await.unwrap();
+    if is_behind && matches!(next, Err(Error::MayRepeat { .. })) {
+        let options = ReadOptions { from: saved(reader), allow_repeats: true, ..Default::default() };
+        next = cluster.open(options).await.unwrap().next().await;
+    }
+    match next {
+        Ok(record) => assert!(is_behind && name(&record.unwrap()) == "y0", "y0 was missed"),
+        Err(error) => assert!(!is_behind && error.to_string().contains("restored"), "{error}"),
+    }
+}
+
 #[test]
 fn a_reader_from_a_lost_history_fails_if_new_records_go_below_it() {
     for (skipped_chunks, is_behind) in [(4, false), (100, true)] {
@@ -29,10 +42,7 @@ fn a_reader_from_a_lost_history_fails_if_new_records_go_below_it() {
 
             restore(&cluster, backup, skipped_chunks);
             for reader in [&mut cluster.reader(saved(&follower)).await, &mut follower] {
-                match runtime::timeout(60 * SECOND, reader.next()).await.unwrap() {
-                    Ok(record) => assert!(is_behind && name(&record.unwrap()) == "y0"),
-                    Err(error) => assert!(!is_behind && error.to_string().contains("restored"), "{error}"),
-                }
+                expect_y0_or_a_refusal(&cluster, reader, is_behind).await;
             }
         });
     }
@@ -54,10 +64,7 @@ fn so_does_one_that_began_after_the_file_had_narrowed_again() {
 
             restore(&cluster, backup, skipped_chunks);
             for earlier in unused.iter().chain([&from_offset]) {
-                match cluster.reader(saved(earlier)).await.next().await {
-                    Ok(record) => assert!(is_behind && name(&record.unwrap()) == "y0", "y0 was missed"),
-                    Err(error) => assert!(!is_behind && error.to_string().contains("restored"), "{error}"),
-                }
+                expect_y0_or_a_refusal(&cluster, &mut cluster.reader(saved(earlier)).await, is_behind).await;
             }
         });
     }
@@ -117,7 +124,8 @@ fn forgeries(cursor: &Cursor) -> Vec<Cursor> {
     let hex = |field: &str| u64::from_str_radix(field, 16).unwrap();
     let place = Vec::from_iter(place[0][1..].split('.').map(hex));
     let head = text.split('-').take(2).map(|field| field.parse().unwrap());
-    let dedup = dedup[..dedup.len() - 1].iter().copied().map(hex);
+    // An old cursor goes on with a count of offsets, those offsets, and runs of records that a seal could cut.
+    let dedup = dedup[..dedup.len() - 1].iter().copied().map(hex).chain([1, 0, 120, 0, 0, 0]);
     let numbers: Vec<u64> = head.chain(place.iter().copied()).chain(dedup).collect();
 
     let last_chunk = u64::from(u32::MAX) * CHUNK_BYTES;
@@ -153,9 +161,9 @@ fn no_number_in_a_forged_cursor_makes_a_reader_or_a_trim_panic() {
             let bound = cluster.file().append(a, "x0");
             cluster.file().append(b, "y0");
             cluster.file().append(c, "z0");
-            cluster.file().end(a, Stage::Provisional);
             let mut reader = cluster.reader(Start::Beginning).await;
             assert_eq!(given(&mut reader).await, "x0 y0 z0");
+            cluster.file().end(a, Stage::Provisional);
             let [d] = cluster.grant();
             cluster.file().resend(d, "w0", bound);
             cluster.file().version.0 += u32::from(has_leapt) * LOST_VERSIONS_MIN;

@@ -8,10 +8,11 @@ mod look_backs;
 mod lost_ends;
 mod lost_history;
 mod model;
+mod old_cursors;
 mod order;
 mod packs;
-mod recent_writers;
 mod repeats;
+mod verdicts;
 mod wide;
 mod wide_limits;
 mod wide_random;
@@ -99,7 +100,7 @@ fn a_reader_waits_for_holders_to_adopt_a_seal() {
 }
 
 #[test]
-fn an_unsealed_lease_gives_what_is_verified_and_then_an_error_or_a_wait() {
+fn an_unsealed_lease_gives_an_error_or_a_wait_and_what_is_verified_only_if_repeats_are_allowed() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, (0..4).map(first));
         cluster.add_chunk(1, (9..12).map(first));
@@ -113,6 +114,9 @@ fn an_unsealed_lease_gives_what_is_verified_and_then_an_error_or_a_wait() {
         };
 
         let mut reader = cluster.reader(Start::Beginning).await;
+        assert_eq!(drain(&mut reader).await, (vec![], Err(Error::Unsealed { offset: Offset(0) })));
+        let options = ReadOptions { allow_repeats: true, ..Default::default() };
+        let mut reader = cluster.client.reader("/file", options).await.unwrap();
         assert_eq!(drain(&mut reader).await, (vec![0, 1], Err(Error::Unsealed { offset: offset_of(0, 2) })));
         assert!(matches!(cluster.client.splits("/file", 1).await, Err(Error::Unsealed { .. })));
 
@@ -167,11 +171,14 @@ fn a_provisional_copy_is_trusted_only_once_it_is_confirmed() {
     on_fake_cluster(async |cluster| {
         add_failover(&cluster);
         cluster.script().layout.chunks[0].provisional = true;
-        assert_eq!(cluster.read(Start::Beginning).await, [0, 1, 2, 3, 4, 5]);
+        let mut whole = cluster.reader(Start::Beginning).await;
         let mut reader = cluster.reader(Start::Offset(offset_of(1, 0))).await;
-        assert_eq!(drain(&mut reader).await, (vec![], Err(Error::Unfinalized { offset: offset_of(0, 0) })));
+        for reader in [&mut whole, &mut reader] {
+            assert_eq!(drain(reader).await, (vec![], Err(Error::Unfinalized { offset: offset_of(0, 0) })));
+        }
         cluster.later(10 * SECOND, |script| script.layout.chunks[0].provisional = false);
         assert_eq!(drain(&mut reader).await, (vec![4, 5], Ok(())));
+        assert_eq!(drain(&mut whole).await, (vec![0, 1, 2, 3, 4, 5], Ok(())));
     });
 }
 
@@ -199,19 +206,21 @@ fn a_reader_that_allows_repeats_goes_round_a_seal_that_is_not_finalized() {
             ReadOptions { from: Start::Offset(offset_of(1, 0)), allow_repeats: true, ..Default::default() };
         let mut reader = cluster.client.reader("/file", options).await.unwrap();
         assert_eq!(drain(&mut reader).await, (vec![2, 3, 4, 5], Ok(())));
-        assert_eq!(cluster.read(Start::Last(3)).await, [3, 4, 5]);
+        let options = ReadOptions { from: Start::Last(3), allow_repeats: true, ..Default::default() };
+        let mut reader = cluster.client.reader("/file", options).await.unwrap();
+        assert_eq!(drain(&mut reader).await, (vec![3, 4, 5], Ok(())));
     });
 }
 
 #[test]
-fn the_last_records_are_as_many_as_asked_for_though_a_seal_is_finalized_after_they_were_counted() {
+fn the_last_records_are_as_many_as_asked_for_though_a_seal_is_finalized_late() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, (0..4).map(first));
         cluster.add_chunk(1, [resent(2), resent(3)]);
         for (count, expected) in [(1, &[3][..]), (2, &[2, 3]), (3, &[1, 2, 3])] {
             cluster.script().layout.chunks[0].provisional = true;
+            cluster.later(SECOND, |script| script.layout.chunks[0].provisional = false);
             let mut reader = cluster.reader(Start::Last(count)).await;
-            cluster.script().layout.chunks[0].provisional = false;
             assert_eq!(drain(&mut reader).await, (expected.to_vec(), Ok(())));
         }
     });
@@ -223,20 +232,23 @@ async fn read_split(cluster: &FakeCluster, split: &Split) -> (Vec<u64>, Result<(
 
 #[test]
 fn splits_give_each_record_once_whenever_a_chunk_is_sealed_again() {
-    for (kept, splits_before) in [2, 4].into_iter().flat_map(|kept| [0, 1, 9].map(|before| (kept, before))) {
+    for (kept, is_reversed) in [(2, false), (2, true), (4, false), (4, true)] {
         on_fake_cluster(async move |cluster| {
             add_failover(&cluster);
             cluster.script().layout.chunks[0].provisional = true;
-            let mut sequences = Vec::new();
-            for (nth, split) in cluster.client.splits("/file", 1).await.unwrap().iter().enumerate() {
-                if nth == splits_before {
-                    cluster.script().layout.chunks[0].digest.length = kept * FRAME_BYTES as u32;
-                    cluster.script().layout.chunks[0].provisional = false;
-                }
+            let mut splits = cluster.client.splits("/file", 1).await.unwrap();
+            cluster.later(10 * SECOND, move |script| {
+                script.layout.chunks[0].digest.length = kept * FRAME_BYTES as u32;
+                script.layout.chunks[0].provisional = false;
+            });
+            splits.rotate_left(is_reversed.into());
+            let mut parts = Vec::new();
+            for split in &splits {
                 let (part, end) = read_split(&cluster, split).await;
-                sequences.extend(end.map(|()| part).unwrap());
+                parts.push(end.map(|()| part).unwrap());
             }
-            assert_eq!(sequences, [0, 1, 2, 3, 4, 5]);
+            parts.rotate_left(is_reversed.into());
+            assert_eq!(parts.concat(), [0, 1, 2, 3, 4, 5]);
         });
     }
 }
@@ -259,15 +271,14 @@ fn a_split_fails_if_a_copy_that_an_earlier_one_may_have_delivered_is_gone() {
         assert_eq!(read_split(&cluster, &splits[0]).await, (vec![0, 1, 2, 3], Ok(())));
 
         (0..3).for_each(|server| cluster.corrupt(server, 0, |_, bytes| bytes.fill(0)));
-        let damaged = Error::Damaged { offset: offset_of(0, 0) };
-        assert_eq!(read_split(&cluster, &splits[1]).await, (vec![], Err(damaged)));
+        let may_repeat = Error::MayRepeat { offset: offset_of(1, 0) };
+        assert_eq!(read_split(&cluster, &splits[1]).await, (vec![], Err(may_repeat.clone())));
         cluster.script().layout.chunks[0].holders.clear();
         assert!(matches!(read_split(&cluster, &splits[1]).await, (part, Err(_)) if part.is_empty()));
         cluster.script().layout.chunks.remove(0);
         cluster.script().layout.start = offset_of(1, 0);
         cluster.script().layout.trimmed_to = offset_of(1, 0);
-        let trimmed = Error::Trimmed { start: offset_of(1, 0) };
-        assert_eq!(read_split(&cluster, &splits[1]).await, (vec![], Err(trimmed)));
+        assert_eq!(read_split(&cluster, &splits[1]).await, (vec![], Err(may_repeat)));
 
         let afresh = cluster.client.splits("/file", 1).await.unwrap();
         assert_eq!(read_split(&cluster, &afresh[0]).await, (vec![2, 3, 4, 5], Ok(())));
@@ -284,20 +295,16 @@ async fn read_some(cluster: &FakeCluster, from: Start, count: usize) -> (Vec<u64
 }
 
 #[test]
-fn a_cursor_repeats_and_loses_nothing_though_its_copies_are_truncated() {
-    for (start, taken) in [(0, 2), (0, 3), (0, 4), (3, 1)] {
+fn a_chain_of_cursors_repeats_reorders_and_loses_nothing_though_a_second_seal_cuts_copies() {
+    for (start, expected) in [(0, &[0, 1, 2, 3, 4, 5][..]), (1, &[1, 2, 3, 4, 5]), (3, &[2, 3, 4, 5])] {
         on_fake_cluster(async move |cluster| {
             add_failover(&cluster);
             cluster.script().layout.chunks[0].provisional = true;
-            let (mut sequences, mut from) =
-                read_some(&cluster, Start::Offset(offset_of(0, start)), taken).await;
-            cluster.script().layout.chunks[0].digest.length = 2 * FRAME_BYTES as u32;
-            cluster.script().layout.chunks[0].provisional = false;
-            if start == 3 {
-                let rest = repeats::read_past_late_record(&cluster, from, offset_of(1, 0)).await;
-                return assert_eq!((sequences, rest), (vec![3], [vec![], vec![2, 4, 5]]));
-            }
-            let expected: &[u64] = &[0, 1, 2, 3, 4, 5];
+            cluster.later(10 * SECOND, |script| {
+                script.layout.chunks[0].digest.length = 2 * FRAME_BYTES as u32;
+                script.layout.chunks[0].provisional = false;
+            });
+            let (mut sequences, mut from) = (Vec::new(), Start::Offset(offset_of(0, start)));
             while sequences.len() < expected.len() {
                 let (more, next) = read_some(&cluster, from, 1).await;
                 sequences.extend(more);
@@ -308,84 +315,16 @@ fn a_cursor_repeats_and_loses_nothing_though_its_copies_are_truncated() {
     }
 }
 
-/// A reader that follows the file from its start, and remembers no writer.
-async fn forgetful_follower() -> tallyfs_client::Reader {
-    let client = Client::new(["coordinator:1".into()], Config { remembered_writers: 0, ..Config::default() });
-    client.reader("/file", ReadOptions { follow: true, ..ReadOptions::default() }).await.unwrap()
-}
-
 #[test]
-fn a_reader_that_forgets_writers_repeats_nothing_though_its_copies_are_truncated() {
+fn a_reader_passes_a_provisional_seal_that_ends_where_it_had_got_to() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, (0..4).map(first));
+        cluster.add_chunk(1, [first(4)]);
+        let options = ReadOptions { to: Some(Stop::Seek(offset_of(0, 3) + 1)), ..Default::default() };
+        let mut reader = cluster.client.reader("/file", options).await.unwrap();
+        assert_eq!(drain(&mut reader).await.0, [0, 1, 2, 3]);
         cluster.script().layout.chunks[0].provisional = true;
-        let mut reader = forgetful_follower().await;
-        let mut next = async || reader.next().await.unwrap().unwrap().sequence.0;
-        assert_eq!([next().await, next().await, next().await, next().await], [0, 1, 2, 3]);
-
-        cluster.script().layout.chunks[0].digest.length = 2 * FRAME_BYTES as u32;
-        cluster.script().layout.chunks[0].provisional = false;
-        cluster.add_chunk(1, (2..5).map(resent));
-        assert_eq!(next().await, 4);
-    });
-}
-
-#[test]
-fn a_reader_that_forgets_writers_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional() {
-    on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, (0..4).map(first));
-        let mut reader = forgetful_follower().await;
-        let mut next = async || reader.next().await.unwrap().unwrap().sequence.0;
-        assert_eq!([next().await, next().await, next().await, next().await], [0, 1, 2, 3]);
-
-        cluster.script().layout.chunks[0].provisional = true;
-        cluster.add_chunk(1, (2..5).map(resent));
-        assert_eq!(runtime::timeout(60 * SECOND, next()).await, Ok(4));
-    });
-}
-
-#[test]
-fn a_cursor_trusts_what_it_passed_in_a_chunk_that_has_since_become_provisional() {
-    on_fake_cluster(async |cluster| {
-        add_failover(&cluster);
-        let (_, from) = read_some(&cluster, Start::Beginning, 4).await;
-        cluster.script().layout.chunks[0].provisional = true;
-        assert_eq!(cluster.read(from.clone()).await, [4, 5]);
-
-        let holders = std::mem::take(&mut cluster.script().layout.chunks[0].holders);
-        let outcome = drain(&mut cluster.reader(from.clone()).await).await;
-        assert_eq!(outcome, (vec![], Err(Error::Unfinalized { offset: offset_of(0, 0) })));
-        cluster.later(10 * SECOND, |script| script.layout.chunks[0].holders = holders);
-        assert_eq!(cluster.read(from).await, [4, 5]);
-    });
-}
-
-#[test]
-fn a_cursor_is_short_again_once_the_seal_is_finalized() {
-    on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, (0..4).map(first));
-        let (_, short) = read_some(&cluster, Start::Beginning, 4).await;
-        cluster.script().layout.chunks[0].provisional = true;
-        let (_, long) = read_some(&cluster, Start::Beginning, 4).await;
-        assert_ne!(long, short);
-
-        cluster.script().layout.chunks[0].provisional = false;
-        let mut reader = cluster.reader(long).await;
-        runtime::sleep(SECOND).await;
-        assert_eq!(drain(&mut reader).await, (vec![], Ok(())));
-        assert_eq!(Start::Cursor(reader.cursor()), short);
-    });
-}
-
-#[test]
-fn a_follower_that_holds_back_waits_for_a_seal_but_not_for_ever() {
-    on_fake_cluster(async |cluster| {
-        add_failover(&cluster);
-        cluster.script().layout.chunks[0].provisional = true;
-        let options = ReadOptions { follow: true, hold_back_for: 10 * SECOND, ..Default::default() };
-        let mut follower = cluster.client.reader("/file", options).await.unwrap();
-        assert!(runtime::timeout(9 * SECOND, follower.next()).await.is_err());
-        assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 0);
+        assert_eq!(cluster.read(Start::Cursor(reader.cursor())).await, [4]);
     });
 }
 

@@ -2,8 +2,8 @@
 
 use protocol::frame::Kind;
 
-use super::fake_wide_file::{Stage, WideFile, given, name, on_wide_cluster};
-use super::repeats::{frame, give_up_on, poll, read_past_late_record, trim_first_chunk};
+use super::fake_wide_file::{Stage, WideFile, given, on_wide_cluster};
+use super::repeats::{frame, give_up_on, poll, read_past, read_past_late_record, trim_first_chunk};
 use super::*;
 
 /// Records 0 to 3 are stored, and an operator gives up on record 2. The writer has sent 1 to 4 into the next chunk.
@@ -17,7 +17,7 @@ pub fn add_void_and_resend(cluster: &FakeCluster) {
 fn a_writers_records_are_not_reordered_in_silence_after_an_operator_has_given_up_on_a_copy() {
     on_fake_cluster(async |cluster| {
         add_void_and_resend(&cluster);
-        let read = read_past_late_record(&cluster, Start::Beginning, offset_of(1, 1)).await;
+        let read = read_past(&cluster, Start::Beginning, Error::MayRepeat { offset: offset_of(1, 1) }).await;
         assert_eq!(read, [&[0, 1, 3][..], &[2, 4]]);
     });
 }
@@ -40,19 +40,21 @@ fn a_follower_from_the_end_does_not_reorder_in_silence_after_a_void_that_it_has_
         let mut follower = cluster.client.reader("/file", options).await.unwrap();
         add_void_and_resend(&cluster);
         let mut next = async || follower.next().await.map(|record| record.unwrap().sequence.0);
-        for expected in [Ok(0), Ok(1), Ok(3), Err(Error::OutOfOrder { offset: offset_of(1, 1) })] {
+        for expected in [Ok(0), Ok(1), Ok(3), Err(Error::MayRepeat { offset: offset_of(1, 1) })] {
             assert_eq!(next().await, expected);
         }
     });
 }
 
 #[test]
-fn a_resend_that_fills_a_void_in_its_writers_order_stops_nobody() {
+fn a_resend_that_fills_a_void_in_its_writers_order_stops_no_reader_that_began_after_the_void() {
     on_fake_cluster(async |cluster| {
         cluster.add_frames(0, |_| vec![frame(1, first(0)), frame(1, first(1)), frame(2, first(9))]);
         give_up_on(&cluster, 0, 1);
         cluster.add_chunk(1, (0..3).map(resent));
-        assert_eq!(cluster.read(Start::Beginning).await, [0, 9, 1, 2]);
+        assert_eq!(cluster.read(Start::Seek(offset_of(0, 2))).await, [9, 1, 2]);
+        let read = read_past(&cluster, Start::Beginning, Error::MayRepeat { offset: offset_of(1, 1) }).await;
+        assert_eq!(read, [[0, 9], [1, 2]]);
     });
 }
 
@@ -62,8 +64,8 @@ fn a_job_of_splits_does_not_reorder_in_silence_and_goes_on_once_repeats_are_allo
         add_void_and_resend(&cluster);
         let mut splits = cluster.client.splits("/file", 1).await.unwrap();
         assert_eq!(read_split(&cluster, &splits[0]).await, (vec![0, 1, 3], Ok(())));
-        let out_of_order = Err(Error::OutOfOrder { offset: offset_of(1, 1) });
-        assert_eq!(read_split(&cluster, &splits[1]).await, (vec![], out_of_order));
+        let may_repeat = Err(Error::MayRepeat { offset: offset_of(1, 1) });
+        assert_eq!(read_split(&cluster, &splits[1]).await, (vec![], may_repeat));
         splits[1].allow_repeats = true;
         assert_eq!(read_split(&cluster, &splits[1]).await, (vec![2, 4], Ok(())));
     });
@@ -116,24 +118,6 @@ fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_file_that_ha
 }
 
 #[test]
-fn a_writer_that_numbers_its_records_backwards_stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease() {
-    on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, [first(0)]);
-        cluster.add_chunk(1, (1..4).map(first));
-        cluster.add_chunk(2, (4..7).map(first));
-        give_up_on(&cluster, 2, 1);
-        trim_first_chunk(&cluster);
-        let options = ReadOptions { follow: true, ..Default::default() };
-        let mut follower = cluster.client.reader("/file", options).await.unwrap();
-        add_backward_numbers(&cluster, 3);
-        assert_eq!(cluster.read(Start::Beginning).await, [1, 2, 3, 4, 6, 5, 2, 9]);
-        for expected in [1, 2, 3, 4, 6, 5, 2, 9] {
-            assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, expected);
-        }
-    });
-}
-
-#[test]
 fn a_writer_that_numbers_its_records_backwards_stops_no_follower_from_the_end_by_a_later_failover() {
     on_wide_cluster(async |cluster| {
         let [lease] = cluster.grant();
@@ -146,6 +130,8 @@ fn a_writer_that_numbers_its_records_backwards_stops_no_follower_from_the_end_by
         let [third] = cluster.grant();
         cluster.file().resend(third, "x2", Offset(0));
         cluster.file().append(third, "y1");
+        assert_eq!(given(&mut follower).await, "");
+        cluster.file().seal(second);
         assert_eq!(given(&mut follower).await, "x5 x2 y1");
     });
 }
@@ -164,74 +150,29 @@ fn a_seal_that_cuts_a_lease_before_a_readers_start_does_not_reorder_in_silence()
                     cluster.file().leases[lease].committed = kept;
                 }
                 let mut follower = cluster.follower(Start::Seek(start)).await;
-                assert_eq!(name(&follower.next().await.unwrap().unwrap()), "x1");
-                let offset = {
+                assert_eq!(given(&mut follower).await, if is_open { "x1" } else { "" });
+                {
                     let mut file = cluster.file();
                     file.leases[lease].committed = kept;
                     file.seal_without_tail(lease);
                     let next = grant(&mut file);
-                    file.resend(next, "x0", first_sent);
-                    file.leases[next].offset_of(0)
-                };
-                assert_eq!(follower.next().await, Err(Error::OutOfOrder { offset }));
+                    ["x0", "x1"].into_iter().for_each(|it| file.resend(next, it, first_sent));
+                }
+                match is_open {
+                    true => assert_eq!(
+                        follower.next().await,
+                        Err(Error::MayRepeat { offset: start + FRAME_BYTES })
+                    ),
+                    false => assert_eq!(given(&mut follower).await, "x0 x1"),
+                }
             });
         }
     }
 }
 
-/// To a reader, this is an honest writer whose record 2 was outstanding, and had its first copy trimmed.
 #[test]
-#[should_panic(expected = "OutOfOrder")] // Known bug X11
-fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_trimmed_file() {
-    on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, [first(0)]);
-        trim_first_chunk(&cluster);
-        add_backward_numbers(&cluster, 1);
-        assert_eq!(cluster.read(Start::Beginning).await, [5, 2, 9]);
-    });
-}
-
-/// To a reader, this is an honest writer that was paused, and whose first copy an earlier read may have given.
-#[test]
-#[should_panic(expected = "MayRepeat")] // Known bug X11
-fn a_false_resend_stops_no_read_from_an_offset_of_a_trimmed_file() {
-    on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, [first(0)]);
-        trim_first_chunk(&cluster);
-        cluster.add_chunk(1, [first(1)]);
-        cluster.add_frames(2, |_| vec![frame(1, first(2)), frame(6, resent(0)), frame(1, first(3))]);
-        assert_eq!(cluster.read(Start::Offset(offset_of(2, 0))).await, [2, 0, 3]);
-    });
-}
-
-/// The reader forgets writer x, but not the writer of the lease's last record. All three disks then lose both records.
-#[test]
-fn a_reader_that_has_forgotten_a_writer_notices_that_its_open_lease_was_cut() {
+fn a_follower_goes_on_when_only_provisional_frames_were_cut() {
     on_wide_cluster(async |cluster| {
-        let cluster = cluster.with_config(Config { remembered_writers: 1, ..Config::default() });
-        let [lease] = cluster.grant();
-        let [first_sent, _] = ["x0", "y0"].map(|it| cluster.file().append(lease, it));
-        let mut follower = cluster.follower(Start::Beginning).await;
-        assert_eq!(given(&mut follower).await, "x0 y0");
-        let offset = {
-            let mut file = cluster.file();
-            file.leases[lease].committed = 0;
-            file.end(lease, Stage::Provisional);
-            file.seal_without_tail(lease);
-            let next = file.grant();
-            file.resend(next, "x0", first_sent);
-            file.leases[next].offset_of(0)
-        };
-        assert_eq!(follower.next().await, Err(Error::MayRepeat { offset }));
-    });
-}
-
-/// The reader forgets writers up to a frame that a second seal then cuts. That frame was a duplicate, so no record
-/// that it gave and can't name is gone.
-#[test]
-fn a_reader_that_has_forgotten_writers_goes_on_when_only_provisional_frames_were_cut() {
-    on_wide_cluster(async |cluster| {
-        let cluster = cluster.with_config(Config { remembered_writers: 1, ..Config::default() });
         let [first] = cluster.grant();
         let (first_sent, second) = {
             let mut file = cluster.file();
@@ -244,49 +185,13 @@ fn a_reader_that_has_forgotten_writers_goes_on_when_only_provisional_frames_were
             (first_sent, second)
         };
         let mut follower = cluster.follower(Start::Beginning).await;
-        assert_eq!(given(&mut follower).await, "x0 y0");
+        assert_eq!(given(&mut follower).await, "x0");
         {
             let mut file = cluster.file();
             file.seal_without_tail(second);
             let third = file.grant();
             ["x0", "x1", "y0", "y1"].into_iter().for_each(|it| file.resend(third, it, first_sent));
         }
-        assert_eq!(given(&mut follower).await, "x1 y1");
+        assert_eq!(given(&mut follower).await, "x1 y0 y1");
     });
-}
-
-/// The reader forgets writers up to a provisional frame, and the second seal also cuts records that it gave before that.
-#[test]
-fn a_reader_that_has_forgotten_writers_repeats_nothing_after_a_cut_below_the_provisional_frames() {
-    for provisional in [&["w0"][..], &["w0", "z0"], &["z0", "w0"], &["z0", "v0"], &["w0", "z0", "v0"]] {
-        on_wide_cluster(async move |cluster| {
-            let cluster = cluster.with_config(Config { remembered_writers: 1, ..Config::default() });
-            let [first] = cluster.grant();
-            let oldest = cluster.file().append(first, "w0");
-            cluster.file().seal(first);
-            let [second] = cluster.grant();
-            let [first_sent, _] = ["x0", "y0"].map(|it| cluster.file().append(second, it));
-            let mut follower = cluster.follower(Start::Beginning).await;
-            assert_eq!(given(&mut follower).await, "w0 x0 y0");
-            for record in provisional {
-                cluster.file().store(second, record, (*record == "w0").then_some(oldest));
-            }
-            cluster.file().end(second, Stage::Provisional);
-            given(&mut follower).await;
-            let offset = {
-                let mut file = cluster.file();
-                file.leases[second].committed = 0;
-                file.seal_without_tail(second);
-                let third = file.grant();
-                file.resend(third, "x0", first_sent);
-                file.append(third, "u0");
-                file.leases[third].offset_of(0)
-            };
-            // The look-back for a duplicate may have brought writer x back into the table.
-            match follower.next().await {
-                Ok(record) => assert_eq!(name(&record.unwrap()), "u0", "{provisional:?}"),
-                Err(error) => assert_eq!(error, Error::MayRepeat { offset }),
-            }
-        });
-    }
 }

@@ -73,19 +73,16 @@ fn a_chain_of_cursors_that_takes_a_record_at_a_time_gets_each_once_wherever_it_b
     on_fake_cluster(async |cluster| {
         add_failover(&cluster);
         let places = places(&mut cluster.reader(Start::Beginning).await).await;
-        for (cursor_writers, remembered_writers) in [(0, 0), (32, 100)] {
-            let config = Config { cursor_writers, remembered_writers, ..cluster.client.config().clone() };
-            let client = Client::new([Addr::from("coordinator:1")], config);
-            for began in [1, 4, 8] {
-                let mut from = Start::Offset(places[began].0);
-                for sequence in began as u64..12 {
-                    let mut reader =
-                        client.reader("/file", ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
-                    assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, sequence);
-                    from = Start::Cursor(reader.cursor().to_string().parse().unwrap());
-                }
-                assert_eq!(read(&client, from, None).await, [0; 0]);
+        let client = &cluster.client;
+        for began in [1, 4, 8] {
+            let mut from = Start::Offset(places[began].0);
+            for sequence in began as u64..12 {
+                let mut reader =
+                    client.reader("/file", ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+                assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, sequence);
+                from = Start::Cursor(reader.cursor().to_string().parse().unwrap());
             }
+            assert_eq!(read(client, from, None).await, [0; 0]);
         }
         assert_eq!(cluster.script().reported, []);
     });
@@ -103,14 +100,19 @@ fn a_cursor_within_a_pack_resumes_without_reading_the_start_of_its_chunk() {
 }
 
 #[test]
-fn the_rest_of_a_provisional_pack_that_is_cut_comes_from_its_resend() {
+fn a_provisional_pack_that_is_cut_comes_whole_from_its_resend() {
     on_fake_cluster(async |cluster| {
-        cluster.add_framed(0, |_| vec![pack(1, 0..3, Kind::Record), pack(1, 3..7, Kind::Record)]);
+        let kept = pack(1, 0..3, Kind::Record);
+        let length = kept.0.frame_bytes() as u32;
+        cluster.add_framed(0, |_| vec![kept, pack(1, 3..7, Kind::Record)]);
         cluster.script().layout.chunks[0].provisional = true;
-        let places = places(&mut cluster.reader(Start::Beginning).await).await;
-        cluster.script().layout.chunks[0].digest.length = places[3].0.0 as u32;
-        cluster.script().layout.chunks[0].provisional = false;
         cluster.add_framed(1, |_| vec![pack(1, 3..7, RESENT)]);
+        cluster.later(super::SECOND, move |script| {
+            script.layout.chunks[0].digest.length = length;
+            script.layout.chunks[0].provisional = false;
+        });
+        let places = places(&mut cluster.reader(Start::Beginning).await).await;
+        assert_eq!(places[3].0, Offset(CHUNK_BYTES));
         for (nth, (_, cursor)) in (0..).zip(places) {
             assert_eq!(cluster.read(Start::Cursor(cursor)).await, Vec::from_iter(nth..7));
         }

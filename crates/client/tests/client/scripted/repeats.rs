@@ -1,8 +1,8 @@
 //! A reader gives each resent record once, or fails, whatever has become of its first copy.
 
 use protocol::frame::{HEADER_BYTES, Header, Kind};
+use protocol::messages::amendments::{Amendment, AmendmentKind};
 use protocol::{Sequence, WriterId};
-use tallyfs_client::duplicate_filter::{Classification, DuplicateFilter};
 use tallyfs_client::{Cursor, Reader};
 
 use super::*;
@@ -17,12 +17,6 @@ pub fn saved(reader: &Reader) -> Start {
     Start::Cursor(reader.cursor().to_string().parse().unwrap())
 }
 
-/// A reader of this client may look back over this many frames, if it allows repeats.
-fn limit_look_backs(cluster: &mut FakeCluster, frames: u64) {
-    let config = Config { look_back_bytes_max: frames * FRAME_BYTES, ..cluster.client.config().clone() };
-    cluster.client = Client::new(["coordinator:1".into()], config);
-}
-
 /// Reads to the end, and gives the records with the place after them.
 pub async fn poll(cluster: &FakeCluster, from: Start) -> (Vec<u64>, Start) {
     let mut reader = cluster.reader(from).await;
@@ -33,9 +27,14 @@ pub async fn poll(cluster: &FakeCluster, from: Start) -> (Vec<u64>, Start) {
 
 /// Reads until the late record at `offset` stops the reader, and then on from its cursor with repeats allowed.
 pub async fn read_past_late_record(cluster: &FakeCluster, from: Start, offset: Offset) -> [Vec<u64>; 2] {
+    read_past(cluster, from, Error::OutOfOrder { offset }).await
+}
+
+/// The same for any stop that allowing repeats passes.
+pub async fn read_past(cluster: &FakeCluster, from: Start, stop: Error) -> [Vec<u64>; 2] {
     let mut reader = cluster.reader(from).await;
     let (before, end) = drain(&mut reader).await;
-    assert_eq!(end, Err(Error::OutOfOrder { offset }), "after {before:?}");
+    assert_eq!(end, Err(stop), "after {before:?}");
     assert_eq!(drain(&mut reader).await, (vec![], end));
     let (none, end) = drain(&mut cluster.reader(saved(&reader)).await).await;
     assert!(none.is_empty() && end.unwrap_err().to_string().contains("--allow-repeats"), "{none:?}");
@@ -70,11 +69,10 @@ pub fn give_up_on(cluster: &FakeCluster, chunk: u32, nth: u32) {
     }
 }
 
-/// Twenty writers come back from one failover, one after another, and the consumer polls in between. No look-back is
-/// longer than a seventh of the limit.
-fn poll_while_honest_writers_come_back(limit_frames: u64) {
-    on_fake_cluster(async move |mut cluster| {
-        limit_look_backs(&mut cluster, limit_frames);
+/// Twenty writers come back from one failover, one after another, and the consumer polls in between.
+#[test]
+fn a_consumer_that_polls_gets_no_repeat_while_honest_writers_come_back() {
+    on_fake_cluster(async |cluster| {
         (0..5).for_each(|n| cluster.add_frames(n, |_| (0..20).map(|w| frame(w, first(n.into()))).collect()));
         let (_, mut from) = poll(&cluster, Start::Beginning).await;
         for writer in 0..20 {
@@ -88,19 +86,8 @@ fn poll_while_honest_writers_come_back(limit_frames: u64) {
 }
 
 #[test]
-fn a_consumer_that_polls_gets_no_repeat_while_honest_writers_come_back() {
-    poll_while_honest_writers_come_back(1000);
-}
-
-#[test]
-fn a_consumer_that_polls_gets_no_repeat_if_its_budget_is_ample() {
-    poll_while_honest_writers_come_back(100_000);
-}
-
-#[test]
 fn a_writer_cannot_make_a_consumer_repeat_another_writers_record() {
-    on_fake_cluster(async |mut cluster| {
-        limit_look_backs(&mut cluster, 120);
+    on_fake_cluster(async |cluster| {
         (0..10).for_each(|chunk| cluster.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
         let (_, from) = poll(&cluster, Start::Beginning).await;
         cluster.add_frames(10, |_| vec![frame(666, resent(0))]);
@@ -112,9 +99,8 @@ fn a_writer_cannot_make_a_consumer_repeat_another_writers_record() {
 }
 
 #[test]
-fn a_record_that_is_resent_from_beyond_the_limit_is_not_repeated_by_a_split() {
-    on_fake_cluster(async |mut cluster| {
-        limit_look_backs(&mut cluster, 50);
+fn a_record_that_is_resent_from_far_back_is_not_repeated_by_a_split() {
+    on_fake_cluster(async |cluster| {
         cluster.add_frames(0, |_| vec![frame(2, first(200))]);
         (1..10).for_each(|chunk| cluster.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
         cluster.add_frames(10, |_| vec![frame(2, resent(200))]);
@@ -154,16 +140,16 @@ fn a_copy_that_is_damaged_on_the_holders_of_a_provisional_seal_is_awaited_from_t
     for holders in [1, 2] {
         on_fake_cluster(async move |cluster| {
             add_failover(&cluster);
-            cluster.script().layout.chunks[0].provisional = true;
             let (_, from) = read_some(&cluster, Start::Beginning, 4).await;
             let whole = cluster.script().layout.chunks[0].clone();
+            cluster.script().layout.chunks[0].provisional = true;
             cluster.script().layout.chunks[0].holders.truncate(holders);
             (0..2).for_each(|server| cluster.corrupt(server, 0, |_, bytes| bytes[5] ^= 1));
 
             let mut reader = cluster.reader(from).await;
             let outcome = drain(&mut reader).await;
             assert!(
-                matches!(&outcome, (given, Err(Error::Unavailable(_))) if given.is_empty()),
+                matches!(&outcome, (given, Err(Error::Unfinalized { .. })) if given.is_empty()),
                 "{outcome:?}"
             );
             cluster.later(Duration::from_secs(5), |script| script.layout.chunks[0] = whole);
@@ -196,87 +182,41 @@ fn a_copy_that_is_damaged_on_the_holders_of_a_finalized_chunk_is_awaited_from_a_
     });
 }
 
-/// Repair takes the frame from an excess replica, which no layout lists.
 #[test]
-#[should_panic(expected = "[2, 3, 4, 5], Ok(())")] // Known bug W841
-fn a_new_reader_awaits_a_copy_that_is_damaged_on_all_three_holders() {
+fn a_copy_that_is_damaged_on_all_three_holders_is_gone() {
     on_fake_cluster(async |cluster| {
         add_failover(&cluster);
-        let flip = || (0..3).for_each(|server| cluster.corrupt(server, 0, |_, bytes| bytes[5] ^= 1));
-        flip();
-        let mut reader = cluster.reader(Start::Seek(offset_of(1, 0))).await;
-        let (given, end) = drain(&mut reader).await;
-        assert!(given.is_empty() && end.as_ref().is_err_and(Error::is_transient), "{given:?}, {end:?}");
-        assert!(end.unwrap_err().to_string().contains("--allow-repeats"));
-        flip();
-        assert_eq!(drain(&mut reader).await, (vec![4, 5], Ok(())));
-    });
-}
-
-#[test]
-fn a_copy_that_is_damaged_on_all_three_holders_of_a_provisional_seal_is_gone() {
-    on_fake_cluster(async |cluster| {
-        add_failover(&cluster);
-        cluster.script().layout.chunks[0].provisional = true;
         let (_, from) = read_some(&cluster, Start::Beginning, 4).await;
         (0..3).for_each(|server| cluster.corrupt(server, 0, |_, bytes| bytes[5] ^= 1));
-        let may_repeat = Err(Error::MayRepeat { offset: offset_of(1, 2) });
+        let may_repeat = Err(Error::MayRepeat { offset: offset_of(1, 0) });
         assert_eq!(drain(&mut cluster.reader(from).await).await, (vec![], may_repeat));
     });
 }
 
-/// A record of each writer is delivered from a provisional chunk, cut off by a second seal, and resent.
-fn reseal_under_a_cursor_with(writers: u64) {
-    on_fake_cluster(async move |cluster| {
-        let ids = Vec::from_iter(0..writers);
-        let add = |from: u32, record: (u64, Kind)| {
-            for (index, ids) in (from..).zip(ids.chunks(25)) {
-                cluster.add_frames(index, |_| ids.iter().map(|id| frame(*id, record)).collect());
-            }
-        };
-        add(0, first(0));
-        cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = true);
-        let (_, from) = poll(&cluster, Start::Beginning).await;
-        cluster.script().layout.chunks.clear();
-        add(100, resent(0));
-        let (repeated, end) = drain(&mut cluster.reader(from).await).await;
-        assert!(repeated.is_empty(), "{} of {writers} were repeated, and then came {end:?}", repeated.len());
-    });
-}
-
+/// A record of each writer is in a provisional chunk, and is resent. A second seal cuts all the first copies, or none.
 #[test]
-fn a_cursor_repeats_nothing_after_a_second_seal_with_1025_writers() {
-    reseal_under_a_cursor_with(1025);
-}
-
-#[test]
-fn a_cursor_repeats_nothing_after_a_second_seal_with_1024_writers() {
-    reseal_under_a_cursor_with(1024);
-}
-
-#[test]
-fn a_cursor_does_not_repeat_a_truncated_record_that_it_gave_after_a_later_one() {
-    on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, (0..4).map(first));
-        cluster.script().layout.chunks[0].provisional = true;
-        let (sequences, from) = poll(&cluster, Start::Offset(offset_of(0, 3))).await;
-        assert_eq!(sequences, [3]);
-
-        cluster.script().layout.chunks[0].digest.length = 2 * FRAME_BYTES as u32;
-        cluster.script().layout.chunks[0].provisional = false;
-        cluster.add_chunk(1, (2..4).map(resent));
-        cluster.script().layout.chunks[1].provisional = true;
-        let out_of_order = Err(Error::OutOfOrder { offset: offset_of(1, 0) });
-        assert_eq!(drain(&mut cluster.reader(from.clone()).await).await, (vec![], out_of_order));
-        let options = ReadOptions { from, allow_repeats: true, ..Default::default() };
-        let mut reader = cluster.client.reader("/file", options).await.unwrap();
-        assert_eq!(drain(&mut reader).await, (vec![2], Ok(())));
-        let from = saved(&reader);
-
-        cluster.script().layout.chunks.pop();
-        cluster.add_chunk(2, (2..5).map(resent));
-        assert_gives_or_fails(&cluster, from, &[4]).await;
-    });
+fn a_cursor_gets_each_record_once_after_a_second_seal_that_concerns_many_writers() {
+    for is_cut in [false, true] {
+        on_fake_cluster(async move |cluster| {
+            let ids = Vec::from_iter(0..100);
+            let add = |from: u32, record: (u64, Kind)| {
+                for (index, ids) in (from..).zip(ids.chunks(25)) {
+                    cluster.add_frames(index, |_| ids.iter().map(|id| frame(*id, record)).collect());
+                }
+            };
+            add(0, first(0));
+            cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = true);
+            let mut reader = cluster.reader(Start::Beginning).await;
+            assert_eq!(drain(&mut reader).await, (vec![], Err(Error::Unfinalized { offset: Offset(0) })));
+            cluster
+                .script()
+                .layout
+                .chunks
+                .retain_mut(|chunk| std::mem::take(&mut chunk.provisional) && !is_cut);
+            add(100, (0, Kind::Resent { look_back_to: Offset(0) }));
+            assert_eq!(cluster.read(saved(&reader)).await, [0; 100]);
+        });
+    }
 }
 
 /// Record 1 was acknowledged in chunk 2, and that copy is the only one that is left.
@@ -311,20 +251,6 @@ fn a_frame_that_is_hidden_in_a_payload_is_not_fetched_by_its_offset() {
         let offset = Offset(HEADER_BYTES as u64);
         assert_eq!(cluster.client.read_at("/file", offset).await, Err(Error::NoRecord { offset }));
     });
-}
-
-/// Here the table is full at two writers, and by default at a million.
-#[test]
-fn a_reader_whose_table_of_writers_is_full_still_looks_back_for_an_honest_resend() {
-    let header = |writer, kind| Header { kind, ..Header::record(WriterId(writer), Sequence(0), b"x") };
-    let mut filter = DuplicateFilter::new(Offset(10_000), 2);
-    let mut found = filter.begin_look_back(Offset(0)..Offset(10_000), WriterId(666));
-    for writer in 1000..2100 {
-        found.observe(Offset(writer), &Header { payload_bytes: 256 << 10, ..header(writer, Kind::Record) });
-    }
-    filter.handle_look_back(found);
-    let resend = header(2099, Kind::Resent { look_back_to: Offset(2099) });
-    assert_ne!(filter.classify(Offset(10_000), &resend), Classification::First);
 }
 
 #[test]
@@ -373,20 +299,6 @@ fn a_copy_that_is_gone_does_not_hide_its_record_though_copies_on_both_sides_are_
         cluster.add_chunk(3, (1..6).map(resent).chain([first(6)]));
         cluster.script().layout.chunks[1].holders.clear();
         assert_eq!(cluster.read(cluster.checked_seek(offset_of(3, 0)).await).await, [2, 3, 6]);
-    });
-}
-
-#[test]
-fn a_cursor_with_more_provisional_writers_than_it_can_list_fails_nothing_if_the_seal_stands() {
-    on_fake_cluster(async |cluster| {
-        let ids = Vec::from_iter(0..1100);
-        for (index, ids) in (0..).zip(ids.chunks(25)) {
-            cluster.add_frames(index, |_| ids.iter().map(|id| frame(*id, first(0))).collect());
-        }
-        cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = true);
-        let (_, from) = poll(&cluster, Start::Beginning).await;
-        cluster.add_frames(100, |_| vec![frame(3, resent(0)), frame(3, resent(1)), frame(5000, resent(2))]);
-        assert_eq!(cluster.read(from).await, [1, 2]);
     });
 }
 
@@ -478,25 +390,18 @@ fn a_writer_with_many_holes_among_its_outstanding_records_has_none_of_them_repea
             (0..10).for_each(|nth| give_up_on(&cluster, chunk, 2 * nth + 1));
         }
         cluster.add_chunk(2, (0..4).map(resent));
-        let read = read_past_late_record(&cluster, Start::Beginning, offset_of(2, 1)).await;
+        let read = read_past(&cluster, Start::Beginning, Error::MayRepeat { offset: offset_of(2, 1) }).await;
         assert_eq!(read, [Vec::from_iter((0..40).step_by(2)), vec![1, 3]]);
         assert_eq!(cluster.read(cluster.checked_seek(offset_of(2, 0)).await).await, [1, 3]);
     });
 }
 
-/// The follower forgets the record's writer, and its first copy is then far back, or gone.
 #[test]
 fn a_follower_from_the_end_does_not_repeat_what_it_has_given_itself() {
     for is_trimmed in [false, true] {
         on_fake_cluster(async move |cluster| {
-            let config = Config {
-                look_back_bytes_max: 5 * FRAME_BYTES,
-                remembered_writers: 2,
-                ..cluster.client.config().clone()
-            };
             let options = ReadOptions { from: Start::End, follow: true, ..Default::default() };
-            let client = Client::new(["coordinator:1".into()], config);
-            let mut follower = client.reader("/file", options).await.unwrap();
+            let mut follower = cluster.client.reader("/file", options).await.unwrap();
             let mut next = async || follower.next().await.map(|record| record.unwrap().writer.0);
             cluster.add_frames(0, |_| (0..20).map(|writer| frame(writer, first(0))).collect());
             for writer in 0..20 {
@@ -515,26 +420,6 @@ fn a_follower_from_the_end_does_not_repeat_what_it_has_given_itself() {
     }
 }
 
-/// Each writer skips every other number, until the filter has no room for their runs.
-#[test]
-fn writers_that_leave_countless_holes_are_forgotten_and_looked_back_for() {
-    let header = |place: u64| Header::record(WriterId(place / 8000), Sequence(place % 8000 * 2), b"x");
-    let (mut filter, end) = (DuplicateFilter::new(Offset(0), 1000), 40 * 8000);
-    for place in 0..end {
-        assert_eq!(filter.classify(Offset(place), &header(place)), Classification::First);
-    }
-    let resend = |place| Header { kind: Kind::Resent { look_back_to: Offset(0) }, ..header(place) };
-    for place in [0, 8000] {
-        let Classification::LookBack(range) = filter.classify(Offset(end), &resend(place)) else {
-            panic!("the filter has kept every run");
-        };
-        let mut found = filter.begin_look_back(range.clone(), resend(place).writer);
-        (range.start.0..range.end.0).for_each(|place| found.observe(Offset(place), &header(place)));
-        filter.handle_look_back(found);
-        assert_eq!(filter.classify(Offset(end), &resend(place)), Classification::Duplicate);
-    }
-}
-
 /// A backup from before the second chunk is restored, and the loss is accepted. The writer had no acknowledgement of
 /// record 3, and retries for all that time. A later failover has nothing to do with the loss.
 #[test]
@@ -544,7 +429,23 @@ fn a_cursor_repeats_nothing_in_silence_after_a_loss_of_history_is_accepted() {
         cluster.add_chunk(1, (2..4).map(first));
         let (_, from) = poll(&cluster, Start::Beginning).await;
         cluster.script().layout.chunks.pop();
-        cluster.script().layout.version.0 += protocol::messages::recovery::LOST_VERSIONS_MIN;
+        {
+            let mut script = cluster.script();
+            script.layout.version.0 += protocol::messages::recovery::LOST_VERSIONS_MIN;
+            *script.layout.amended = script.layout.version;
+            script.amendments = vec![Amendment {
+                version: script.layout.version,
+                offsets: offset_of(1, 0)..offset_of(900, 0),
+                kind: AmendmentKind::LostHistory,
+                retried: Vec::new(),
+                kafka_writers: Default::default(),
+            }];
+            script.layout.tail = LayoutTail::End { next: ChunkIndex(900) };
+        }
+        let options = ReadOptions { from, allow_gaps: true, ..Default::default() };
+        let mut past_the_loss = cluster.client.reader("/file", options).await.unwrap();
+        assert_eq!(drain(&mut past_the_loss).await, (vec![], Ok(())));
+        let from = saved(&past_the_loss);
         cluster.add_chunk(900, (3..5).map(resent));
         let may_repeat = Err(Error::MayRepeat { offset: offset_of(900, 0) });
         assert_eq!(drain(&mut cluster.reader(from).await).await, (vec![], may_repeat));
@@ -556,32 +457,4 @@ fn a_cursor_repeats_nothing_in_silence_after_a_loss_of_history_is_accepted() {
         cluster.add_chunk(905, [(5, Kind::Resent { look_back_to: offset_of(900, 2) })]);
         assert_eq!(cluster.read(from).await, [5]);
     });
-}
-
-/// A reader begins at record 1, in a provisional chunk. A second seal cuts records 0 and 1, and their producer retries.
-#[test]
-fn a_kafka_batch_that_was_cut_before_the_readers_start_never_follows_a_later_one() {
-    use protocol::frame::{Codec, Pack};
-    let pack = Some(Pack { codec: Codec::None, records: 1, appended_bytes: 1, is_kafka: true });
-    let batch = |sequence| Header { pack, ..Header::record(WriterId(7), Sequence(sequence), b"x") };
-    let mut filter = DuplicateFilter::new(Offset(100), 1000);
-    assert_eq!(filter.classify(Offset(100), &batch(1)), Classification::First);
-    filter.handle_delivery(Offset(100), &batch(1), true, protocol::ChunkSize::DEFAULT);
-
-    assert_eq!(filter.classify(Offset(1000), &batch(0)), Classification::Late);
-    assert_eq!(filter.classify(Offset(1100), &batch(1)), Classification::Duplicate);
-    assert_eq!(filter.classify(Offset(1200), &batch(2)), Classification::First);
-}
-
-#[test]
-fn a_kafka_batch_that_was_cut_never_follows_a_later_one_among_a_crowd_of_writers() {
-    use protocol::frame::{Codec, Pack};
-    let pack = Some(Pack { codec: Codec::None, records: 1, appended_bytes: 1, is_kafka: true });
-    let batch = |writer, sequence| Header::of(WriterId(writer), Sequence(sequence), pack, b"x");
-    let mut filter = DuplicateFilter::new(Offset(100), 1000);
-    for writer in 1..2000 {
-        filter.classify(Offset(100 * writer), &batch(writer, 1));
-        filter.handle_delivery(Offset(100 * writer), &batch(writer, 1), true, protocol::ChunkSize::DEFAULT);
-    }
-    assert_ne!(filter.classify(Offset(1 << 30), &batch(1, 0)), Classification::First, "it came out of order");
 }

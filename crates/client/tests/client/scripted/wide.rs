@@ -156,13 +156,13 @@ fn a_cursor_does_not_repeat_a_record_whose_first_copy_is_truncated() {
         let first_copy = cluster.file().store(b, "x0", None);
         cluster.file().end(b, Stage::Provisional);
         let mut follower = cluster.follower(Start::Beginning).await;
-        assert_eq!(next(&mut follower).await, "x0");
+        assert_eq!(given(&mut follower).await, "");
 
         cluster.file().seal_without_tail(b);
         let [c] = cluster.grant();
         cluster.file().resend(c, "x0", first_copy);
         cluster.file().append(c, "x1");
-        assert_eq!(given(&mut cluster.follower(saved(&follower)).await).await, "x1");
+        assert_eq!(given(&mut cluster.follower(saved(&follower)).await).await, "x0 x1");
     });
 }
 
@@ -196,7 +196,8 @@ fn a_reader_goes_on_past_an_empty_lease_that_is_forgotten_while_it_reads() {
         cluster.file().append(b, "y0");
         let cluster = cluster.with_config(Config { read_bytes: 148, reads_ahead: 1, ..Config::default() });
         let from = Start::Offset(cluster.file().leases[exclusive].offset_of(21));
-        let mut reader = cluster.reader(from).await;
+        let mut reader =
+            cluster.open(ReadOptions { from, allow_repeats: true, ..Default::default() }).await.unwrap();
         assert_eq!(next(&mut reader).await, "x21");
 
         // The second seal has the reader locate the file again.
@@ -333,9 +334,8 @@ fn a_look_back_covers_no_lease_that_it_left_out() {
 }
 
 #[test]
-fn overlapping_leases_do_not_count_against_the_limit_on_a_look_back() {
+fn a_look_back_finds_a_copy_below_an_overlapping_lease_with_or_without_repeats_allowed() {
     on_wide_cluster(async |cluster| {
-        let cluster = cluster.with_config(Config { look_back_bytes_max: 1000, ..Config::default() });
         let [a, b] = cluster.grant();
         let bound = cluster.file().append(a, "x0");
         (0..20).for_each(|n| _ = cluster.file().append(b, &format!("y{n}")));
@@ -483,7 +483,7 @@ fn the_end_and_the_last_records_leave_out_nothing_that_a_lower_lease_takes_later
 
 /// The last two records were in one lease. With one of them cut, the other is from one of two leases that overlap.
 #[test]
-fn the_last_records_are_refused_in_place_of_the_first_if_a_cut_makes_them_unknown() {
+fn the_last_records_are_refused_if_a_cut_makes_them_unknown() {
     on_wide_cluster(async |cluster| {
         let [a, b] = cluster.grant();
         cluster.file().append(a, "y0");
@@ -493,9 +493,12 @@ fn the_last_records_are_refused_in_place_of_the_first_if_a_cut_makes_them_unknow
         cluster.file().append(c, "z0");
         cluster.file().store(c, "z1", None);
         cluster.file().end(c, Stage::Provisional);
-        let mut follower = cluster.follower(Start::Last(2)).await;
-        cluster.file().seal_without_tail(c);
-        assert_eq!(follower.next().await, Err(Error::AmbiguousLast));
+        let cutting = async {
+            runtime::sleep(100 * super::SECOND).await;
+            cluster.file().seal_without_tail(c);
+        };
+        let opening = cluster.open(ReadOptions { from: Start::Last(2), follow: true, ..Default::default() });
+        assert_eq!(tokio::join!(biased; opening, cutting).0.err(), Some(Error::AmbiguousLast));
     });
 }
 
@@ -575,7 +578,7 @@ fn splits_read_each_open_lease_to_its_mark() {
 
 /// `SplitAfterAnUndecidedSeal`
 #[test]
-fn no_split_begins_above_a_skipped_lease_or_a_provisional_seal() {
+fn no_split_begins_above_a_skipped_lease_and_none_has_what_a_second_seal_cuts() {
     on_wide_cluster(async |cluster| {
         let [a, b] = cluster.grant();
         let bound = cluster.file().store(a, "x0", None);
@@ -586,6 +589,6 @@ fn no_split_begins_above_a_skipped_lease_or_a_provisional_seal() {
         assert!(matches!(cluster.client.splits("/file", 1).await, Err(Error::Unsealed { .. })));
 
         cluster.file().end(a, Stage::Provisional);
-        assert_eq!(read_splits(&cluster, 1, || cluster.file().seal_without_tail(a)).await, ["y0 x0"]);
+        assert_eq!(read_splits(&cluster, 1, || cluster.file().seal_without_tail(a)).await, ["", "y0", "x0"]);
     });
 }

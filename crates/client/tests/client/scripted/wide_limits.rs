@@ -60,34 +60,10 @@ fn a_follower_of_many_leases_makes_shorter_reads_to_bound_its_memory() {
     });
 }
 
-#[test]
-fn a_follower_looks_back_at_nothing_that_it_has_read_itself() {
-    for is_from_end in [false, true] {
-        on_wide_cluster(async move |cluster| {
-            let [a, b] = cluster.grant();
-            let mut follower =
-                cluster.follower(if is_from_end { Start::End } else { Start::Beginning }).await;
-            let bound = cluster.file().append(a, "x0");
-            (0..9).for_each(|n| _ = cluster.file().append(b, &format!("y{n}")));
-            [a, b].into_iter().for_each(|lease| cluster.file().seal(lease));
-            given(&mut follower).await;
-
-            cluster.file().chunks_read.clear();
-            let [c, _] = cluster.grant();
-            cluster.file().resend(c, "x0", bound);
-            cluster.file().resend(c, "z0", bound);
-            assert_eq!(given(&mut follower).await, "z0");
-            let file = cluster.file();
-            assert!(file.chunks_read.iter().all(|index| file.leases[c].chunks().contains(index)));
-        });
-    }
-}
-
 /// Any hand-over has writers resend, so this is what each follower that has just started meets, and many splits.
 #[test]
 fn a_look_back_leaves_out_the_leases_that_overlap_that_of_the_first_send() {
     on_wide_cluster(async |cluster| {
-        let cluster = cluster.with_config(Config { look_back_bytes_max: 2000, ..Config::default() });
         let [a, b, c] = cluster.grant();
         cluster.file().append(a, "w0");
         let bound = cluster.file().append(a, "x0");
@@ -101,11 +77,10 @@ fn a_look_back_leaves_out_the_leases_that_overlap_that_of_the_first_send() {
         assert_eq!(given(&mut follower).await, "x1");
         assert!(!was_read(&cluster, b) && !was_read(&cluster, c));
 
-        // The other writers that come from there cost nothing more.
-        cluster.file().layouts_served = 0;
+        // Nor does a later search, for other writers that come from there.
         (1..5).for_each(|n| cluster.file().resend(d, &format!("{}0", char::from(b'a' + n)), bound));
         assert_eq!(given(&mut follower).await, "b0 c0 d0 e0");
-        assert_eq!(cluster.file().layouts_served, 0);
+        assert!(!was_read(&cluster, b) && !was_read(&cluster, c));
 
         let y19 = cluster.file().leases[b].offset_of(19);
         cluster.file().resend(d, "y19", y19);

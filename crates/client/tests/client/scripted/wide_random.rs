@@ -212,7 +212,6 @@ async fn read_as_splits(cluster: &WideCluster, writers: &RefCell<Writers>) {
 fn every_reader_gives_each_writers_records_once_and_in_order() {
     on_wide_cluster_with(0..SEEDS, async |cluster| {
         let config = Config {
-            remembered_writers: [1, 1000][draw(2)],
             read_bytes: [100, 1000][draw(2)],
             locate_chunks: [1, 3, 100][draw(3)],
             ..Config::default()
@@ -293,8 +292,7 @@ async fn follow_in_order_or_stop(cluster: &WideCluster) -> bool {
 fn readers_from_anywhere_keep_each_writers_order_through_trims_and_second_seals() {
     static STOPPED: AtomicUsize = AtomicUsize::new(0);
     on_wide_cluster_with(0..12, async |cluster| {
-        let config = Config { cursor_writers: [0, 2, 32][draw(3)], ..cluster.client.config().clone() };
-        let (cluster, writers) = (&cluster.with_config(config), RefCell::default());
+        let (cluster, writers) = (&cluster, RefCell::default());
         let trim = async {
             for _ in 0..draw(100) {
                 runtime::sleep(Duration::from_millis(random_below(100))).await;

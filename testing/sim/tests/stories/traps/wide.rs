@@ -167,15 +167,11 @@ fn a_resend_points_back_to_its_own_lease_though_its_client_knows_a_higher_one() 
 
 #[test]
 fn a_look_back_does_not_take_an_unread_record_in_an_overlapping_lease_for_a_first_copy() {
-    // What the reader still remembers when it comes to the lower lease depends on how many writers there are.
     [18, 20, 22].into_iter().for_each(resend_to_overlapping_leases);
 }
 
 fn resend_to_overlapping_leases(writer_count: usize) {
-    // A reader that has forgotten writers looks back through more than what it has passed.
-    let mut settings = settings();
-    settings.client.remembered_writers = 1;
-    set_trap_on(settings, async move |cluster| {
+    set_trap_on(settings(), async move |cluster| {
         // Many writers' records never reach an exclusive lease, and are resent to the two that it is split into.
         let (client, network) = (cluster.client(), cluster.world.network());
         let lease = lease_after(cluster, Version(0)).await;

@@ -59,10 +59,9 @@ impl Chain {
             });
             from < run.start() || !lost.is_empty()
         };
-        // A look-back can't tell a later record that was delivered from one that was passed over.
+        // A verdict can't tell a later record that was delivered from one that was passed over.
         let is_later = |copy: &Copy| copy.id.0 == id.0 && copy.id.1 > id.1 && copy.offset < offset;
-        let is_late = self.newest.get(&id.0) > Some(&id.1)
-            || copies.iter().any(|copy| is_later(copy) && copy.offset >= self.lowest);
+        let is_late = copies.iter().any(is_later) && !self.is_empty();
         let has_cause = match error {
             Error::MayRepeat { .. } => has_hole_from(bound.max(self.lowest)),
             _ => is_late && has_hole_from(bound),

@@ -10,11 +10,8 @@ use super::*;
 struct LastRead {
     count: usize,
     options: ReadOptions,
-    /// It has memory for every record of the file.
-    has_room: bool,
     /// The copies that the file had before its end.
     copies: BTreeMap<Offset, Copy>,
-    was_at_rest: bool,
     given: Vec<(Offset, Id)>,
 }
 
@@ -40,28 +37,20 @@ impl Run {
     /// Opens a reader while the file stands still, so that its end is known.
     async fn open_last(&self) -> Option<(LastRead, Reader)> {
         let (cluster, _) = self.client().await;
-        let (count, follow, has_room) = (1 + draw([4, 40][draw(2)]), draw(2) == 0, draw(3) > 0);
-        let reads_ahead = if has_room { 10_000 } else { 1 };
-        let config = Config { reads_ahead, ..cluster.client.config().clone() };
+        let (count, follow) = (1 + draw([4, 40][draw(2)]), draw(2) == 0);
         let options = ReadOptions {
             from: Start::Last(count as u64),
             follow,
             offset_order: follow && draw(4) == 0,
-            hold_back_for: [Duration::ZERO, Duration::ZERO, Duration::from_millis(30), Duration::MAX]
-                [draw(4)],
             allow_repeats: draw(5) == 0,
             ..Default::default()
         };
         let copies = self.copies(Copy::is_before_end).into_iter().filter(|copy| self.is_left(copy));
-        let (copies, was_at_rest) = (copies.map(|copy| (copy.offset, copy)).collect(), self.is_over.get());
+        let copies = copies.map(|copy| (copy.offset, copy)).collect();
         self.openings.update(|openings| openings + 1);
-        let cluster = cluster.with_config(config);
         let opened = runtime::timeout(Duration::from_millis(200), cluster.open(options.clone())).await;
         self.openings.update(|openings| openings - 1);
-        Some((
-            LastRead { count, options, has_room, copies, was_at_rest, given: Vec::new() },
-            opened.ok()?.ok()?,
-        ))
+        Some((LastRead { count, options, copies, given: Vec::new() }, opened.ok()?.ok()?))
     }
 
     /// Seals a provisional lease for the second time, most often with a loss, or trims a chunk.
@@ -102,29 +91,15 @@ impl Run {
 impl LastRead {
     #[track_caller]
     fn require(&self, run: &Run, holds: bool, broken: &str) {
-        let Self { options, has_room, given, copies, .. } = self;
+        let Self { options, given, copies, .. } = self;
         let end = copies.keys().last();
-        assert!(
-            holds,
-            "{broken}: {options:?}, room {has_room}, up to {end:?}, gave {given:?}\n{}",
-            run.describe()
-        );
+        assert!(holds, "{broken}: {options:?}, up to {end:?}, gave {given:?}\n{}", run.describe());
     }
 
     fn check_stop(&self, run: &Run, error: &Error) {
         let has_cause = match error {
-            // A reader also reads twice if its first read stopped, and a trim or a seal may then remove the cause.
-            Error::Unavailable(reason) if reason.ends_with("read again") => {
-                !self.was_at_rest && (!self.has_room || self.options.offset_order || run.has_hole())
-            }
-            Error::OutOfOrder { .. } | Error::MayRepeat { .. } => run.has_hole() || !self.was_at_rest,
+            Error::OutOfOrder { .. } | Error::MayRepeat { .. } => run.has_hole(),
             Error::Trimmed { .. } => run.has_hole(),
-            // It was opened, so the last records were known then. Only a loss or a lie can have changed which they are.
-            Error::AmbiguousLast => {
-                self.given.is_empty()
-                    && run.cluster.file().leases.iter().any(FakeLease::is_concurrent)
-                    && self.copies.values().any(|copy| !run.is_left(copy) || copy.id.0 == LIAR)
-            }
             _ => error.is_transient() && !self.options.follow,
         };
         let has_loss = !run.copies(Copy::is_lost).is_empty();
@@ -142,11 +117,7 @@ impl LastRead {
                 self.copies.range(..copy.offset).any(|(_, earlier)| is_it(earlier.id, copy.id))
             };
             let is_duplicate = follows(|earlier, id| earlier == id);
-            // Only in a file that has lost nothing, and can't, does a reader know that such a writer has lied.
-            let is_late = follows(|earlier, id| earlier.0 == id.0 && earlier.1 > id.1)
-                && !self.options.allow_repeats
-                && (run.has_hole() || !self.was_at_rest);
-            let is_met = given.contains(&copy.id) || is_duplicate || is_late || !run.is_left(copy);
+            let is_met = given.contains(&copy.id) || is_duplicate || !run.is_left(copy);
             self.require(run, is_met, &format!("it left out {copy:?}"));
         }
         let mut newest = BTreeMap::new();

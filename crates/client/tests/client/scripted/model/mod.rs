@@ -97,21 +97,16 @@ impl Run {
         self.is_over.set(true);
     }
 
-    /// A client with limits of its own, some time into the run, and a chain whose log begins with those.
+    /// A client with limits of its own, some time into the run, and a new chain.
     async fn client(&self) -> (WideCluster, Chain) {
         pause(2000).await;
-        let (remembered_writers, cursor_writers) = ([1, 1000][draw(2)], [0, 2, 32][draw(3)]);
         let config = Config {
-            remembered_writers,
-            cursor_writers,
             read_bytes: [100, 1000][draw(2)],
             locate_chunks: [1, 3, 100][draw(3)],
             finalize_timeout: Duration::from_millis([10, 3000][draw(2)]),
             ..Config::default()
         };
-        let mut chain = Chain::default();
-        chain.log.push(format!("remembers {remembered_writers}, lists {cursor_writers}:"));
-        (self.cluster.clone().with_config(config), chain)
+        (self.cluster.clone().with_config(config), Chain::default())
     }
 
     fn mark_before(&self, chain: &mut Chain, is_before: impl Fn(&Copy, &WideFile) -> bool) {
@@ -174,14 +169,6 @@ impl Run {
                 Ok(Err(error)) if self.is_at_loss(&error) => return,
                 Err(_) if was_over => break,
                 Err(_) => draw(resume_odds.max(20)) == 0,
-                // A trim or a cut can change which records are the last, to some that aren't known to be the newest.
-                Ok(Err(Error::AmbiguousLast))
-                    if matches!(from, Start::Last(_)) && chain.is_empty() && self.has_hole() =>
-                {
-                    return;
-                }
-                // A bounded read of the last records may have to be made again.
-                Ok(Err(Error::Unavailable(reason))) if reason.ends_with("read again") => return,
                 Ok(Err(error)) if error.is_transient() && !was_over => false,
                 Ok(Err(error)) => {
                     chain.stop(self, &error);

@@ -41,7 +41,7 @@ fn a_batch_that_is_cut_off_and_put_back_is_read_once_whenever_it_is_retried() {
             let start = saved(&client.reader(PATH, ReadOptions::default()).await.unwrap());
             assert_eq!(one_at_a_time(&client, start, false).await.0, "abcdefghz");
             if let Some(cursor) = cursor {
-                expect(&client, resuming(&cursor), "").await;
+                go_back(&client, cursor, "cdefgh").await;
             }
         });
     }

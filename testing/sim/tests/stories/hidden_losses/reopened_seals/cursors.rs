@@ -48,23 +48,24 @@ fn a_reader_that_passed_a_short_seal_is_told_the_range_and_can_go_back_for_it() 
 }
 
 #[test]
-fn a_follower_that_had_the_records_before_they_were_cut_gets_no_error_and_no_repeat() {
+fn a_follower_that_had_the_records_before_they_were_cut_is_told_unless_they_are_back_by_then() {
     eager().tell_twins(async |cluster, client| {
         let mut follower = client.reader(PATH, following()).await.unwrap();
-        let (read, (late, _)) =
+        let ((letters, error), (late, _)) =
             tokio::join!(drain(&mut follower), lose_acknowledged(cluster, &client, "cdefg"));
-        assert_eq!(read, ("abcdefg".to_owned(), None));
+        assert_eq!(letters, "abcdefg");
+        let error = error.or(drain(&mut follower).await.1);
+        assert!(matches!(error, Some(Error::MayRepeat { .. })), "{error:?}");
         append(cluster, &client, "y").await;
-        assert_eq!(drain(&mut follower).await, ("y".to_owned(), None));
         late.mount().await;
         append(cluster, &client, "z").await;
-        assert_eq!(drain(&mut follower).await, ("z".to_owned(), None));
+        assert_eq!(drain(&mut follower).await, ("yz".to_owned(), None));
     });
 }
 
-/// No tag shows that "c" was committed. Its writer may go on with "d", and then the reader can't have "c" in order.
+/// No tag shows that "c" was committed. Its writer may go on with "d".
 #[test]
-fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
+fn an_acknowledged_last_batch_is_reported() {
     for goes_on in [false, true] {
         eager().tell_twins(async move |cluster, client| {
             let (late, appender) = lose_acknowledged(cluster, &client, "c").await;
@@ -75,11 +76,7 @@ fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
             let dashes = crowd(cluster, &client).await;
             let cursor = expect(&client, ReadOptions::default(), &format!("ab{later}{dashes}")).await;
             late.mount().await;
-            if goes_on {
-                let error = client.reader(PATH, resuming(&cursor)).await.unwrap().next().await;
-                assert_eq!(error, Err(Error::Missed { from: Offset(2000), to: Offset(3000) }));
-            }
-            expect(&client, ReadOptions { allow_repeats: goes_on, ..resuming(&cursor) }, "c").await;
+            go_back(&client, cursor, "c").await;
             expect_a_healthy_file(&client, &format!("abc{later}{dashes}")).await;
         });
     }
@@ -87,7 +84,7 @@ fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
 
 #[test]
 fn what_two_old_images_sealed_away_comes_back_with_a_third_server_that_was_down_for_long() {
-    for (lost, is_proved) in [("c", false), ("cdefg", true)] {
+    for lost in ["c", "cdefg"] {
         eager().tell_twins(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
             let old = replicas.each_ref().map(|replica| replica.images());
@@ -103,16 +100,14 @@ fn what_two_old_images_sealed_away_comes_back_with_a_third_server_that_was_down_
 
             replicas[2].restart();
             expect_a_healthy_file(&client, &format!("ab{lost}z")).await;
-            let first = client.reader(PATH, resuming(&cursor)).await.unwrap().next().await;
-            assert_eq!(matches!(first, Err(Error::Missed { .. })), is_proved, "{first:?}");
-            expect(&client, ReadOptions { allow_repeats: is_proved, ..resuming(&cursor) }, lost).await;
+            go_back(&client, cursor, lost).await;
         });
     }
 }
 
 /// A cursor is saved after every record, so some lie between the seal and the resent copies.
 #[test]
-fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once() {
+fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once_or_is_told_and_misses_none() {
     for (are_resent, is_crowded) in [(true, false), (true, true), (false, false), (false, true)] {
         eager().tell_twins(async move |cluster, client| {
             let late = cut_with_letters_in_flight(cluster, &client, "cdefg", are_resent).await;
@@ -126,13 +121,24 @@ fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once() {
             assert_eq!(had, format!("ab{}{dashes}", if are_resent { "cdefg" } else { "" }));
             late.mount().await;
 
-            assert_eq!(drain(&mut follower).await, (if are_resent { "" } else { "cdefg" }.to_owned(), None));
-            assert!(saved(&follower).to_string().contains("-r"), "the seal wasn't reopened");
+            let (letters, error) = drain(&mut follower).await;
+            assert!(letters.is_empty() && matches!(error, Some(Error::Missed { .. })), "{letters} {error:?}");
             for (had, cursor) in cursors {
-                let to = Some(client::Stop::Cursor(cursor.clone()));
-                expect(&client, ReadOptions { to, ..Default::default() }, &had).await;
-                let all = had + &one_at_a_time(&client, cursor, false).await.0;
-                assert_eq!((all.replace('-', "").as_str(), all.len()), ("abcdefg", 7 + dashes.len()));
+                let (rest, error) = read_with(&client, resuming(&cursor)).await;
+                if error.is_none() {
+                    assert_eq!(had + &rest, format!("abcdefg{dashes}"));
+                    continue;
+                }
+                assert!(
+                    had.len() >= 2 && rest.is_empty() && matches!(error, Some(Error::Missed { .. })),
+                    "{error:?}"
+                );
+                let options = ReadOptions { allow_repeats: true, ..resuming(&cursor) };
+                let mut lenient = client.reader(PATH, options).await.unwrap();
+                let (rest, error) = drain(&mut lenient).await;
+                let unread_dashes = &dashes[had.matches('-').count()..];
+                assert_eq!((rest, error), (format!("cdefg{unread_dashes}"), None));
+                expect(&client, resuming(&saved(&lenient)), "").await;
             }
             expect_a_healthy_file(&client, &format!("abcdefg{dashes}")).await;
             let last = if is_crowded { "--" } else { "fg" };

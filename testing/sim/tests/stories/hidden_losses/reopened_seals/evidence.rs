@@ -45,7 +45,7 @@ fn a_cursor_is_told_of_an_acknowledged_last_batch_that_was_put_back_and_then_tri
         cluster.force_trim(&cluster.files()[0], cluster.chunk_size().start_of(later.first)).await;
         let (letters, error) = read_with(&client, resuming(&cursor)).await;
         assert!(matches!(error, Some(Error::Missed { .. })), "a reader gets {letters}, and {error:?}");
-        expect(&client, ReadOptions { allow_repeats: true, ..resuming(&cursor) }, "").await;
+        expect(&client, ReadOptions { allow_gaps: true, ..resuming(&cursor) }, "").await;
     });
 }
 

@@ -135,6 +135,15 @@ async fn expect(client: &Client, options: ReadOptions, letters: &str) -> Cursor 
     saved(&reader)
 }
 
+/// A reader from this cursor is told of a reopening and gets nothing. With repeats allowed, readers get these letters.
+async fn go_back(client: &Client, cursor: Cursor, letters: &str) -> Cursor {
+    let (none, error) = read_with(client, resuming(&cursor)).await;
+    assert!(none.is_empty() && matches!(error, Some(Error::Missed { .. })), "{none} {error:?}");
+    let (late, cursor) = one_at_a_time(client, cursor, true).await;
+    assert_eq!(late, letters);
+    cursor
+}
+
 /// Reads to the end with a new reader for each record.
 async fn one_at_a_time(client: &Client, mut cursor: Cursor, allow_repeats: bool) -> (String, Cursor) {
     let mut letters = String::new();
@@ -149,7 +158,7 @@ async fn one_at_a_time(client: &Client, mut cursor: Cursor, allow_repeats: bool)
     }
 }
 
-/// Has more writers append a dash than a cursor lists.
+/// Has many writers append a dash.
 async fn crowd(cluster: &Cluster, client: &Client) -> String {
     for _ in 0..40 {
         append(cluster, client, "-").await;

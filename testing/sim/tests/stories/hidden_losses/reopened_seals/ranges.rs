@@ -6,25 +6,33 @@ use protocol::messages::data::Append;
 use super::*;
 
 #[test]
-fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
+fn every_split_that_is_read_after_a_seal_is_reopened_fails_and_misses_nothing_if_repeats_are_allowed() {
     eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cdefg", true).await;
         let mut splits = Vec::new();
         for target_bytes in [1, 6000, u64::MAX] {
             splits.extend(client.splits(PATH, target_bytes).await.unwrap());
         }
-        for is_reopened in [false, true] {
+        let read = async |allow_repeats| {
             let mut read = Vec::new();
-            for split in &splits {
-                read.push(drain(&mut client.read_split(split).await.unwrap()).await);
+            for mut split in splits.clone() {
+                split.allow_repeats = allow_repeats;
+                read.push(drain(&mut client.read_split(&split).await.unwrap()).await);
             }
-            assert_eq!(
-                read,
-                ["ab", "cdef", "g", "abcdef", "g", "abcdefg"].map(|it| (it.to_owned(), None)),
-                "{is_reopened}"
-            );
-            late.mount().await;
+            read
+        };
+        assert_eq!(
+            read(false).await,
+            ["ab", "cdef", "g", "abcdef", "g", "abcdefg"].map(|it| (it.to_owned(), None))
+        );
+        late.mount().await;
+        for (letters, error) in read(false).await {
+            assert!(letters.is_empty() && matches!(error, Some(Error::Missed { .. })), "{letters} {error:?}");
         }
+        assert_eq!(
+            read(true).await,
+            ["ab", "cdef", "g", "abcdefg", "g", "abcdefg"].map(|it| (it.to_owned(), None))
+        );
     });
 }
 
@@ -52,7 +60,7 @@ fn a_catch_up_can_stop_and_resume_within_a_pack() {
             append(cluster, &client, "z").await;
             let cursor = expect(&client, ReadOptions::default(), before).await;
             late.mount().await;
-            assert_eq!(one_at_a_time(&client, cursor, false).await.0, after);
+            go_back(&client, cursor, "cd").await;
             expect_by_number(&client, &format!("{before}{after}")).await;
 
             let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
@@ -66,11 +74,11 @@ fn a_catch_up_can_stop_and_resume_within_a_pack() {
 }
 
 #[test]
-fn a_follower_that_waits_for_seals_gets_a_dead_writers_last_records_and_no_error() {
+fn a_follower_that_allows_repeats_gets_a_dead_writers_last_records_and_no_error() {
     eager().tell_twins(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cd", false).await;
         append(cluster, &client, "z").await;
-        let options = ReadOptions { hold_back_for: Duration::MAX, ..following() };
+        let options = ReadOptions { allow_repeats: true, ..following() };
         let mut follower = client.reader(PATH, options).await.unwrap();
         assert_eq!(drain(&mut follower).await, ("abz".to_owned(), None));
         late.mount().await;
@@ -147,9 +155,9 @@ fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies
     });
 }
 
-/// The reader has room for one writer, so "z" makes it forget that of "c". Then a writer that was paused resends "r".
+/// A writer that was paused resends "r", with a bound below what was put back.
 #[test]
-fn a_reader_by_number_that_forgets_a_record_that_was_put_back_does_not_take_it_for_cut() {
+fn a_reader_by_number_doubts_no_resend_for_a_record_that_was_put_back() {
     eager().tell_twins_each(0..2, async |cluster, client| {
         cut_with_letters_in_flight(cluster, &client, "c", false).await.mount().await;
         // A lease that is still open would be numbered before "c" (T4), unless somebody waits for the numbers.
@@ -162,8 +170,6 @@ fn a_reader_by_number_that_forgets_a_record_that_was_put_back_does_not_take_it_f
         let primary = rpc::Connection::open(lease.primary().addr.clone(), rpc::Identity::client());
         primary.send(&resend, &[[&header.encode()[..], &data].concat().into()]).await.unwrap();
 
-        let config = client::Config { remembered_writers: 1, ..client.config().clone() };
-        let forgetful = Client::new(cluster.coordinator_addrs(), config);
-        expect(&forgetful, ReadOptions { number_order: true, ..Default::default() }, "abczr").await;
+        expect(&client, ReadOptions { number_order: true, ..Default::default() }, "abczr").await;
     });
 }

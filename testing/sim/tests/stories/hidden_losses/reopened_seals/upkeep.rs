@@ -11,7 +11,7 @@ fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
         let cursor = expect(&client, ReadOptions::default(), "abvwxyz").await;
         late.mount().await;
         assert_eq!(client.trim(PATH, &client::Stop::Cursor(cursor.clone())).await, Ok(Offset(0)));
-        let cursor = expect(&client, resuming(&cursor), "c").await;
+        let cursor = go_back(&client, cursor, "c").await;
         assert!(client.trim(PATH, &client::Stop::Cursor(cursor)).await.unwrap() > Offset(0));
     });
 }
@@ -27,7 +27,7 @@ fn retention_gives_readers_time_for_what_was_put_back() {
         sleep(500 * SECOND).await;
         late.mount().await;
         sleep(200 * SECOND).await;
-        expect(&client, resuming(&cursor), "c").await;
+        go_back(&client, cursor, "c").await;
         sleep(600 * SECOND).await;
         expect(&client, ReadOptions::default(), "").await;
     });
@@ -82,7 +82,7 @@ fn a_late_disk_that_dies_before_it_is_copied_takes_only_its_own_frames_with_it()
 
         server.restart();
         expect_a_healthy_file(&client, "abcdefg").await;
-        expect(&client, resuming(&cursor), "cdefg").await;
+        go_back(&client, cursor, "cdefg").await;
     });
 }
 

@@ -14,19 +14,22 @@ async fn keep_writing(client: &Client, bucket: Bucket, give_up_after: Duration, 
 
 type Sequences = BTreeMap<protocol::WriterId, Vec<protocol::Sequence>>;
 
-async fn read_sequences(client: &Client, options: ReadOptions, mut read: Sequences) -> Sequences {
+async fn read_sequences(
+    client: &Client,
+    options: ReadOptions,
+    mut read: Sequences,
+) -> Result<Sequences, Error> {
     let mut reader = client.reader(PATH, options).await.unwrap();
-    while let Some(record) = reader.next().await.unwrap() {
+    while let Some(record) = reader.next().await? {
         read.entry(record.writer).or_default().push(record.sequence);
     }
-    read
+    Ok(read)
 }
 
 /// Half of the writers give up during the power cut, and the others resend.
 #[test]
-fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.client.cursor_writers = 3;
+fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets_or_is_told() {
+    let settings = Settings::plain(CHUNK_BYTES);
     at_level_2(settings).twins().iter().for_each(follow_through_four_reopenings);
 }
 
@@ -67,24 +70,36 @@ fn follow_through_four_reopenings(story: &Story) {
             let (mut had, mut cursors) = (Sequences::new(), Vec::new());
             let mut follow = async || {
                 while let Ok(record) = runtime::timeout(60 * SECOND, follower.next()).await {
-                    let record = record.unwrap().unwrap();
+                    let record = match record {
+                        Err(Error::Missed { .. }) => return true,
+                        record => record.unwrap().unwrap(),
+                    };
                     had.entry(record.writer).or_default().push(record.sequence);
-                    if cluster.random().one_in(25) || follower.is_catching_up() {
+                    if cluster.random().one_in(25) {
                         cursors.push((had.clone(), saved(&follower)));
                     }
                 }
+                false
             };
-            let (_, (late, is_ahead), ()) =
+            let (_, (late, is_ahead), was_stopped) =
                 tokio::join!(futures::future::join_all(writers), cutting, follow());
             late.mount().await;
-            follow().await;
+            let is_reopened = follow().await;
 
-            let is_reopened = saved(&follower).to_string().contains("-r");
-            assert!(is_reopened || !is_ahead, "no seal was reopened");
-            let all = read_sequences(&client, ReadOptions::default(), Sequences::new()).await;
-            assert_eq!(had, all);
+            assert!(!was_stopped && (is_reopened || !is_ahead), "no seal was reopened");
+            let all = read_sequences(&client, ReadOptions::default(), Sequences::new()).await.unwrap();
+            cursors.push((had, saved(&follower)));
             for (had, cursor) in cursors {
-                assert_eq!(read_sequences(&client, resuming(&cursor), had).await, all, "from {cursor}");
+                let mut read = read_sequences(&client, resuming(&cursor), had.clone()).await;
+                if is_reopened && matches!(read, Err(Error::Missed { .. })) {
+                    let lenient = ReadOptions { allow_repeats: true, ..resuming(&cursor) };
+                    read = read_sequences(&client, lenient, had).await;
+                    for sequences in read.iter_mut().flat_map(Sequences::values_mut) {
+                        sequences.sort();
+                        sequences.dedup();
+                    }
+                }
+                assert_eq!(read.as_ref(), Ok(&all), "from {cursor}");
             }
             is_ahead
         });
