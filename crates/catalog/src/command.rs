@@ -201,6 +201,7 @@ pub enum Command {
     /// The file may get records whose times are this far ahead of their stamps (K8).
     NoteTimeLead(Added<3>, FileId, Duration),
     SetKafkaConfigs(protocol::messages::kafka_configs::SetKafkaConfigs),
+    PlaceGroup(Added<3>, super::PlaceGroup),
 }
 
 impl Command {
@@ -428,6 +429,7 @@ impl Catalog {
             Command::SetKafkaConfigs(request) => self.set_kafka_configs(request)?,
             Command::AddProducerIdBlock(_, token) => return Ok(self.add_producer_id_block(token)),
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,
+            Command::PlaceGroup(_, placement) => self.place_group(placement)?,
             Command::SaveRoster(request) => self.save_roster(request)?,
             Command::RecordVerdict(_, judgment) => self.record_verdict(judgment),
             Command::SetWriterKey(key) => self.tokens.set_writer_key(key),

@@ -24,6 +24,7 @@ mod grants;
 mod housekeeping;
 mod kafka_beginnings;
 mod kafka_configs;
+mod kafka_claims;
 mod kafka_departures;
 mod kafka_ends;
 mod kafka_offsets;
@@ -97,6 +98,7 @@ pub use housekeeping::{
     AdoptReceipt, CodingGoal, Form, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy,
     PieceChange, PlannedTrim, ReplicaState, Reseal, TrimCause, TrimHold, TrimStep,
 };
+pub use kafka_claims::{GroupClaim, PlaceGroup};
 pub use kafka_writers::Fold;
 pub use lease_index::LeaseCounts;
 pub use leases::{Grant, Stage};
@@ -165,6 +167,7 @@ pub struct Catalog {
     kafka_offsets: kafka_offsets::KafkaOffsets,
     kafka_departures: kafka_departures::KafkaDepartures,
     kafka_producer_ids: kafka_producer_ids::ProducerIdBlocks,
+    kafka_claims: kafka_claims::KafkaClaims,
     kafka_ends: kafka_ends::KafkaEnds,
     kafka_rosters: kafka_rosters::KafkaRosters,
     kafka_beginnings: kafka_beginnings::KafkaBeginnings,

@@ -60,6 +60,7 @@ pub const KAFKA_BEGINNING: u8 = 88;
 pub const KAFKA_DEPARTURES: u8 = 89;
 pub const PRODUCER_ID_BLOCK: u8 = 130;
 pub const RETIREMENT: u8 = 131;
+pub const KAFKA_CLAIM: u8 = 78;
 pub const KAFKA_END: u8 = 76;
 pub const TOPIC_DIRECTORY: u8 = 77;
 pub const TIME_LEADS: u8 = 132;
@@ -120,6 +121,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.kafka_producer_ids), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_offsets), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_departures), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_claims), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_ends), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_rosters), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_beginnings), &mut parts);
@@ -191,6 +193,7 @@ impl Catalog {
             KAFKA_BEGINNING => self.kafka_beginnings.restore(id, bytes)?,
             KAFKA_DEPARTURES => self.kafka_departures.restore(id, bytes)?,
             PRODUCER_ID_BLOCK => self.kafka_producer_ids.restore(id, bytes)?,
+            KAFKA_CLAIM => self.kafka_claims.restore(id, bytes)?,
             KAFKA_END => self.kafka_ends.restore(id, bytes)?,
             KAFKA_ROSTER => self.kafka_rosters.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,

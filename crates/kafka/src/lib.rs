@@ -91,6 +91,7 @@ pub struct Broker {
     certificate: Option<Certificate>,
     sessions: Sessions,
     groups: groups::Groups,
+    claims: groups::Claims,
     producers: produce::Producers,
     /// Half of the memory is for requests and replies, and half for what fetches read ahead.
     memory: Arc<MemoryBudget>,

@@ -16,6 +16,8 @@ use crate::session::Sessions;
 use crate::{Broker, StartOptions, Stats, connection};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a gateway that is stopping sends its groups' members elsewhere. Clients' heartbeats come every 3 s by default.
+const MEMBERS_NOTICE: Duration = Duration::from_secs(4);
 
 /// A running Kafka port. Dropping it stops it taking connections.
 pub struct Port {
@@ -27,6 +29,9 @@ pub struct Port {
 }
 
 impl Port {
+    /// The time to allow for [`leave`](Self::leave).
+    pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(6);
+
     /// Returns once the port is bound. The cluster needn't be up: until it is, requests get errors that clients retry.
     pub async fn start(options: StartOptions) -> io::Result<Self> {
         let listener = runtime::net::listen(&options.listen).await?;
@@ -35,6 +40,7 @@ impl Port {
             registry: Registry::start(options.advertise.as_ref().unwrap_or(&addr), &options)?,
             sessions: Sessions::new(&options),
             groups: Default::default(),
+            claims: Default::default(),
             producers: Default::default(),
             memory: MemoryBudget::new(options.config.memory_bytes / 2),
             feed_memory: MemoryBudget::new(options.config.memory_bytes / 2),
@@ -62,8 +68,16 @@ impl Port {
     }
 
     /// Answers the requests that are under way, and closes every connection, so that clients go to another gateway.
+    ///
+    /// Members of its groups first get `NOT_COORDINATOR`, since Sarama joins again if it finds its connection closed instead.
     pub async fn leave(self) {
-        self.broker.registry.leave().await;
+        let Broker { registry, groups, .. } = &*self.broker;
+        let has_members = groups.lock().has_members();
+        let noticed = runtime::now() + MEMBERS_NOTICE;
+        registry.leave().await;
+        if has_members && registry.gateways().all.iter().any(|it| *it != registry.own) {
+            runtime::sleep_until(noticed).await;
+        }
         drop(self.accepting);
         self.broker.leaving.send_replace(true);
         self.connections.closed().await;

@@ -34,7 +34,8 @@ pub struct Gateways {
 pub struct Registry {
     pub own: Gateway,
     view: watch::Sender<View>,
-    client: Client,
+    /// It has the gateway's own credentials.
+    pub client: Client,
     request: RegisterGateway,
     renewing: Mutex<Option<Task>>,
 }
@@ -76,6 +77,10 @@ impl Registry {
             all.push(self.own.clone());
         }
         Arc::new(Gateways { all })
+    }
+
+    pub fn addr(&self) -> &Addr {
+        &self.request.addr
     }
 
     /// `None` while the leader may have dropped this gateway. The number is higher after each such lapse.
@@ -214,7 +219,12 @@ impl Gateway {
 }
 
 impl Gateways {
-    /// The gateway that holds a group's membership.
+    pub fn find(&self, addr: &Addr) -> Option<&Gateway> {
+        let wanted = Gateway::at(addr)?;
+        self.all.iter().find(|it| **it == wanted)
+    }
+
+    /// The gateway that takes a group which no running one has claimed.
     pub fn for_group(&self, group: &str) -> &Gateway {
         self.choose(group.as_bytes())
     }

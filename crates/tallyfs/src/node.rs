@@ -14,7 +14,7 @@ use crate::exit::Exit;
 use crate::{Global, secrets, units};
 
 /// A node that can't hand its work over in this time just stops, which the others take as a crash.
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The options of every kind of node.
 #[derive(clap::Args)]
@@ -144,9 +144,9 @@ pub fn block_on_with(
     result
 }
 
-pub async fn leave_in_time(leaving: impl Future<Output = ()>) {
+pub async fn leave_in_time(timeout: Duration, leaving: impl Future<Output = ()>) {
     tracing::info!("stopping");
-    if runtime::timeout(LEAVE_TIMEOUT, leaving).await.is_err() {
+    if runtime::timeout(timeout, leaving).await.is_err() {
         tracing::warn!("stopped without having handed everything over");
     }
 }

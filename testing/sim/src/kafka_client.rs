@@ -21,7 +21,6 @@ use runtime::net::Stream;
 use sim_runtime::Machine;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::cluster::LEAVE_TIMEOUT;
 use crate::{Cluster, QueueFile, Stop, security};
 
 const PORT: u16 = 9092;
@@ -42,7 +41,7 @@ impl Cluster {
             let port = cluster.start_kafka_port(&host).await;
             if let Some(node) = cluster.node(host.name()).filter(|_| cluster.settings.has_kafka_groups) {
                 node.terminate.notified().await;
-                _ = runtime::timeout(LEAVE_TIMEOUT, port.leave()).await;
+                _ = runtime::timeout(kafka::Port::LEAVE_TIMEOUT, port.leave()).await;
                 let node = node.clone();
                 cluster.world.spawn(async move {
                     node.stop(Stop::Crash);

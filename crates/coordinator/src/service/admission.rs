@@ -11,6 +11,7 @@ use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::consumers::{GetLagReport, RenewClaim};
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers};
 use protocol::messages::kafka_batches::NewProducerId;
+use protocol::messages::kafka_rosters::{ClaimGroup, ReleaseGroup};
 use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach, DeclareRetryTime};
 use protocol::messages::namespace::{Open, Stat};
 use protocol::messages::quotas::GetQuotas;
@@ -68,6 +69,7 @@ impl Rule {
             }
             NewProducerId::METHOD | DeclareRecordTime::METHOD => Self::Read,
             RenewClaim::METHOD | RegisterGateway::METHOD => Self::Read,
+            ClaimGroup::METHOD | ReleaseGroup::METHOD => Self::Read,
             _ => Self::Change,
         }
     }

@@ -44,6 +44,10 @@ impl Gateways {
         Ok(self.0.iter().filter(|(_, (theirs, _))| *theirs == root).map(|(addr, _)| addr.clone()).collect())
     }
 
+    pub fn is_registered(&self, addr: &Addr, now: Instant) -> bool {
+        self.0.get(addr).is_some_and(|(_, heard)| now - *heard < RegisterGateway::TIMEOUT)
+    }
+
     /// Whether a gateway takes this path for a topic.
     fn has_topic(&self, path: &FilePath) -> bool {
         path.split_last().is_some_and(|(above, _)| self.0.values().any(|(root, _)| *root == above))
@@ -115,9 +119,13 @@ impl Leader {
         Ok(GatewayList {
             cluster: self.cluster(),
             addrs,
-            is_complete: self.began.elapsed() >= RegisterGateway::TIMEOUT,
+            is_complete: self.knows_all_gateways(),
             server: self.any_running_server().into(),
         })
+    }
+
+    pub(super) fn knows_all_gateways(&self) -> bool {
+        self.began.elapsed() >= RegisterGateway::TIMEOUT
     }
 
     fn any_running_server(&self) -> Option<Addr> {

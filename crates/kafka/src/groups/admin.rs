@@ -1,6 +1,6 @@
 //! ListGroups, DescribeGroups and DeleteGroups. A group exists while it has members or offsets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
@@ -63,10 +63,12 @@ fn matcher(filter: &[StrBytes]) -> impl FnMut(&StrBytes) -> bool {
 async fn coordinated_groups(context: &Context) -> Result<Vec<ListedGroup>, ResponseError> {
     let view = View::of(context).await?;
     let offsets = list_offsets(context, None).await?;
-    let (registry, empty) = (&context.broker.registry, Membership::default());
-    let mut groups = BTreeMap::from_iter(offsets.iter().map(|it| (it.group.as_str(), &empty)));
-    let gateways = registry.gateways();
-    groups.retain(|name, _| *gateways.for_group(name) == registry.own);
+    let names = Vec::from_iter(BTreeSet::from_iter(offsets.iter().map(|it| it.group.as_str())));
+    let gateways =
+        context.broker.find_groups(&names).await.or(Err(ResponseError::CoordinatorNotAvailable))?;
+    let own = names.into_iter().zip(gateways).filter(|(_, gateway)| *gateway == context.broker.registry.own);
+    let empty = Membership::default();
+    let mut groups = BTreeMap::from_iter(own.map(|(name, _)| (name, &empty)));
 
     let table = context.broker.groups.lock();
     groups.extend(table.iter().filter(|it| view.shows(it)).map(|(key, it)| (key.name.as_str(), it)));

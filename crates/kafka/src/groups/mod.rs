@@ -1,7 +1,8 @@
-//! Consumer groups. A group's [`membership`] lives in the memory of one gateway, which is chosen by a hash of the group's
-//! name, and which [`store`]s it for the next. Its [`offsets`] are consumers in the catalog (T11).
+//! Consumer groups. A group's [`membership`] lives in the memory of the gateway that [`claims`] it,
+//! and which [`store`]s it for the next. Its [`offsets`] are consumers in the catalog (T11).
 
 mod admin;
+mod claims;
 mod joining;
 mod known_offsets;
 mod membership;
@@ -19,9 +20,9 @@ use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use kafka_protocol::protocol::StrBytes;
 use parking_lot::Mutex;
-use protocol::messages::consumers::ConsumerName;
 
 pub use self::admin::{delete, describe, list};
+pub use self::claims::Claims;
 pub use self::joining::{heartbeat, join, leave, sync};
 use self::membership::Membership;
 pub use self::offset_requests::{commit_offsets, delete_offsets, fetch_offsets};
@@ -29,9 +30,12 @@ use self::store::Store;
 use self::table::{Group, GroupKey, Table};
 use crate::api::Hangup;
 use crate::produce::no_transactions;
+use crate::registry::Gateway;
 use crate::{Broker, Context};
 
 const TIMER_INTERVAL: Duration = Duration::from_millis(200);
+/// How long FindCoordinator waits for the leader.
+const FIND_TIMEOUT: Duration = Duration::from_secs(1);
 const GROUP_KEY_TYPE: i8 = 0;
 
 pub type Groups = Mutex<Table>;
@@ -41,17 +45,12 @@ pub fn start_timers(broker: &Arc<Broker>) {
     let broker = Arc::downgrade(broker);
     runtime::spawn(async move {
         while let Some(broker) = Weak::upgrade(&broker) {
-            broker.groups.lock().handle_timeout(runtime::now(), |name| tenure_for(&broker, name));
+            broker.groups.lock().handle_timeout(runtime::now(), |name| broker.tenure_for(name));
+            broker.release_idle_claims(runtime::now());
             drop(broker);
             runtime::sleep(TIMER_INTERVAL).await;
         }
     });
-}
-
-/// The gateway's tenure in the registry, if it is the group's coordinator now.
-fn tenure_for(broker: &Broker, name: &ConsumerName) -> Option<u64> {
-    let registry = &broker.registry;
-    registry.tenure().filter(|_| *registry.gateways().for_group(name.as_str()) == registry.own)
 }
 
 /// Closes a connection from before a lapse, if it asks to change offsets and nothing else fences it. The request may have
@@ -75,8 +74,15 @@ impl<'a> GroupRef<'a> {
     /// Reads the group from the catalog, unless this gateway has it.
     async fn open(context: &'a Context, name: &str) -> Result<Self, ResponseError> {
         let name = name.parse().map_err(|_| ResponseError::InvalidGroupId)?;
-        let tenure = tenure_for(&context.broker, &name).ok_or(ResponseError::NotCoordinator)?;
+        let broker = &context.broker;
+        let tenure = broker.registry.tenure().ok_or(ResponseError::NotCoordinator)?;
         let this = Self { context, key: GroupKey { name, token: context.session.token }, tenure };
+        if broker.needs_claim(tenure, &this.key.name) {
+            // Each claim takes a log entry, so a token gets no more than it has room for.
+            broker.groups.lock().charge_for_group(&this.key, tenure)?;
+            Box::pin(broker.claim(tenure, &this.key.name)).await?;
+        }
+        this.tenure()?;
         let visit = |group: &mut Group| {
             group.store.iter().for_each(|store| store.handle_request(&context.session));
             Ok(())
@@ -114,7 +120,7 @@ impl<'a> GroupRef<'a> {
     }
 
     fn tenure(&self) -> Result<u64, ResponseError> {
-        let present = tenure_for(&self.context.broker, &self.key.name);
+        let present = self.context.broker.tenure_for(&self.key.name);
         present.filter(|it| *it == self.tenure).ok_or(ResponseError::NotCoordinator)
     }
 
@@ -140,14 +146,18 @@ impl<'a> GroupRef<'a> {
 }
 
 pub async fn find_coordinator(context: Context, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
-    let gateways = context.broker.registry.gateways();
-    let find = |key: StrBytes| {
-        let gateway = gateways.for_group(&key);
+    let broker = &context.broker;
+    let keys = if context.version >= 4 { request.coordinator_keys } else { vec![request.key] };
+    let names = Vec::from_iter(keys.iter().map(StrBytes::as_str));
+    let found = match broker.registry.is_out_of_touch() {
+        true => None,
+        false => runtime::timeout(FIND_TIMEOUT, broker.find_groups(&names)).await.ok().and_then(Result::ok),
+    };
+    let gateways = found.unwrap_or_else(|| names.iter().map(|name| broker.guess_gateway(name)).collect());
+    let write = |(key, gateway): (StrBytes, Gateway)| {
         let found = Coordinator::default().with_key(key).with_error_message(None);
         match request.key_type {
-            GROUP_KEY_TYPE => {
-                found.with_node_id(gateway.id).with_host(gateway.host.clone()).with_port(gateway.port)
-            }
+            GROUP_KEY_TYPE => found.with_node_id(gateway.id).with_host(gateway.host).with_port(gateway.port),
             _ => found
                 .with_node_id(BrokerId(-1))
                 .with_port(-1)
@@ -156,10 +166,11 @@ pub async fn find_coordinator(context: Context, request: FindCoordinatorRequest)
         }
     };
     let response = FindCoordinatorResponse::default();
+    let mut coordinators = Vec::from_iter(keys.into_iter().zip(gateways).map(write));
     if context.version >= 4 {
-        return response.with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
+        return response.with_coordinators(coordinators);
     }
-    let Coordinator { node_id, host, port, error_code, error_message, .. } = find(request.key);
+    let Coordinator { node_id, host, port, error_code, error_message, .. } = coordinators.remove(0);
     let response = response.with_node_id(node_id).with_host(host).with_port(port);
     response.with_error_code(error_code).with_error_message(error_message)
 }

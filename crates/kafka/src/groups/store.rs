@@ -33,7 +33,7 @@ impl Store {
     /// Also returns the stored roster. Clients retry the error whichever request it answers.
     pub async fn open(context: &Context, key: &GroupKey) -> Result<(Self, Bytes), ResponseError> {
         let session = context.session.clone();
-        let group = Fingerprint::of(format!("{}\0{}", key.name, context.broker.config.root).as_bytes());
+        let group = context.broker.hash_of_group(key.name.as_str());
         let has_rosters = session.topics.cluster_has(Feature::KafkaRosters).await;
         let has_rosters = has_rosters.or(Err(ResponseError::CoordinatorNotAvailable))?;
         let found = match has_rosters {

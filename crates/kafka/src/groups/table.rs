@@ -67,11 +67,17 @@ impl Table {
         tenure: u64,
         growth: usize,
     ) -> Result<&mut Group, ResponseError> {
-        let overhead = if self.find(key, tenure).is_none() { GROUP_OVERHEAD_BYTES } else { 0 };
-        self.charge(key.token, growth + overhead)?;
+        self.charge_for_group(key, tenure)?;
+        self.charge(key.token, growth)?;
         let group = self.groups.entry(key.clone()).or_insert_with(|| Group::new(now, tenure));
         group.used = now;
         Ok(group)
+    }
+
+    /// Takes the room for a group, unless it is here already. The next count gives back what isn't used.
+    pub fn charge_for_group(&mut self, key: &GroupKey, tenure: u64) -> Result<(), ResponseError> {
+        let overhead = if self.find(key, tenure).is_none() { GROUP_OVERHEAD_BYTES } else { 0 };
+        self.charge(key.token, overhead)
     }
 
     pub fn find(&mut self, key: &GroupKey, tenure: u64) -> Option<&mut Group> {
@@ -85,6 +91,16 @@ impl Table {
     /// Forgets a group. It is read from the catalog when it is next wanted.
     pub fn remove(&mut self, key: &GroupKey) {
         self.groups.remove(key);
+    }
+
+    pub fn remove_named(&mut self, name: &ConsumerName) {
+        for key in Vec::from_iter(self.named(name).map(|(key, _)| key.clone())) {
+            self.remove(&key);
+        }
+    }
+
+    pub fn has_members(&self) -> bool {
+        self.iter().any(|(_, membership)| !membership.members().is_empty())
     }
 
     /// Makes a group's members join again, since somebody else has moved its offsets.

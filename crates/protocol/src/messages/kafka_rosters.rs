@@ -1,21 +1,26 @@
 //! Gateway to coordinator: the members and assignments of Kafka's groups, kept for the gateway that has each group next (K6).
 //!
-//! The catalog doesn't look inside a roster. Each token has its own groups.
+//! The catalog doesn't look inside a roster. Each token has its own groups, but all those of one name are on one gateway.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::level::Added;
-use crate::{Fingerprint, Nonce, Rights};
+use crate::{Addr, Fingerprint, LogIndex, Nonce, Rights};
 
 requests! {
     280: GetRoster => FoundRoster, |_| Somewhere(Rights::ANY), reads ROSTER_BYTES_MAX;
     281: SaveRoster => (), |_| Somewhere(Rights::ANY), repeatable "it names the version that it follows";
+    285: FindGroups => Vec<Option<Addr>>, |_| Gateway, reads GROUPS_PER_PAGE * 270;
+    286: ClaimGroup => Option<LogIndex>, |_| Gateway, repeatable "it takes no group from a running gateway";
+    287: ReleaseGroup => (), |_| Gateway, repeatable "it names the claim that it ends";
 }
 
 pub const ROSTER_BYTES_MAX: usize = 512 << 10;
 /// A page of this size fits in a client's message.
 pub const PAGE_BYTES: usize = 15 << 10;
+/// So do this many groups' hashes.
+pub const GROUPS_PER_PAGE: usize = 400;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetRoster {
@@ -44,4 +49,28 @@ pub struct SaveRoster {
     pub version: Nonce,
     pub is_first: bool,
     pub page: Bytes,
+}
+
+/// Asks which gateway has claimed each of these groups, unless that has stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindGroups {
+    pub added: Added<3>,
+    pub groups: Vec<Fingerprint>,
+}
+
+/// Makes a gateway a group's coordinator for as long as it stays registered, and gives the claim. `None` if the group is another's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimGroup {
+    pub added: Added<3>,
+    pub group: Fingerprint,
+    pub gateway: Addr,
+    /// The gateway is to have the group if no running one has it. Otherwise it only takes back its own.
+    pub is_chosen: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseGroup {
+    pub added: Added<3>,
+    pub group: Fingerprint,
+    pub claim: LogIndex,
 }

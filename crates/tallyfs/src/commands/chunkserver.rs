@@ -110,6 +110,6 @@ async fn serve(options: chunkserver::StartOptions) -> Result<()> {
         () = stop => {}
         never = spare_memory::keep_returning(budget_bytes) => match never {},
     }
-    node::leave_in_time(server.leave()).await;
+    node::leave_in_time(node::LEAVE_TIMEOUT, server.leave()).await;
     Ok(())
 }

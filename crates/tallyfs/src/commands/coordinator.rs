@@ -95,6 +95,6 @@ async fn serve(options: coordinator::StartOptions, hosts: Option<AllowedHosts>) 
         error = member.failed() => return Err(error.into()),
         () = stop => {}
     }
-    node::leave_in_time(member.leave()).await;
+    node::leave_in_time(node::LEAVE_TIMEOUT, member.leave()).await;
     Ok(())
 }

@@ -106,8 +106,12 @@ async fn serve(options: gateway::StartOptions, kafka: Option<kafka::StartOptions
     }
     tracing::info!(addr = %gateway.addr(), "the gateway is listening");
     stop.await;
-    node::leave_in_time(join(gateway.leave(), OptionFuture::from(kafka.map(kafka::Port::leave))).map(drop))
-        .await;
+    let timeout = if kafka.is_some() { kafka::Port::LEAVE_TIMEOUT } else { node::LEAVE_TIMEOUT };
+    node::leave_in_time(
+        timeout,
+        join(gateway.leave(), OptionFuture::from(kafka.map(kafka::Port::leave))).map(drop),
+    )
+    .await;
     Ok(())
 }
 

@@ -16,13 +16,14 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use protocol::RecordNumber;
+use protocol::level::Level;
 use runtime::sleep;
 use sim_runtime::Machine;
-use tallyfs_sim::{Cluster, KafkaConnection, Settings, Story};
+use tallyfs_sim::{Cluster, KafkaConnection};
 
-use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND};
+use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{STRIDE, write_each};
-use crate::kafka_produce::{batch, tell};
+use crate::kafka_produce::{batch, tell, tell_at, with_two_clients};
 
 /// Version 0, with the topic "0" and no data of the user's.
 const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x010\xff\xff\xff\xff";
@@ -30,7 +31,7 @@ const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x010\xff\xff\xff\xff";
 const WIDER_SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x02\0\x010\0\x011\xff\xff\xff\xff";
 
 pub struct Member<'a> {
-    gateway: &'a Machine,
+    pub gateway: &'a Machine,
     connection: KafkaConnection,
     id: StrBytes,
     generation: i32,
@@ -60,7 +61,7 @@ impl<'a> Member<'a> {
         members.remove(0)
     }
 
-    async fn join_at(cluster: &Cluster, gateway: &'a Machine) -> Option<Self> {
+    pub async fn join_at(cluster: &Cluster, gateway: &'a Machine) -> Option<Self> {
         let connection = KafkaConnection::open(gateway, &cluster.files()[0]).await.unwrap();
         let mut member = Self { gateway, connection, id: StrBytes::default(), generation: -1 };
         let offer = member.call(join_request(SUBSCRIPTION)).await;
@@ -102,11 +103,22 @@ impl<'a> Member<'a> {
     pub async fn change_gateway(&mut self, cluster: &'a Cluster) {
         self.gateway.pause();
         sleep(5 * SECOND).await;
-        self.gateway = cluster.clients.iter().map(|node| &node.machine).find(|it| !it.is_paused()).unwrap();
-        self.connection = KafkaConnection::open(self.gateway, &cluster.files()[0]).await.unwrap();
+        let running = cluster.clients.iter().map(|node| &node.machine).find(|it| !it.is_paused()).unwrap();
+        self.connect_to(cluster, running).await;
     }
 
-    async fn heartbeat(&mut self) -> Option<ResponseError> {
+    /// The same member, on another connection to its gateway.
+    pub async fn twin(&self, cluster: &Cluster) -> Self {
+        let connection = KafkaConnection::open(self.gateway, &cluster.files()[0]).await.unwrap();
+        Self { connection, id: self.id.clone(), ..*self }
+    }
+
+    pub async fn connect_to(&mut self, cluster: &Cluster, gateway: &'a Machine) {
+        self.gateway = gateway;
+        self.connection = KafkaConnection::open(gateway, &cluster.files()[0]).await.unwrap();
+    }
+
+    pub async fn heartbeat(&mut self) -> Option<ResponseError> {
         let request = HeartbeatRequest::default().with_group_id(group()).with_member_id(self.id.clone());
         ResponseError::try_from_code(self.call(request.with_generation_id(self.generation)).await.error_code)
     }
@@ -170,33 +182,40 @@ fn a_commit_of_an_offset_in_a_replaced_topic_passes_none_of_the_new_one() {
 
 #[test]
 fn a_gateway_that_was_paused_takes_no_commit_from_the_members_that_it_had() {
-    for has_committed in [false, true] {
-        Story::on(Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) }).damaging_disks().tell(
-            async move |cluster, client| {
-                cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
-                let appender = client.appender(PATH).await.unwrap();
-                for _ in 0..10 {
-                    appender.append("record").await.unwrap().await.unwrap();
-                }
-                sleep(5 * SECOND).await;
-                let mut old = Member::join(cluster).await;
-                if has_committed {
-                    assert_eq!(old.commit(2).await, None);
-                }
-                old.gateway.pause();
-                sleep(5 * SECOND).await;
-                let mut new = Member::join(cluster).await;
-                assert_eq!(new.commit(8).await, None);
+    for (level, has_committed) in
+        [Level(2), Level::NEWEST].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        with_two_clients(level).tell(async move |cluster, client| {
+            cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
+            let appender = client.appender(PATH).await.unwrap();
+            for _ in 0..10 {
+                appender.append("record").await.unwrap().await.unwrap();
+            }
+            sleep(5 * SECOND).await;
+            let mut old = Member::join(cluster).await;
+            if has_committed {
+                assert_eq!(old.commit(2).await, None);
+            }
+            old.gateway.pause();
+            sleep(5 * SECOND).await;
+            let mut new = Member::join(cluster).await;
+            assert_eq!(new.commit(8).await, None);
 
-                old.gateway.resume();
-                assert!(matches!(old.commit(3).await, Some(NotCoordinator | UnknownMemberId)));
+            old.gateway.resume();
+            assert!(matches!(old.commit(3).await, Some(NotCoordinator | UnknownMemberId)));
+            sleep(5 * SECOND).await;
+            // From level 3, the group comes back only if its new gateway lapses in turn.
+            if level == Level::NEWEST {
+                assert_eq!(old.commit(1).await, Some(NotCoordinator));
+                new.gateway.pause();
                 sleep(5 * SECOND).await;
-                assert_eq!(old.commit(1).await, Some(UnknownMemberId));
-                assert_eq!(new.commit(9).await, Some(NotCoordinator));
-                assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 8);
-                assert_eq!(Member::join(cluster).await.commit(10).await, None);
-            },
-        );
+            }
+            assert_eq!(old.commit(1).await, Some(UnknownMemberId));
+            new.gateway.resume();
+            assert_eq!(new.commit(9).await, Some(NotCoordinator));
+            assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 8);
+            assert_eq!(Member::join(cluster).await.commit(10).await, None);
+        });
     }
 }
 
@@ -306,9 +325,11 @@ fn a_members_commit_that_waited_in_the_network_undoes_no_later_one() {
         member.change_gateway(cluster).await;
         assert_eq!(member.commit(3).await, None);
         old.gateway.resume();
+        member.gateway.pause();
         sleep(5 * SECOND).await;
         let late = old.commit_request(old.generation, 2);
         assert!(old.connection.call(&late).await.is_err());
+        member.gateway.resume();
         assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 3);
     });
 }
@@ -390,7 +411,11 @@ fn an_offset_on_a_topic_that_inherited_members_did_not_follow_expels_nobody() {
 
 #[test]
 fn a_gateway_that_has_not_heard_of_its_successor_undoes_no_commit_of_that_one() {
-    tell_of_member(async |cluster, client, mut old| {
+    // From level 3, a gateway that returns takes no group from one that runs.
+    tell_at(Level(2), async |cluster, client, _| {
+        write_each(&client, PATH, "abc").await;
+        sleep(5 * SECOND).await;
+        let mut old = Member::join(cluster).await;
         old.leave().await;
         let returning = old.gateway;
         old.change_gateway(cluster).await;

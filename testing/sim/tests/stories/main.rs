@@ -23,6 +23,7 @@ mod hidden_losses;
 mod hung_disks;
 mod kafka_calls;
 mod kafka_ended_topics;
+mod kafka_group_moves;
 mod kafka_groups;
 mod kafka_idle_readers;
 mod kafka_moved_retries;
