@@ -269,17 +269,25 @@ impl Catalog {
         Ok(())
     }
 
-    /// Gives a name to the file that a rename has put there. A later look-up would take the old file for a removed one.
-    pub(super) fn replace_partition(&mut self, path: &FilePath, file: FileId) {
-        self.assign_partition(self.named_partition(Name::of(path, 0), file), true);
+    /// Gives a range at once to what has come to a name that clients know, or it could come and go with no consumer told. A later
+    /// look-up would also take a file that it has `replaced` for a removed one.
+    pub(super) fn follow_arrival(&mut self, path: &FilePath, node: FileId, replaced: bool) {
+        if !self.has(Feature::EndedTopics) || self.kafka_offsets.used.is_empty() {
+            return;
+        }
+        for partition in self.named_partitions(path, node) {
+            if self.kafka_offsets.used.contains_key(&partition.name) {
+                self.assign_partition(partition, replaced);
+            }
+        }
     }
 
-    fn assign_partition(&mut self, partition @ Partition { name, file, .. }: Partition, is_moved_in: bool) {
+    fn assign_partition(&mut self, partition @ Partition { name, file, .. }: Partition, replaced: bool) {
         let is_arriving = self.has(Feature::EndedTopics) && self.kafka_offsets.held(name, file).is_none();
         if is_arriving {
             self.end_tenure(file, false);
             if let Some(old) = self.kafka_offsets.last_file_of(name).filter(|old| *old != file) {
-                self.end_tenure(old, !is_moved_in && self.was_removed_as_partition(old));
+                self.end_tenure(old, !replaced && self.was_removed_as_partition(old));
             }
         }
         let left = self.kafka_offsets.ranges.get(&file).copied();

@@ -142,6 +142,7 @@ impl Catalog {
         let directory = self.make_directory(&above)?;
         self.move_node(id, NodeLocation::In { directory, name: name.into() });
         self.set_undeleted_rules(id, rules);
+        self.follow_arrival(to, id, false);
         // The leases that were being ended may have left with the node, and then others under `top` take their turn.
         self.changes.extend([id, top].map(Change::File));
         Ok(Answer::Done)

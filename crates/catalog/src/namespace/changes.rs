@@ -25,7 +25,9 @@ impl Catalog {
 
     pub(crate) fn create(&mut self, path: &FilePath) -> Result<FileId, Refusal> {
         match self.resolve_file(path) {
-            Err(Refusal::NotFound(_)) => self.make_path(path, Some(File::default())),
+            Err(Refusal::NotFound(_)) => self
+                .make_path(path, Some(File::default()))
+                .inspect(|id| self.follow_arrival(path, *id, false)),
             init => init,
         }
     }
@@ -96,16 +98,12 @@ impl Catalog {
             self.check_rename_ends_no_topic(rename, |_| false)?;
             leaving = self.offsets_left_by(moving, old);
         }
-        let replaces_partition =
-            self.has(Feature::EndedTopics) && old.is_some_and(|it| self.is_serving_name(it));
         old.map_or(Ok(()), |old| self.move_to_trash(old, to))?;
         self.note_offsets_left(leaving);
         self.revise_name_of(moving);
         self.remember_move(moving, from, directory);
         self.move_node(moving, NodeLocation::In { directory, name: name.into() });
-        if replaces_partition {
-            self.replace_partition(to, moving);
-        }
+        self.follow_arrival(to, moving, old.is_some());
         Ok(())
     }
 

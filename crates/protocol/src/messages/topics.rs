@@ -135,6 +135,7 @@ pub struct IsNewToGroup {
 }
 
 /// Asks for the offset that a group had in a partition when its file was moved away, if it has had none there since (K7).
+/// It is 0 if the group had none in that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetOffsetLeft {
     pub added: Added<3>,

@@ -85,6 +85,41 @@ pub(crate) fn on_fetch_error(cluster: &Cluster, file: FileId, from: RecordNumber
     }
 }
 
+/// The records that have been appended under a name, through all its files. Each is a count.
+#[derive(Default)]
+pub(crate) struct NameHistory {
+    /// In the order in which they were sent. Those of a file that has returned to the name come again.
+    pub sent: Vec<u64>,
+    pub acknowledged: BTreeSet<u64>,
+    offsets: BTreeMap<RecordNumber, u64>,
+}
+
+/// What a consumer of a name has had since it was last stopped.
+#[derive(Default)]
+pub(crate) struct Passage {
+    had: BTreeSet<u64>,
+    last_acknowledged: Option<u64>,
+}
+
+impl NameHistory {
+    pub fn on_record(&mut self, passage: &mut Passage, offset: RecordNumber, count: u64) {
+        let known = *self.offsets.entry(offset).or_insert(count);
+        require!(known == count, "offset {offset} of a name has both {known} and {count}");
+        require!(passage.had.insert(count), "a consumer gets record {count} of a name again");
+        if !self.acknowledged.contains(&count) {
+            return;
+        }
+        let Some(last) = passage.last_acknowledged.replace(count) else { return };
+        let is_missed = |it: &u64| self.acknowledged.contains(it) && !passage.had.contains(it);
+        let mut stretches = self.sent.split(|it| *it == last).skip(1);
+        require!(
+            stretches.any(|after| after.iter().take_while(|it| !is_missed(it)).any(|it| *it == count)),
+            "a consumer of a name passes from record {last} to {count}, among {:?}",
+            self.sent
+        );
+    }
+}
+
 /// A sound request about a partition that exists fails only in ways that say to try again.
 pub(crate) fn on_error(what: &str, error: ResponseError) {
     require!(error.is_retriable() && error != ResponseError::UnknownTopicOrPartition, "{what} gives {error}");

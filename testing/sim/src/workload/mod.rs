@@ -4,6 +4,7 @@ mod consumers;
 mod cursors;
 mod kafka_admin;
 mod kafka_consumers;
+mod kafka_endings;
 mod kafka_producers;
 mod namespace;
 mod numbered_readers;
@@ -43,6 +44,7 @@ pub(crate) fn start(cluster: &Rc<Cluster>) {
     if cluster.settings.has_kafka_groups {
         act(cluster, &cluster.operator, "writer", kafka_admin::grow_topic(cluster.clone()));
         act(cluster, &cluster.operator, "writer", kafka_admin::delete_records(cluster.clone()));
+        act(cluster, &cluster.operator, "ender of topics", kafka_endings::run(cluster.clone()));
         // These outlive every gateway.
         for _ in 0..2 {
             act(cluster, &cluster.operator, "Kafka consumer", kafka_consumers::run(cluster.clone()));

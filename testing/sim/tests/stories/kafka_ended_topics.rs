@@ -9,7 +9,7 @@ use tallyfs_sim::{QueueFile, Stop};
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{STRIDE, write_each};
 use crate::kafka_groups::{Member, tell_of_member};
-use crate::kafka_produce::{at, batch, replicas, tell, tell_at};
+use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_at};
 
 fn refusal(outcome: Result<(), Error>) -> String {
     let Err(Error::Invalid(text)) = outcome else { panic!("a topic is ended unasked: {outcome:?}") };
@@ -161,6 +161,35 @@ fn a_group_that_was_behind_when_its_topic_was_moved_is_stopped_until_it_is_reset
                 assert_eq!(member.commit(STRIDE as i64).await, None);
             }
             assert_eq!(member.committed().await, Ok(STRIDE as i64));
+        });
+    }
+}
+
+#[test]
+fn a_file_that_had_the_name_while_no_client_asked_is_not_passed_in_silence() {
+    for arrival in ["made", "moved in", "moved in a directory"] {
+        tell_of_member(async move |cluster, client, mut member| {
+            assert_eq!(member.commit(3).await, None);
+            member.leave().await;
+            client.remove(PATH, false).await.unwrap();
+            let staged = match arrival {
+                "made" => PATH,
+                "moved in" => "/staged",
+                _ => "/staged/0",
+            };
+            write_each(&client, staged, "unseen").await;
+            if staged != PATH {
+                client.rename("/staged", PATH, false).await.unwrap();
+            }
+            client.rename(PATH, "/rotated", false).await.unwrap();
+            write_each(&client, PATH, "x").await;
+            sleep(5 * SECOND).await;
+            Gateway::open(cluster, 0).await.expect_stop(3).await;
+            assert_eq!(
+                Member::join(cluster).await.committed().await,
+                Ok(0),
+                "the group passes unread records"
+            );
         });
     }
 }
