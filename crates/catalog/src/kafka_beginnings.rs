@@ -1,4 +1,4 @@
-//! K7: which partitions a topic had when a group first had an offset in it. The group reads any other from its start.
+//! K7: which of a topic's partitions had records when a group first had an offset in it. It reads any other from its start.
 //!
 //! A group's offsets go with their files, so this is kept under the topic's name, and outlasts them.
 
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use protocol::level::{Feature, Since};
 use protocol::messages::consumers::ConsumerName;
 use protocol::messages::topics::{ForgetGroup, GetOffsetLeft, IsNewToGroup};
-use protocol::{Access, FileId, FilePath, Refusal, Rights};
+use protocol::{Access, FileId, FilePath, LogIndex, Refusal, Rights};
 use serde::{Deserialize, Serialize};
 
 use super::evicting_table::{Entry, Evictable, EvictingTable};
@@ -25,6 +25,8 @@ pub(super) struct Beginning {
     partitions: Vec<FileId>,
     /// The group's offset in each partition whose file has been moved away, until it has one there again.
     offsets_left: Since<3, BTreeMap<Name, u64>>,
+    /// The entry that made this note, or zero below level 3.
+    made: Since<3, LogIndex>,
 }
 
 /// A group's offset in a file that is leaving its name.
@@ -55,9 +57,13 @@ impl Catalog {
         beginning.is_some_and(|it| !it.value.partitions.contains(partition))
     }
 
+    /// A group that was in the topic before the partition's file, and left no offset, is at 0.
     pub fn offset_left(&self, GetOffsetLeft { group, topic, index, .. }: &GetOffsetLeft) -> Option<u64> {
         let beginning = &self.kafka_beginnings.entries().get(&name_of(group, topic))?.value;
-        beginning.offsets_left.get(&Name::of(topic, *index as usize)).copied()
+        let file = *self.partitions_of(self.resolve(topic).ok()?).get(*index as usize)?;
+        let (name, range) = self.served_range(file)?;
+        let is_older = *beginning.made < *range.log_index && !beginning.partitions.contains(&file);
+        beginning.offsets_left.get(&name).copied().or(is_older.then_some(0))
     }
 
     pub(super) fn offsets_left_in(&self, file: FileId) -> Vec<OffsetLeft> {
@@ -94,7 +100,16 @@ impl Catalog {
     }
 
     fn new_beginning(&self, topic: FilePath, node: FileId) -> Beginning {
-        Beginning { topic, partitions: self.partitions_of(node), offsets_left: Since::default() }
+        let mut partitions = self.partitions_of(node);
+        let mut made = LogIndex(0);
+        if self.has(Feature::EndedTopics) {
+            made = self.head.applied;
+            // The count may be a heartbeat behind, so the group may get a few records that are older than its first offset.
+            partitions.retain(|id| {
+                self.file(*id).is_some_and(|it| self.totals_with_open_chunks(*id, it).records > 0)
+            });
+        }
+        Beginning { topic, partitions, offsets_left: Since::default(), made: made.into() }
     }
 
     fn forget_offset_left(&self, beginning: &mut Beginning, file: FileId) {

@@ -90,8 +90,9 @@ impl GroupRef<'_> {
     }
 
     /// Gives a partition's start as the offset of a group that has none there, where a reset to the end could skip records.
-    /// That is if the partition is new to the group (K7), if the offset may have been lost, or if the partition is empty, so that
-    /// every reset policy begins there. It is stored only for members, since anybody else may be a tool that shows lag.
+    /// That is if the partition is new to the group (K7), or if the offset may have been lost. It is stored only for members,
+    /// since anybody else may be a tool that shows lag. At level 2, where gateways that come and go make members join again,
+    /// they also get the start of an empty partition.
     pub async fn begin(
         &self,
         topic: &str,
@@ -105,7 +106,10 @@ impl GroupRef<'_> {
             |mark| self.context.broker.groups.lock().known_offsets.was_seen_before(&self.key, file, mark);
         let is_owed_all =
             (predates_loss && is_followed) || mark.is_some_and(was_seen) || self.is_new(topic, file).await?;
-        if !is_followed && !is_owed_all {
+        let topics = &self.context.session.topics;
+        if !is_owed_all
+            && (!is_followed || topics.cluster_has(Feature::EndedTopics).await.map_err(for_coordinator)?)
+        {
             return Ok(None);
         }
         let client = &self.context.session.client;

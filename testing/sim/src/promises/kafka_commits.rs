@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use protocol::level::Feature;
 use protocol::{FileId, RecordNumber};
 
 use super::kafka_topics;
@@ -61,7 +62,13 @@ pub(crate) fn on_offset(
     if given.is_some() && given == offset {
         return;
     }
-    // A group that begins on an empty partition is given its start. So is one that commits below a wide file's start.
+    // A group is given the start of a partition that was empty at its first commit, or at level 2 when it began.
+    let has_committed =
+        cluster.history.borrow().kafka_commits.iter().any(|((its, _), all)| its == group && !all.is_empty());
+    require!(
+        offset.is_none() || has_committed || !cluster.settings.cluster.level.has(Feature::EndedTopics),
+        "{group} is at {offset:?} of file {file}, though it has never committed"
+    );
     let released_below = kafka_topics::with(cluster, file, |it| it.released_below);
     require!(
         confirmed.is_empty() || given.is_some_and(|given| given < released_below),

@@ -258,8 +258,8 @@ fn a_member_that_a_move_has_expelled_cannot_undo_it_as_an_outsider() {
 }
 
 #[test]
-fn a_groups_place_in_an_empty_partition_outlives_its_gateway() {
-    tell(async move |cluster, client, _| {
+fn a_groups_place_in_an_empty_partition_outlives_its_gateway_at_level_2() {
+    tell_at(Level(2), async move |cluster, client, _| {
         write_each(&client, PATH, "").await;
         sleep(5 * SECOND).await;
         let mut member = Member::join(cluster).await;
