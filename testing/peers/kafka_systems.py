@@ -1,0 +1,132 @@
+"""Kafka and Tallyfs on loopback, behind one interface. A broker of Tallyfs is a gateway."""
+
+import abc
+import argparse
+import json
+import os
+import runpy
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+HARNESS = runpy.run_path(str(Path(__file__).resolve().parent / "run"))
+HOST = HARNESS["HOST"]
+BROKERS = [f"broker{nth}" for nth in range(4)]
+
+
+class System(abc.ABC):
+    """All groups begin on one broker. Three brokers run once `spread` has returned, and the fourth can be added."""
+
+    def __init__(self, classpath: str) -> None:
+        self.cluster = HARNESS["Cluster"](classpath)
+        self.dir: Path = self.cluster.dir
+        self.ports: dict[str, int] = {name: self.cluster.port() for name in BROKERS}
+        self.bootstrap = ",".join(f"{HOST}:{self.ports[name]}" for name in BROKERS[:3])
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+
+    @abc.abstractmethod
+    def begin(self) -> None: ...
+
+    @abc.abstractmethod
+    def launch(self, name: str) -> subprocess.Popen[bytes]: ...
+
+    @abc.abstractmethod
+    def pause_leader(self, topic: str, broker: str) -> None:
+        """Pauses what orders the appends to a topic, whose leader clients take to be `broker`."""
+
+    def spread(self) -> None:
+        self.start(*(name for name in BROKERS[:3] if name not in self.running))
+
+    def start(self, *names: str) -> None:
+        self.running |= {name: self.launch(name) for name in names}
+        for name in self.ports.keys() & names:
+            self.cluster.await_port(self.ports[name], self.running[name])
+
+    def stop(self, *names: str, how: signal.Signals = signal.SIGTERM) -> None:
+        for name in names:
+            self.running[name].send_signal(how)
+            self.running.pop(name).wait()
+
+    def broker_at(self, port: int) -> str:
+        return next(name for name, its in self.ports.items() if its == port)
+
+    def copy_directories(self, source: Path, target: Path) -> None:
+        """Does so while everything is stopped."""
+        names = list(self.running)
+        self.stop(*reversed(names))
+        for name in (name for name in names if (source / name).is_dir()):
+            shutil.rmtree(target / name, ignore_errors=True)
+            target.mkdir(exist_ok=True)
+            subprocess.run(["cp", "-a", source / name, target], check=True)
+        self.start(*names)
+
+    def close(self) -> None:
+        self.cluster.stop()
+
+
+class Kafka(System):
+    def __init__(self) -> None:
+        HARNESS["SERVER_JVM"][:] = ["-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+        super().__init__(HARNESS["build"]("kafka"))
+
+    def begin(self) -> None:
+        unused = {"writers": 0, "clients": 0, "payload": "random", "retain": 0, "detect_s": 0}
+        settings = argparse.Namespace(peer="kafka-nofsync", server_set=["offsets.topic.num.partitions=1"], **unused)
+        brokers, controller, _ = HARNESS["kafka"](self.cluster, settings, list(self.ports.values()))
+        self.running = {"controller": controller} | dict(zip(BROKERS, brokers, strict=True))
+        self.stop(BROKERS[3], how=signal.SIGKILL)
+        for name in BROKERS[:3]:
+            self.cluster.await_port(self.ports[name], self.running[name])
+
+    def launch(self, name: str) -> subprocess.Popen[bytes]:
+        process: subprocess.Popen[bytes] = self.cluster.java(name, "kafka.Kafka", self.dir / f"{name}.properties")
+        return process
+
+    def pause_leader(self, topic: str, broker: str) -> None:
+        self.running[broker].send_signal(signal.SIGSTOP)
+
+
+class Tallyfs(System):
+    def __init__(self, binary: Path) -> None:
+        super().__init__("")
+        self.binary, self.manifest = binary, self.dir / "cluster/cluster.json"
+        self.paused: list[int] = []
+
+    def begin(self) -> None:
+        self.start("cluster", BROKERS[0])
+
+    def launch(self, name: str) -> subprocess.Popen[bytes]:
+        if name == "cluster":
+            self.manifest.unlink(missing_ok=True)
+            argv = ["dev", "--dir", str(self.manifest.parent), "--coordinators", "1", "--chunk-size", "1MiB"]
+        else:
+            # Another root keeps out the gateway that `dev` starts.
+            argv = ["gateway", "--listen", f"{HOST}:0", "--kafka", f"{HOST}:{self.ports[name]}", "--kafka-root", "/topics"]
+            argv += ["--cluster", json.loads(self.manifest.read_text())["cluster"]]
+        with open(self.dir / f"{name}.err", "a") as log:
+            environment = os.environ | {"TALLYFS_LAUNCHER": str(os.getpid())}
+            process = subprocess.Popen([self.binary, *argv], stdout=log, stderr=log, env=environment)
+        self.cluster.processes.append(process)
+        while not self.manifest.exists() and process.poll() is None:
+            time.sleep(0.1)
+        return process
+
+    def run(self, *arguments: str) -> bytes:
+        return subprocess.check_output([self.binary, "--cluster", json.loads(self.manifest.read_text())["cluster"], *arguments])
+
+    def pause_leader(self, topic: str, broker: str) -> None:
+        """The file is made wide first, since only there does a search for the end wait for a seal."""
+        path = f"/topics/{topic}"
+        self.run("width", path, "--min", "2", "--max", "2")
+        time.sleep(5)
+        primary = [chunk for chunk in json.loads(self.run("locate", path, "--json"))["chunks"] if chunk["open"]][-1]["primary"]
+        [pid] = (node["pid"] for node in json.loads(self.manifest.read_text())["nodes"] if node["addr"] == primary)
+        os.kill(pid, signal.SIGSTOP)
+        self.paused.append(pid)
+
+    def close(self) -> None:
+        for pid in self.paused:
+            os.kill(pid, signal.SIGKILL)
+        super().close()
