@@ -34,6 +34,9 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
         }
     };
     select(Box::pin(futures::future::join(topic.administer(), topic.consume())), Box::pin(finishing)).await;
+    while !matches!(topic.purge().await, Ok(true)) {
+        cluster.sleep_between_ms(200, 1000).await;
+    }
 }
 
 impl Topic<'_> {
@@ -85,6 +88,21 @@ impl Topic<'_> {
         is_moved
     }
 
+    /// At the end, the disks must hold only the chunks of the files that are judged. Returns whether nothing was left.
+    async fn purge(&self) -> Result<bool, Error> {
+        let client = self.cluster.client();
+        let mut paths =
+            Vec::from_iter(client.list("/queues").await?.iter().map(|it| format!("/queues/{}", it.name)));
+        paths.retain(|path| path.starts_with(&self.path));
+        for path in &paths {
+            client.remove(path, false).await?;
+        }
+        let mut trash = client.list_trash("/queues").await?;
+        trash.retain(|entry| entry.path.as_str().starts_with(&self.path));
+        client.empty_trash("/queues", &trash).await?;
+        Ok(paths.is_empty() && trash.is_empty())
+    }
+
     async fn consume(&self) {
         let mut consumer = None;
         loop {
@@ -104,7 +122,7 @@ impl Topic<'_> {
             return Ok(());
         };
         let (mut records, from) = (Vec::new(), *position);
-        let error = connection.fetch_once(&mut records, position).await?;
+        let error = connection.fetch_once(&mut records, position).await?.err();
         for (offset, value) in records {
             let count = u64::from_le_bytes(value[..].try_into().expect("it is a count"));
             self.history.borrow_mut().on_record(passage, offset, count);
