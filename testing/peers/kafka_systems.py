@@ -17,7 +17,7 @@ BROKERS = [f"broker{nth}" for nth in range(4)]
 
 
 class System(abc.ABC):
-    """All groups begin on one broker. Three brokers run once `spread` has returned, and the fourth can be added."""
+    """Three brokers run once `begin` has returned, and the fourth can be added."""
 
     def __init__(self, classpath: str) -> None:
         self.cluster = HARNESS["Cluster"](classpath)
@@ -35,9 +35,6 @@ class System(abc.ABC):
     @abc.abstractmethod
     def pause_leader(self, topic: str, broker: str) -> None:
         """Pauses what orders the appends to a topic, whose leader clients take to be `broker`."""
-
-    def spread(self) -> None:
-        self.start(*(name for name in BROKERS[:3] if name not in self.running))
 
     def start(self, *names: str) -> None:
         self.running |= {name: self.launch(name) for name in names}
@@ -95,7 +92,8 @@ class Tallyfs(System):
         self.paused: list[int] = []
 
     def begin(self) -> None:
-        self.start("cluster", BROKERS[0])
+        self.start("cluster", *BROKERS[:3])
+        time.sleep(5)
 
     def launch(self, name: str) -> subprocess.Popen[bytes]:
         if name == "cluster":
