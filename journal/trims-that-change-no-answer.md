@@ -36,6 +36,10 @@ Two things that the design lacked:
 Readers skip a dead frame, though its writer may have been given that offset. If its earlier copy were trimmed, an acknowledged record above the file's start would be hidden. So a cut is lowered until no dead frame above it has its copy below it, and it waits at the floor of any window that is still unjudged.
 A failed lease from before windows has no floor, so the trim has the following resend window judged first. Only recorded chunks count for that.
 
+**The design's rule had no bound.** A failed lease's successor lies above every lease that overlaps it. So if a wide file has a failover in each set of leases, every place lies between some dead frame and its copy, and nothing is ever trimmed.
+`a_consumer_of_a_wide_file_that_trims_to_its_cursor_neither_repeats_nor_fails` showed that, with a failover every 25 s, and a flapping server would have filled the disks. Only the dead frames that a trim was asked to keep must have their copies.
+For the others it goes back up to three times to find a clean place, and otherwise parts them. Such a record was due to go, and readers treat it as trimmed, though its acknowledged offset is still above the file's start.
+
 A preview ignores those waits, and the trim itself waits, or fails with the reason. We first had the preview stop at the floor. But then `trim --before` within ten seconds of a failover would have kept more in silence.
 On a wide file the preview can't ignore them, since a copy that is found later counts as kept, and may have a low number. A story then showed that such a trim would keep an old failed lease for ever, since nothing asked for its verdict. So the preview asks too.
 
@@ -58,7 +62,6 @@ A row that is too late does no harm, since stamps then decide. Once a majority i
 
 ## What is left
 
-- On a wide file whose leases fail again and again, the stretches between dead frames and their copies can overlap without end, and hold retention back for as long. `status` doesn't name that.
 - A trim that takes a skipped lease leaps at the file's next number. Kafka's log then starts there, which hides the records of the leases that overlapped it. So may a forced trim.
 - At level 2 a trim waits for no verdict and keeps no stamp, and `--force` is refused.
 

@@ -12,6 +12,10 @@ use super::retention::DroppedChunks;
 use super::trim_limit::Trimmer;
 use crate::{Answer, Catalog, Row, TrimHold, TrimmedStamps, Uptime};
 
+/// Keeping a dead frame's copy keeps the dead frames in between, and so their copies too. A wide file whose leases keep failing
+/// has no end of those, so a trim goes back only this many times for dead frames that are due to go anyway.
+const STEPS_BACK_MAX: usize = 3;
+
 /// Who wants chunks dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TrimCause {
@@ -38,6 +42,8 @@ pub struct PlannedTrim {
     /// Where the file started when this was worked out.
     pub from: Offset,
     pub until: ChunkIndex,
+    /// How many dead runs it parts from their earlier copies, all of which are due to go. A new verdict may add to those.
+    pub parted_runs: u32,
     pub stamps: TrimmedStamps,
     pub dead_numbers: Option<Range<RecordNumber>>,
 }
@@ -59,7 +65,7 @@ impl Catalog {
             }
             Keep::Within(_) => (self.below_kept_numbers(file, reached, now), Some(Trimmer::Request)),
             // Its caller has gone by the numbers already.
-            Keep::InOrderFrom(..) => (reached, Some(Trimmer::Request)),
+            Keep::InOrderFrom(..) => (self.below_earlier_copies(file, reached), Some(Trimmer::Request)),
             Keep::OnlyFrom(..) => return reached,
         };
         self.clean_cut(file, limit.min(reached), trimmer, now).max(self.end_of_given_up(file, reached))
@@ -85,20 +91,14 @@ impl Catalog {
         now: Uptime,
     ) -> TrimStep {
         let reach = |count| self.dry_run(file, Keep::From(start), count, now);
-        self.first_step(file, chunks_max, reach, |reached| match cause {
-            TrimCause::Force => (reached, None),
-            _ => self.cut_of_request(file, reached, now),
+        let kept = self.below_earlier_copies(file, self.chunk_size().index_of(start));
+        self.first_step(file, chunks_max, reach, |reached| {
+            if cause == TrimCause::Force {
+                return (reached, None);
+            }
+            let (cut, hold) = self.judged_cut(file, reached.min(kept), None, now);
+            (cut.max(self.end_of_given_up(file, reached)), hold)
         })
-    }
-
-    fn cut_of_request(
-        &self,
-        file: FileId,
-        reached: ChunkIndex,
-        now: Uptime,
-    ) -> (ChunkIndex, Option<TrimHold>) {
-        let (cut, hold) = self.judged_cut(file, reached, None, now);
-        (cut.max(self.end_of_given_up(file, reached)), hold)
     }
 
     /// Whether a trim to `start` has further to go once the leader has folded Kafka's batches.
@@ -204,22 +204,22 @@ impl Catalog {
         (kept, first_hold)
     }
 
-    /// The highest place at or below `cut` that separates nothing by the verdicts so far. A `trimmer` also keeps a failed lease's
+    /// The highest place at or below `cut` that parts no dead frame from its copy, if one is near. A `trimmer` also keeps a failed lease's
     /// chunks together.
-    fn clean_cut(
-        &self,
-        file: FileId,
-        mut cut: ChunkIndex,
-        trimmer: Option<Trimmer>,
-        now: Uptime,
-    ) -> ChunkIndex {
-        while let Some(row) = self.last_row_below(file, self.below_earlier_copies(file, cut), |_| true) {
-            if trimmer.is_none_or(|trimmer| !self.splits_failed_lease(file, row, trimmer, now)) {
-                return row.index + 1;
+    fn clean_cut(&self, file: FileId, cut: ChunkIndex, trimmer: Option<Trimmer>, now: Uptime) -> ChunkIndex {
+        let at_row = |mut cut| {
+            while let Some(row) = self.last_row_below(file, cut, |_| true) {
+                if trimmer.is_none_or(|trimmer| !self.splits_failed_lease(file, row, trimmer, now)) {
+                    return row.index + 1;
+                }
+                cut = row.index;
             }
-            cut = row.index;
-        }
-        ChunkIndex(0)
+            ChunkIndex(0)
+        };
+        let highest = at_row(cut);
+        let cuts =
+            std::iter::successors(Some(highest), |cut| Some(at_row(self.below_earlier_copies(file, *cut))));
+        cuts.take(1 + STEPS_BACK_MAX).find(|cut| self.count_parted_runs(file, *cut) == 0).unwrap_or(highest)
     }
 
     /// The same, whatever the verdicts that are still awaited turn out to be. It also gives the last of those that lowered it.
@@ -248,7 +248,9 @@ impl Catalog {
         for trim in trims {
             if self.is_still_valid(&trim) {
                 let keep = Keep::From(self.chunk_size().start_of(trim.until));
-                if self.is_held(trim.file, trim.until) {
+                if trim.cause == TrimCause::Force
+                    && (trim.parted_runs > 0 || self.is_held(trim.file, trim.until))
+                {
                     self.note_loss(trim.file);
                 }
                 self.drop_oldest(trim.file, keep, Trimmer::Request, &mut dropped);
@@ -259,7 +261,10 @@ impl Catalog {
         Ok(self.discard_requests(dropped.replicas, dropped.pieces))
     }
 
-    fn is_still_valid(&self, &PlannedTrim { file, cause, from, until, .. }: &PlannedTrim) -> bool {
+    fn is_still_valid(
+        &self,
+        &PlannedTrim { file, cause, from, until, parted_runs, .. }: &PlannedTrim,
+    ) -> bool {
         let (keep, trimmer) = match (cause, self.retention_of(file)) {
             (TrimCause::Retention, Some((_, rule))) => (Keep::Within(rule), Trimmer::Rule),
             (TrimCause::Retention, None) => return false,
@@ -271,11 +276,12 @@ impl Catalog {
         let count = self.rows_below(file, until).count() as u32;
         self.live_file(file).is_ok_and(|it| it.start == from)
             && self.trim_limit(file, keep, trimmer, self.uptime(), count) > last
+            && self.count_parted_runs(file, until) == parted_runs
             && (cause == TrimCause::Force || !self.is_held(file, until))
     }
 
     fn is_held(&self, file: FileId, until: ChunkIndex) -> bool {
-        let (cut, _) = self.cut_of_request(file, until, self.uptime());
-        self.count_steps_to(file, cut) < self.count_steps_to(file, until)
+        self.end_of_given_up(file, until) < until
+            && self.awaited_verdicts(file, until, self.uptime()).is_some()
     }
 }

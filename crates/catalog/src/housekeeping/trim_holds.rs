@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use protocol::level::Feature;
-use protocol::verdict::Outcome;
+use protocol::verdict::{Outcome, VerdictRun};
 use protocol::{ChunkIndex, FileId, LeaseId, Offset};
 
 use crate::{Catalog, Row, Uptime};
@@ -18,25 +18,47 @@ pub enum TrimHold {
     OldResends(Range<Offset>),
 }
 
+/// Where a run's earlier copies begin. The two orders differ only where a seal was reopened.
+fn copies_of(run: &VerdictRun) -> impl Iterator<Item = Offset> {
+    [run.by_offset, run.by_number].into_iter().filter_map(|outcome| match outcome {
+        Outcome::Dead { copy } => Some(copy),
+        Outcome::Live | Outcome::Doubtful { .. } => None,
+    })
+}
+
 impl Catalog {
-    /// The highest place at or below `cut` that parts no dead frame from its earlier copy. Readers skip the dead frame, though
-    /// its writer may have been given that offset, so the record would be hidden.
-    pub(super) fn below_earlier_copies(&self, file: FileId, mut cut: ChunkIndex) -> ChunkIndex {
+    /// The lowest chunk that has the live copy of a dead frame from `kept` on, or else `kept`. Readers skip the dead frame, though
+    /// its writer may have been given that offset, so a trim of the copy would hide the record.
+    pub(super) fn below_earlier_copies(&self, file: FileId, kept: ChunkIndex) -> ChunkIndex {
         let size = self.chunk_size();
         let start = self.file(file).map(|it| it.start).unwrap_or_default();
+        let (mut lowest, mut copies) = (kept, Vec::<Range<Offset>>::new());
         for run in self.verdict_runs(file, size.index_of(start)).rev() {
-            if size.index_of(run.offsets.start) < cut {
+            let chunk = size.index_of(run.offsets.start);
+            if chunk < lowest {
                 break;
             }
-            for outcome in [run.by_offset, run.by_number] {
-                if let Outcome::Dead { copy } = outcome
-                    && start <= copy
-                {
-                    cut = cut.min(size.index_of(copy));
+            // A verdict names the nearest copy, which may be dead too.
+            if kept <= chunk
+                || copies.iter().any(|it| it.start < run.offsets.end && run.offsets.start < it.end)
+            {
+                for copy in copies_of(run) {
+                    if start <= copy {
+                        lowest = lowest.min(size.index_of(copy));
+                        let length = run.offsets.end.0 - run.offsets.start.0;
+                        copies.extend((size.index_of(copy) < kept).then(|| copy..copy + length));
+                    }
                 }
             }
         }
-        cut
+        lowest
+    }
+
+    /// How many dead runs a trim to `cut` parts from their earlier copies.
+    pub fn count_parted_runs(&self, file: FileId, cut: ChunkIndex) -> u32 {
+        let dropped = self.file(file).map(|it| it.start).unwrap_or_default()..self.chunk_size().start_of(cut);
+        self.verdict_runs(file, cut).filter(|run| copies_of(run).any(|copy| dropped.contains(&copy))).count()
+            as u32
     }
 
     /// The verdicts that a trim to `cut` needs, and a lower place that it may reach without them.

@@ -64,11 +64,13 @@ impl Leader {
         }
         let stamps = catalog.stamps_after_trim(file, until, &known, self.clock.uptime());
         let from = catalog.file(file).map(|it| it.start).unwrap_or_default();
+        let parted_runs = catalog.count_parted_runs(file, until);
         PlannedTrim {
             file,
             cause,
             from,
             until,
+            parted_runs,
             stamps,
             dead_numbers: catalog.dead_numbers_after_trim(file, until),
         }

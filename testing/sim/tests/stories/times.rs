@@ -136,6 +136,7 @@ fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_wind
         let end = quiet_moment().await;
         let first = read_window(&client, began, middle).await;
         assert_eq!(first.clone() + &read_window(&client, middle, end).await, "abcde");
+        cluster.finalize().await.unwrap();
         trim_the_first_chunk(&client).await;
         match read_every_way(&client, middle, end, false).await {
             Ok(second) => assert!((first + &second).ends_with("cde"), "stored records are in neither window"),

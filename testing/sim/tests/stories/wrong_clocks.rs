@@ -327,7 +327,8 @@ fn a_trim_of_an_unstamped_chunk_moves_no_record_into_a_window_that_has_been_read
             sleep(3 * SECOND).await;
             send("fghij").await;
             let middle = wall_time() + SECOND / 10;
-            sleep(30 * SECOND).await;
+            // No trim passes the other lease until that has ended for being idle.
+            sleep(120 * SECOND).await;
             let since = ReadOptions { from: Start::Time(middle), ..ReadOptions::default() };
             assert_eq!(read_window(&client, began, middle).await, "");
             assert_eq!(read_with(&client, since.clone()).await, ("abcdefghij".to_owned(), None));
