@@ -194,6 +194,15 @@ impl Catalog {
         self.windows.0.iter().filter_map(unjudged).collect()
     }
 
+    /// Where the windows of a file's leases up to `last` may have committed frames with no verdict.
+    pub fn committed_unjudged_marks(&self, file: FileId, last: Version) -> Vec<Range<Offset>> {
+        let committed = |(lease, window)| {
+            let marks = self.unjudged_marks(lease, window)?;
+            Some(marks.start..self.lease(lease).map_or(marks.end, |grant| grant.commit.min(marks.end)))
+        };
+        self.windows.of_file(file).filter(|(lease, _)| lease.version <= last).filter_map(committed).collect()
+    }
+
     /// Where a window may have marked frames with no verdict, now or later.
     fn unjudged_marks(&self, lease: LeaseId, window: &Window) -> Option<Range<Offset>> {
         let end = match self.lease(lease) {

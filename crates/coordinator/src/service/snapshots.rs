@@ -67,7 +67,7 @@ impl Leader {
         }
     }
 
-    /// Waits until each record that the file's leases have committed by now is in a run. It gives the file, unless that has been
+    /// Waits until each record that the file's leases have committed by now is in a run, and has any verdict. It gives the file, unless that has been
     /// removed meanwhile.
     async fn number_all_acknowledged(
         self: &Arc<Self>,
@@ -86,7 +86,7 @@ impl Leader {
             }
             match self.await_numbers(file, |catalog| catalog.end_if_numbered(&wanted)).await {
                 Ok(None) => {}
-                Ok(Some(_)) => return Ok(Some(file)),
+                Ok(Some(_)) => return self.judge_windows_of(&wanted, deadline).await.map(|()| Some(file)),
                 Err(Refusal::Removed) => return Ok(None),
                 Err(refusal) => return Err(refusal),
             }
@@ -95,6 +95,26 @@ impl Leader {
             "no snapshot was taken, since a lease of {} has yet to report or to be sealed; see `tallyfs status`, and try again",
             self.read(|catalog| catalog.path_of(file))
         )))
+    }
+
+    /// V3: a later loss of a first copy then leaves the snapshot in no doubt. Leases from before windows would all have to be
+    /// read, so those are judged when a reader asks.
+    async fn judge_windows_of(
+        self: &Arc<Self>,
+        wanted: &AwaitNumbered,
+        deadline: Instant,
+    ) -> Result<(), Refusal> {
+        let &AwaitNumbered { file, version, .. } = wanted;
+        for offsets in self.read(|catalog| catalog.committed_unjudged_marks(file, version)) {
+            runtime::timeout_at(deadline, self.judge(file, offsets)).await.map_err(|_| {
+                Refusal::Unavailable(format!(
+                    "no snapshot was taken, since nobody can tell yet which of the resent records of {} are duplicates; see \
+                     `tallyfs status`, and try again",
+                    self.read(|catalog| catalog.path_of(file))
+                ))
+            })??;
+        }
+        Ok(())
     }
 
     pub async fn remove_snapshot(self: Arc<Self>, request: RemoveSnapshot) -> Result<(), Refusal> {

@@ -68,10 +68,9 @@ fn the_end_of_a_partition_without_resends_is_found_with_no_read() {
         sleep(30 * SECOND).await;
         assert!(!is_known_live(10).await);
 
-        let (lease, offsets) = store(cluster, &client, Kind::Record, 6..7).await;
-        end_lease(cluster, &client, &lease).await;
-        verdict_at(&client, file, offsets[0]).await;
+        let (lease, _) = store(cluster, &client, Kind::Record, 6..7).await;
         assert!(is_known_live(11).await);
+        end_lease(cluster, &client, &lease).await;
         let holders = cluster.replicas(&lease).map(|server| server.machine.clone());
         cluster.world.network().partition(&[cluster.clients[0].machine.clone()], &holders);
         assert_eq!(latest(&mut gateway).await, 12);

@@ -153,3 +153,18 @@ fn a_second_entry_for_the_same_frames_changes_nothing() {
         assert_eq!(catalog.verdict_at(file, copies.resends[0]), Some(verdict));
     });
 }
+
+#[test]
+fn a_snapshot_is_taken_only_once_its_resends_have_verdicts() {
+    Story::on(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
+        let (first_lease, firsts) = store(cluster, &client, Kind::Record, 0..3).await;
+        end_lease(cluster, &client, &first_lease).await;
+        let (_, resends) = store(cluster, &client, RESENT, 2..3).await;
+        client.create_snapshot(PATH, "new").await.unwrap();
+        let verdict = cluster.leaders_catalog().verdict_at(file_of(cluster), resends[0]);
+        assert_eq!(
+            verdict.and_then(|it| it.outcome_at(resends[0], Order::Offsets)),
+            Some(Outcome::Dead { copy: firsts[2] })
+        );
+    });
+}
