@@ -60,6 +60,11 @@ The file keeps one time for each trimmed lease that overlaps a stored one, and o
 The design had the leader neither log nor give out a large step forward until two other clocks had reached it. We only stopped it giving the time out. A row's time must be after its stamps. If the leader held its log's time back after a real outage, a row that was recorded on the first heartbeat would be earlier than its stamps, and its records would count as older.
 A row that is too late does no harm, since stamps then decide. Once a majority is heard, primaries get its time at once, though the leader waits four heartbeats before it goes back.
 
+## Starting at a wide file's end (W990)
+
+No number need divide a wide file's old records from its new ones. A follower now starts at the lowest number beyond the commit marks that it took, and passes the older runs above that. It lists those runs once, and reads none of their records, which on a file that nobody was following are a lease's whole life.
+Its cursor is still a bare number, so one that is saved among those runs gives their older records when it is resumed. It misses nothing. A seek, and Kafka's `latest`, take effect as they return, and are unchanged.
+
 ## What is left
 
 - A trim that takes a skipped lease leaps at the file's next number. Kafka's log then starts there, which hides the records of the leases that overlapped it. So may a forced trim.

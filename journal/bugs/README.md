@@ -292,7 +292,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W984](W984-reads-that-met-at-a-cursor.md) | Fixed | Two reads that met at a cursor missed or repeated a record that was cut |
 | [W985](W985-a-pad-with-no-stamp-moved-a-time.md) | Fixed | A pad with no stamp moved a time, for some searches only |
 | [W986](W986-a-follower-began-at-old-records.md) | Fixed | A follower that started during a failover began at old records |
-| [W990](W990-a-follower-skipped-what-came-while-it-waited.md) | **Partly open** | A follower skipped what was appended while it waited for a seal at its start |
+| [W990](W990-a-follower-skipped-what-came-while-it-waited.md) | Fixed | A follower skipped what was appended while it waited for a seal at its start |
 | [W991](W991-a-stream-passed-a-second-trim.md) | Fixed | A Spark stream passed a second trim of a wide file in silence |
 | [W1002](W1002-du-listed-no-trash-for-an-entry.md) | Fixed | `du DIR` showed no trash for an entry, although `du DIR/ENTRY` did |
 | [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |

@@ -21,3 +21,7 @@ Those starts, and Kafka's `latest`, are still the file's end at some moment duri
 **Cost.** A start by number that can't count from a lease's base makes three or four more requests. A plain `tail -f` asks for the commit marks twice. No format changes.
 
 **Tests.** The stories in `late_starts.rs`, and `test_tail_of_a_wide_file_whose_last_records_are_unknown_has_what_came_while_it_waited_for_a_seal`.
+
+## The outcome
+
+In 0.4.0 a follower always starts at the lowest new number, and passes the older records above it. See [trims that change no answer](../trims-that-change-no-answer.md).

@@ -82,12 +82,44 @@ fn followers_of_a_wide_file_get_what_one_lease_takes_while_they_wait_for_the_sea
                     let record = runtime::timeout(60 * SECOND, follower.next()).await.unwrap();
                     read.push(record.unwrap().unwrap().data[0].into());
                 }
-                // Older records of a wide file may be numbered after newer ones.
-                let new = if by_number { read.replace('-', "") } else { read };
+                let new = if matches!(from, Start::Last(_)) { read.replace('-', "") } else { read };
                 assert_eq!(new, "abcdefg", "{delay:?}, {from:?}, {by_number}");
             }
         });
     }
+}
+
+/// One primary's reports are late, so the other lease's new records are numbered before that one's old records.
+#[test]
+fn a_follower_of_a_wide_file_gets_just_what_is_appended_after_its_start_however_short_its_wait() {
+    let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(CHUNK_BYTES) };
+    Story::on(settings).tell(async move |cluster, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        let mut appenders = std::collections::BTreeMap::new();
+        for bucket in Bucket::all() {
+            let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
+            let appender = client.appender_with(PATH, options).await.unwrap();
+            appenders.insert(appender.append("-").await.unwrap().await.unwrap(), appender);
+        }
+        let send = async |appender: Option<&Appender>, letter: &'static str| {
+            appender.unwrap().append(letter).await.unwrap().await.unwrap();
+        };
+        let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
+        stop_reports(cluster, &cluster.replicas(&leases[0].lease)[0]);
+        send(appenders.values().next(), "-").await;
+        let appending = async {
+            sleep(SECOND / 2).await;
+            send(appenders.values().next_back(), "a").await;
+            sleep(SECOND * 3 / 2).await;
+            heal_and_lose_heartbeats(cluster);
+        };
+        let (mut followers, ()) = tokio::join!(open_followers(&client, &[(Start::End, true)]), appending);
+        send(appenders.values().next(), "b").await;
+        for letter in ["a", "b"] {
+            let record = runtime::timeout(60 * SECOND, followers[0].next()).await.unwrap();
+            assert_eq!(record.unwrap().unwrap().data, letter);
+        }
+    });
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Starting by number at a file's end. The records before it may wait long for their numbers, while others are appended.
 
+use std::ops::Range;
+
 use protocol::level::Added;
 use protocol::messages::numbers::{ChunkOrdinal, FindNumber};
 use protocol::messages::places::Target;
@@ -8,40 +10,71 @@ use protocol::{Offset, RecordNumber};
 use crate::Error;
 use crate::read::locate::Locator;
 use crate::read::position::Position;
-use crate::read::seal_wait::QUIET_TIME;
 use crate::read::source_file::SourceFile;
 use crate::read::visibility::ReadMode;
+
+/// The records beyond the commit marks that a start took.
+pub struct NewRecords(Vec<Range<ChunkOrdinal>>);
 
 impl SourceFile {
     /// The number at which the file ends now, however long it takes to learn that.
     ///
     /// A wide file may have no such number, since one lease's new records can be numbered before another's old ones. The answer
-    /// is then its end when the wait is over. But a follower that has been held up takes some old records, and so misses no new one.
-    pub async fn start_at_end(&self) -> Result<RecordNumber, Error> {
+    /// is then its end when the wait is over, along with the records that have been appended since the call began.
+    pub async fn start_at_end(&self) -> Result<(RecordNumber, Option<NewRecords>), Error> {
         let began = runtime::now();
         match self.end_of_live_lease().await {
-            Ok(Some(end)) => return Ok(end),
+            Ok(Some(end)) => return Ok((end, None)),
             Err(error) if !error.is_transient() => return Err(error),
             _ => {}
         }
         let (list, marks) = self.find_marks().await?;
         let later_end = self.await_numbered_to(&list, marks.clone(), began).await?;
         let is_wide = list.leases.iter().any(|it| it.concurrent.is_some());
-        let is_held_up = self.awaits_seals && began.elapsed() >= QUIET_TIME;
-        if is_wide && !is_held_up {
-            return Ok(later_end);
-        }
         let (end, _) = self.end_of(list, marks);
-        Ok(self.lowest_number_after(&end).await?.min(later_end))
+        let new = self.records_after(&end).await?;
+        if is_wide {
+            return Ok((later_end, Some(new)));
+        }
+        Ok((self.lowest_number_of(&new).await?.min(later_end), None))
     }
 
-    async fn lowest_number_after(&self, position: &Position) -> Result<RecordNumber, Error> {
-        let mut among = vec![self.record_at(position.head.offset).await?..ChunkOrdinal::MAX];
+    /// Where a follower begins that is to get the `new` records as well as all from `start` on, and the numbers that it passes
+    /// on the way there.
+    pub async fn start_with(
+        &self,
+        new: &NewRecords,
+        start: RecordNumber,
+    ) -> Result<(RecordNumber, Vec<Range<RecordNumber>>), Error> {
+        let first = self.lowest_number_of(new).await?.min(start);
+        let (mut from, mut older) = (first, Vec::new());
+        while from < start {
+            let page = self.list_runs(from..start).await?;
+            for run in page.runs {
+                // A chunk's old records come before its new ones.
+                let next_new =
+                    new.0.iter().filter(|it| run.start < it.end).map(|it| it.start.max(run.start)).min();
+                let in_chunk = next_new.filter(|it| it.chunk == run.start.chunk);
+                let count = in_chunk.map_or(run.count, |it| run.count.min(it.ordinal - run.start.ordinal));
+                older
+                    .extend(Some(run.first..start.min(run.first + count.into())).filter(|it| !it.is_empty()));
+            }
+            from = if from < page.until { page.until } else { start };
+        }
+        Ok((first, older))
+    }
+
+    async fn lowest_number_of(&self, records: &NewRecords) -> Result<RecordNumber, Error> {
+        self.call(&FindNumber { added: Added, file: self.file, among: records.0.clone() }).await
+    }
+
+    async fn records_after(&self, position: &Position) -> Result<NewRecords, Error> {
+        let mut records = vec![self.record_at(position.head.offset).await?..ChunkOrdinal::MAX];
         for lease in &position.leases {
             let end = ChunkOrdinal::start_of(self.chunk_size.index_of(lease.end));
-            among.push(self.record_at(lease.next.offset).await?..end);
+            records.push(self.record_at(lease.next.offset).await?..end);
         }
-        self.call(&FindNumber { added: Added, file: self.file, among }).await
+        Ok(NewRecords(records))
     }
 
     /// The record that follows a commit mark, or one before that if its chunk has a void.

@@ -58,7 +58,7 @@ impl Client {
     }
 
     pub(crate) async fn start_at_end_of(&self, opened: Opened) -> Result<RecordNumber, Error> {
-        self.source(opened, self.config().timeout).start_at_end().await
+        Ok(self.source(opened, self.config().timeout).start_at_end().await?.0)
     }
 
     #[doc(hidden)]
@@ -154,9 +154,9 @@ impl SourceFile {
             }
             Start::End | Start::Last(_) => {
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
-                let end = match options.follow {
+                let (end, new) = match options.follow {
                     true => Box::pin(self.start_at_end()).await?,
-                    false => self.end_number().await?,
+                    false => (self.end_number().await?, None),
                 };
                 let numbers = self.file_numbers().await?;
                 options.skip_trimmed_below = numbers.trimmed_below;
@@ -167,7 +167,14 @@ impl SourceFile {
                 if start < end {
                     loss = Box::pin(self.loss_among_last(start..end, end < to)).await?;
                 }
-                self.cursor_at_number(start)
+                match new {
+                    Some(new) => {
+                        let (first, older) = Box::pin(self.start_with(&new, start)).await?;
+                        options.skip_numbers = older;
+                        self.cursor_at_number(first.max(numbers.first))
+                    }
+                    None => self.cursor_at_number(start),
+                }
             }
             Start::Time(time) => {
                 let (mut cut, mut number) = self.numbered_cut(*time).await?;
@@ -286,6 +293,7 @@ impl SourceFile {
             leaps: false,
         };
         RunScanner::new(self, from..options.to_number(), options.follow, tolerance)
+            .skipping(&options.skip_numbers)
     }
 }
 

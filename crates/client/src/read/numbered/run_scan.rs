@@ -25,6 +25,8 @@ pub struct RunScanner {
     tolerance: Tolerance,
     /// The numbers that are still wanted.
     wanted: Range<RecordNumber>,
+    /// Those among them that are passed unread. Each range is the start of a run.
+    skipped: Vec<Range<RecordNumber>>,
     /// The read doesn't follow, and `wanted` has been cut at the file's end.
     has_found_end: bool,
     runs: Option<Runs>,
@@ -54,6 +56,7 @@ impl RunScanner {
             follows,
             tolerance,
             wanted,
+            skipped: Vec::new(),
             has_found_end: false,
             runs: None,
             live: None,
@@ -96,8 +99,16 @@ impl FrameSource for RunScanner {
 }
 
 impl RunScanner {
+    pub fn skipping(self, numbers: &[Range<RecordNumber>]) -> Self {
+        Self { skipped: numbers.to_vec(), ..self }
+    }
+
     async fn step(&mut self) -> Result<Option<FrameBatch>, Error> {
+        let skipped = self.skipped.get(self.skipped.partition_point(|it| it.end <= self.wanted.start));
         let next = match &mut self.runs {
+            _ if let Some(skipped) = skipped.filter(|it| it.start <= self.wanted.start) => {
+                Next::SkipTo(skipped.end)
+            }
             Some(runs) => runs.next_past_gap(self.wanted.start, self.tolerance, &self.source.gaps)?,
             None => Next::AnotherPage,
         };
