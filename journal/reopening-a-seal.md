@@ -54,3 +54,5 @@ It now ignores those copies, as it already did when it began beyond the range. T
 
     cargo test --workspace --test stories -- late_disks reopened_seals an_accepted_loss
     python -m pytest testing/interop/test_amendments.py
+
+**Since 0.4.0** this happens only below level 3. See [seals that never change](seals-that-never-change.md).

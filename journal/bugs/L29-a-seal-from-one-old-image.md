@@ -93,3 +93,7 @@ An independent review of the writer's mark found no fault. It ran these stories 
 - 3,000 reports of 24 rising marks, over 16 s, came with 18 entries of the log. The largest mark and tag fit a client's request.
 
 It only read the case of a closed lease, where a mark is treated as a heartbeat's is.
+
+## Outcome
+
+Since 0.4.0 every late replica is an alarm, with or without proof, and its records are no longer put back. See [seals that never change](../seals-that-never-change.md).

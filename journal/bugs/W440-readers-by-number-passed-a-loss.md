@@ -49,3 +49,7 @@ A read that starts at a bare number between a leap and its loss isn't told. It c
 Both send the same number, and one that resumes page by page sends every number after it, so any refusal would stop that reader again and again. Neither lacks a record that ever had one of its numbers.
 A second leap at the loss itself would tell the first. That wasn't built, since every reader would then stop twice for one loss, and the number that `Leapt` gives would no longer get it past.
 The marked test is `a_read_from_a_bare_number_between_a_leap_and_its_loss_is_told`. A read of a wide file's last records isn't told either, if the loss is at a lower offset than the first of them.
+
+## Outcome
+
+From level 3 the leap is made at the loss itself, and a read of a wide file's last records fails for a loss in any lease beside its first record's. A leap from an earlier level stays where it is. See [seals that never change](../seals-that-never-change.md#losses-as-ranges).

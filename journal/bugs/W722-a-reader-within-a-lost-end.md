@@ -34,3 +34,7 @@ A reader that starts beyond a give-up makes one more request, or a few if it sta
 
 A bare offset at the very start of a chunk within a lost end isn't told. `Lost` gives just such an offset as the end of the loss, so it can't be told from a reader that goes on from there.
 Nor is a cursor there, if it has since entered a newer lease of a wide file, or a reader at the end of a void that has been trimmed.
+
+## Outcome
+
+Since 0.4.0 `Lost` gives the true end of a loss, so the start of a chunk within it counts like any other place. See [seals that never change](../seals-that-never-change.md#losses-as-ranges).

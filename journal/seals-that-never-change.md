@@ -1,0 +1,75 @@
+# Seals that never change
+
+From level 3 no seal is lengthened, a small cluster raises a provisional seal's mark, and a loss is one range (S11, S13, S16, T5).
+
+## The problem
+
+[Reopening a seal](reopening-a-seal.md) put a late disk's frames back behind readers. Every reader then had to catch up, and no verdict on a duplicate could be final.
+A snapshot lacked those records, and a reader from a bare offset missed them in silence. Frames that came too late to go back were only a notice unless a tag proved their commit (L29).
+
+Two more bugs came from knowing only where a loss starts. `Lost` gave the end of the chunk as its end, so a reader there couldn't be told from one within the loss (W722).
+And a loss's leap was made wherever numbering had got to, so numbers lay between the leap and the loss (W440).
+
+## Late records
+
+| Option | Outcome |
+|---|---|
+| Reopen only a provisional seal | Rejected. Readers may have passed one that ends at its mark |
+| Append the late records to their file again | Rejected. They would be out of their writers' order, and most have been resent |
+| A command `repair salvage` | Not needed. `inspect --records-from` prints what `append --format json` takes, so the alarm prints a pipe |
+| Keep them in quarantine, with an alarm | Chosen. The chunkserver already copied a longer replica there before any cut |
+
+A tag's proof is recorded with the entry that a writer's mark already used, with a mark one byte beyond the seal. That entry's alarm lasted until a trim, which would have outlived the operator's work.
+So the leader also records how far late frames go, and a short seal whose records have been found has only the alarm of their file.
+
+The first `inspect --records-from` walked the replica from its start. A story with rot *below* the seal showed that it would then copy nothing, so it starts at the given position.
+
+**A leader at level 2 still reopens.** We first meant to stop there too. But an upgrade can be rolled back until it is finalized, and cutting a late replica can't be undone, so a new leader would lose the old release a promise.
+Level 2 also has no entry by which the alarm of a writer's mark could end before a trim. The cost is six lines, and that the old wrong answers last until finalizing. It also lets the stories make real reopened seals.
+
+## Raised marks
+
+Readers stop at a provisional seal's commit mark. With one of three servers dead, no seal becomes final, and its last acknowledged records would be unreadable.
+
+The design raised the commit mark itself. No second seal may end below that mark, and no command overrides it. So if the holders were then lost, the stale replica's acknowledged records could never be read again, after only two losses.
+The raised mark is therefore a second field. A second seal may end below it, and then records a loss, since readers may have had the frames, and their resends would be repeats. The second seals that do without a silent disk are off while a mark is raised.
+
+Such a loss stops every later reader, though no acknowledged record is gone. So the mark is raised only once somebody has asked for the seal's chunks or numbers. A first read in such a cluster waits for the next attempt to finalize, which is up to a second.
+
+**Numbers don't go up to the raised mark, so BH9 stays.** Numbering the chunks would be easy, but a bounded read and a snapshot wait for the lease to *settle*, and a settled lease can't have its numbers withdrawn.
+
+## Awaited seals
+
+A `Locate` that shows a provisional chunk, or a wait for numbers, marks the file's seals as awaited. They skip the delay of 100 ms and the pause for failovers, have their own 64 places to start, and pass the other seals' copies at each disk.
+Nobody has measured this at a rack's death yet.
+
+## Losses as ranges
+
+The end of a loss isn't stored. A reader works it out: the first record after the loss in its chunk, or else the start of the next chunk or lease. That also covers the losses that earlier releases recorded, at any level.
+Storing the end was rejected, since only a disk knows where a void ends, and old losses would have needed this code anyway.
+One case is left in which a reader stops twice: if the next lease stays empty and leaves no trace, the range grows over it.
+
+The tally keeps each loss that it has yet to reach, and leaps when it gets there. A lease's base now holds up to the loss, so the records before it no longer get second numbers.
+
+**What is left.** A leap that an earlier level made stays where it is, so a bare number between it and its loss is still not told. A check when the reader opens would stop a reader that goes on page by page at every page.
+A seal that proves short after it was numbered leaps at the file's end. A read of numbers that stops before that leap isn't told, though no number in its range names a lost record.
+
+## `--allow-gaps`
+
+`--allow-repeats` had come to pass losses and trimmed windows as well. Now every place that goes on without a record calls one function, which gives the error or names the range. So a reader that allows gaps meets exactly the stops of one that doesn't.
+
+## Replaced tests
+
+| Test | Replaced by | Why |
+|---|---|---|
+| Seven stories in `late_disks.rs`, one in `orphaned_logs.rs`, two in `unsteady_servers.rs`, and the late branch of `a_commit_mark_that_races_the_seal…`, which expected records to be put back | The same faults, ending in `expect_late_records` | It requires the alarm, exactly the late records from its command, a healthy cluster afterwards, an unchanged file, and a stop by offset and by number just when a loss is proved |
+| `a_disk_that_returns_after_its_seal_was_trimmed…`, and L29's marked story | That story with an alarm in both cases, and `late_records_raise_the_alarm_even_if…` | A notice became an alarm |
+| `reopened_seals/`, `a_late_disk_that_dies_as_it_reopens…`, `the_numbers_of_an_absent_disks_records…`, and the catalog's tests of `Reopen` | Unchanged, at level 2. The snapshots' random test runs at both levels | Only level 2 reopens |
+| The four stories in `windows.rs` of a leap far before its loss | Unchanged, at level 2 | Only level 2 makes such a leap |
+| W440's marked story | `a_read_from_any_number_before_a_loss_stops_just_there` | It tries every number, at level 3 |
+| `every_reader_is_told_of_what_was_given_up_on_after_an_old_image` | The same, with the lease's limit as the end of the loss | `Lost` gives the true end |
+| The simulator's liveness phase, and the black box's recovery | An operator now takes late replicas away, but only if a disk was harmed or changed, or under `--third-disk-timeout` | The alarm needs an operator. The checkers still require every acknowledged record |
+| The simulator's check of `Lost` | It also accepts a loss in a chunk that was provisional, if no acknowledged record follows in that chunk | A cut below a raised mark |
+| The simulator's check of the end of `Lost` | The end may lie beyond the void's chunk, if no record is in the range | The same |
+| `test_consumers_are_told_of_records_that_were_put_back…`, and the probe `expect_late_records` | Tests that run the alarm's command on real processes | Promise 137 changed |
+| Each test that passed a loss or a trim with `allow_repeats` | The same with `allow_gaps` | The option was split |
