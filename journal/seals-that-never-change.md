@@ -36,6 +36,9 @@ The raised mark is therefore a second field. A second seal may end below it, and
 
 Such a loss stops every later reader, though no acknowledged record is gone. So the mark is raised only once somebody has asked for the seal's chunks or numbers. A first read in such a cluster waits for the next attempt to finalize, which is up to a second.
 
+At first one copy sufficed. `readers_that_wait_through_a_second_seal…` showed that a single wiped disk then stopped every later reader, for frames that its primary knew to be unacknowledged.
+So one copy now suffices only if the primary gave no last mark. Otherwise a reader gets every acknowledged record, and then waits for a second server.
+
 **Numbers don't go up to the raised mark, so BH9 stays.** Numbering the chunks would be easy, but a bounded read and a snapshot wait for the lease to *settle*, and a settled lease can't have its numbers withdrawn.
 
 ## Awaited seals

@@ -451,7 +451,9 @@ impl LivenessPhase<'_> {
     async fn read_after_each_void(&self, file: &QueueFile, contents: &Contents) {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
         let at_rest = read_once::file_at_rest(self.cluster, file.id, contents);
-        for from in at_rest.voids.iter().map(|void| void.end).filter(|end| *end >= at_rest.released_below) {
+        let next_records =
+            at_rest.voids.iter().filter_map(|void| Some(*contents.range(void.end..).next()?.0));
+        for from in next_records.filter(|end| *end >= at_rest.released_below) {
             match reader.scan(Start::Seek(from), None).await {
                 Ok(()) => at_rest.on_clean_end(from),
                 Err(error) => assert!(

@@ -163,7 +163,6 @@ impl FileScanner {
         let options = StreamOptions {
             read_ahead: self.read_ahead.clone(),
             stops_at: self.source.given_up.within(from.offset..until),
-            stops_in_void: !self.source.given_up.is_empty(),
             resumes_at: Some(from.offset).filter(|_| !self.source.given_up.is_empty()),
         };
         LeaseStream::with_options(locator, self.source.boundary_at_or_before(from)..until, options)

@@ -236,7 +236,7 @@ impl<S: FrameSource> JudgedReader<S> {
     fn may_lack(&self, copy: Offset) -> bool {
         let is_before_start = self.lowest_delivered.is_none_or(|lowest| copy < lowest);
         match self.source.allows_repeats {
-            true => is_before_start || !self.source.voids.is_empty(),
+            true => is_before_start || !self.source.given_up.is_empty(),
             false => self.is_seek && copy < self.began(),
         }
     }

@@ -3,9 +3,7 @@
 use std::mem;
 use std::ops::Range;
 
-use futures::future::BoxFuture;
-use protocol::frame::{HEADER_BYTES, Kind};
-use protocol::{Chunk, Offset, Version};
+use protocol::{Offset, Version};
 
 use super::chunk_source::{ChunkSource, Piece};
 use super::decode::FrameDecoder;
@@ -35,12 +33,11 @@ pub struct LeaseStream {
     decoder: Option<FrameDecoder>,
     finality: Finality,
     stops_at: OffsetSet,
-    stops_in_void: bool,
     resumes_at: Option<Offset>,
     /// The void that `until` is in the middle of, once it has been decoded.
     void_at_end: Option<Range<Offset>>,
-    /// The void or the gap that it has stopped at.
-    lost: Option<Range<Offset>>,
+    /// It is at one of `stops_at`, and has found no frame there.
+    has_reached_loss: bool,
     /// The lease that it last decoded bytes of.
     lease: Version,
 }
@@ -49,11 +46,9 @@ pub struct LeaseStream {
 #[derive(Default)]
 pub struct StreamOptions {
     pub read_ahead: ReadAhead,
-    /// The stream doesn't pass a void that covers one of these offsets, or a lease's lost end at one.
+    /// The stream doesn't pass a loss that begins at one of these offsets.
     pub stops_at: OffsetSet,
-    /// Nor does it leave a void that it turns out to be in the middle of.
-    pub stops_in_void: bool,
-    /// Where its reader has got to, if it is also to stop should that prove to be within a void or a lease's lost end.
+    /// Where its reader has got to, if it is also to stop should that prove to be within a loss.
     pub resumes_at: Option<Offset>,
 }
 
@@ -87,10 +82,9 @@ impl LeaseStream {
             decoder: None,
             finality: Finality::Final,
             stops_at: options.stops_at,
-            stops_in_void: options.stops_in_void,
             resumes_at: options.resumes_at,
             void_at_end: None,
-            lost: None,
+            has_reached_loss: false,
             lease: Version(0),
         }
     }
@@ -102,11 +96,6 @@ impl LeaseStream {
     /// What the stream has learned of the file's leases and holes.
     pub fn locator(&self) -> &Locator {
         &self.locator
-    }
-
-    /// The void that the stream has ended in the middle of.
-    pub fn void_at_end(&self) -> Option<Range<Offset>> {
-        self.void_at_end.clone()
     }
 
     /// Tells the stream the file's version when the read began, which another of the reader's streams may have found.
@@ -135,12 +124,13 @@ impl LeaseStream {
     pub async fn next(&mut self) -> Result<Option<Stretch>, Error> {
         let from = self.at;
         while self.at < self.until {
-            if let Some(lost) = self.lost.clone() {
-                self.locator.source().gaps.pass(super::Gap::Lost(lost.clone()))?;
-                self.lost = None;
-                self.skip_to(lost.end);
-                self.locator.handle_void(lost);
-                return Ok(Some(self.empty_stretch()));
+            match self.pass_loss().await {
+                Ok(true) => return Ok(Some(self.empty_stretch())),
+                Ok(false) => {}
+                Err(error) => {
+                    self.locator.handle_failure(error).await?;
+                    continue;
+                }
             }
             match self.step().await {
                 Ok(frames) if self.at > from => {
@@ -151,7 +141,6 @@ impl LeaseStream {
                 Err(error) => {
                     self.drop_plan();
                     match self.enclosing_void(&error).await {
-                        Some(void) if self.stops_in_void => self.lost = Some(void),
                         Some(void) => {
                             self.skip_to(void.end);
                             self.locator.handle_void(void);
@@ -183,7 +172,7 @@ impl LeaseStream {
     async fn enclosing_void(&mut self, error: &Error) -> Option<Range<Offset>> {
         let source = self.locator.source();
         let chunk_start = source.chunk_size.start_of(source.chunk_size.index_of(self.at));
-        let first_void = source.voids.within(chunk_start..self.at).ranges().first()?.start;
+        let first_void = source.given_up.within(chunk_start..self.at).ranges().first()?.start;
         if *error != (Error::Damaged { offset: self.at }) {
             return None;
         }
@@ -217,10 +206,13 @@ impl LeaseStream {
         if self.decoder.as_ref().is_none_or(|decoder| !decoder.is_mid_frame()) {
             self.at = self.chunks.next_offset().unwrap_or(self.planned_to).max(self.at);
         }
-        self.lost = self.lost.take().or_else(|| self.lost_end(from, &frames));
-        if let Some(void) = self.lost.clone() {
-            frames.retain(|frame| frame.offset < void.start);
-            self.at = void.start;
+        // A void or a gap is where a frame was given up on, unless a disk has brought that frame back.
+        let passed = self.stops_at.within(from..self.at);
+        let mut starts = passed.ranges().iter().map(|range| range.start);
+        if let Some(lost) = starts.find(|start| !frames.iter().any(|frame| frame.offset == *start)) {
+            frames.retain(|frame| frame.offset < lost);
+            self.at = lost;
+            self.has_reached_loss = true;
             self.drop_plan();
         }
         if let Some(place) = frame::drop_from(&mut frames, self.until) {
@@ -230,22 +222,30 @@ impl LeaseStream {
         Ok(frames)
     }
 
-    /// The rest of a chunk that ends where a frame was given up on, if the stream has just passed one. No void marks such a
-    /// loss, and a disk that returns may yet fill it. `frames` are all that the stream has found since `from`.
-    fn lost_end(&self, from: Offset, frames: &[Frame]) -> Option<Range<Offset>> {
+    /// Stops at a loss that the stream starts in or has reached, or names it and moves to its end. Returns whether it has moved.
+    async fn pass_loss(&mut self) -> Result<bool, Error> {
         let source = self.locator.source();
-        let passed = self.stops_at.within(from..self.at);
-        let mut starts = passed.ranges().iter().map(|range| range.start);
-        let lost = starts.find(|start| !frames.iter().any(|frame| frame.offset == *start))?;
-        Some(lost..source.chunk_end(lost))
+        let loss = match (self.resumes_at, self.has_reached_loss) {
+            (Some(place), _) => Box::pin(source.loss_around(place)).await?,
+            (None, true) => source.loss_from(self.at).await?,
+            (None, false) => return Ok(false),
+        };
+        if let Some(loss) = &loss {
+            source.gaps.pass(super::Gap::Lost(loss.clone()))?;
+        }
+        if self.resumes_at.take().is_none() {
+            self.has_reached_loss = false;
+            self.stops_at.remove(self.at..self.at + 1);
+        }
+        let Some(loss) = loss else { return Ok(false) };
+        self.skip_to(loss.end);
+        self.locator.handle_void(loss);
+        Ok(true)
     }
 
     async fn make_plan(&mut self) -> Result<(), Error> {
         let mut plan = self.locator.next(self.at, self.until).await?;
-        if let Some(place) = self.resumes_at.filter(|place| (self.at..plan.end).contains(place)) {
-            self.lost = Box::pin(self.locator.source().lost_end_around(place)).await?;
-        }
-        if plan.follows_cut && self.lost.is_none() {
+        if plan.follows_cut {
             runtime::cover("a reader finds that a seal has cut frames which it had passed");
             return Err(Error::MayRepeat { offset: self.at });
         }
@@ -261,16 +261,6 @@ impl LeaseStream {
         Ok(())
     }
 
-    /// The loss that the stream is to stop at in this void. Of a long loss's several voids, only the first has an amendment.
-    fn loss_in(&self, void: &Range<Offset>) -> Option<Range<Offset>> {
-        let source = self.locator.source();
-        if !self.resumes_at.is_some_and(|place| void.contains(&place)) {
-            return Some(void.clone()).filter(|_| !self.stops_at.within(void.clone()).is_empty());
-        }
-        let given_up = source.given_up.within(source.chunk_start(void.start)..void.end);
-        given_up.ranges().last().map(|last| last.start.min(void.start)..void.end)
-    }
-
     /// Decodes a piece into `frames`. Returns false if its bytes were damaged or too few.
     fn decode(&mut self, Piece { extent, bytes, .. }: &Piece, frames: &mut Vec<Frame>) -> bool {
         let (handle, start) = (extent.replicas.handle, extent.replicas.start);
@@ -283,71 +273,15 @@ impl LeaseStream {
         self.lease = handle.lease.version;
         let (is_padded, is_mid_frame) = (decoder.is_padded(), decoder.is_mid_frame());
         for void in decoder.take_voids() {
-            if let Some(lost) = &mut self.lost {
-                lost.end = if lost.end == void.start { void.end } else { lost.end };
-                continue;
-            }
-            self.lost = self.loss_in(&void);
-            if self.lost.is_some() {
-                continue;
-            }
             if void.start < self.until && self.until < void.end {
                 self.void_at_end = Some(void.clone());
             }
             self.locator.handle_void(void);
         }
-        // A void that ends its lease may have been followed by frames that left no trace.
-        let chunk_end = self.locator.source().chunk_end(start);
-        let is_last = |void: &&mut Range<Offset>| {
-            extent.ending == ExtentEnd::EndOfChunk && void.end == start + u64::from(extent.to)
-        };
-        self.lost.as_mut().filter(is_last).into_iter().for_each(|void| void.end = chunk_end);
         if is_padded {
             self.chunks.handle_pad(handle);
             return true;
         }
         verified && is_whole && (extent.ending == ExtentEnd::Unaligned || !is_mid_frame)
-    }
-}
-
-impl SourceFile {
-    /// The loss that `place` may be within: its chunk's frames end before it, and no record follows the last loss.
-    ///
-    /// An error gives the start of a chunk as the end of a loss, so that counts only for a cursor from before the loss.
-    async fn lost_end_around(&self, place: Offset) -> Result<Option<Range<Offset>>, Error> {
-        let given_up = self.given_up.within(Offset(0)..place);
-        let counts = |loss: &Offset| self.chunk_start(place) < place || self.newly_given_up.contains(*loss);
-        let Some(loss) = given_up.ranges().last().map(|last| last.start).filter(counts) else {
-            return Ok(None);
-        };
-        let index = self.chunk_size.index_of(place);
-        let layout = self.locate(index, 1).await?;
-        let has_place = |Chunk { handle, digest, .. }: &Chunk| {
-            let needed_bytes = if digest.padded { HEADER_BYTES as u32 } else { 1 };
-            handle.index == index && self.chunk_size.position_of(place) + needed_bytes <= digest.length
-        };
-        let lease = layout.concurrent.iter().find(|lease| lease.chunks.contains(&index));
-        let is_beyond = layout.chunks.iter().any(has_place)
-            || lease.is_some_and(|lease| loss < self.chunk_size.start_of(lease.chunks.start))
-            || self.chunk_before(place + 1).await?.is_some_and(|(chunk, _)| loss < chunk)
-            || self.has_record_in(loss..self.chunk_end(place)).await?;
-        Ok((!is_beyond).then(|| loss..self.chunk_end(place)))
-    }
-
-    /// A trimmed record counts. It is boxed since a stream calls it.
-    fn has_record_in(&self, offsets: Range<Offset>) -> BoxFuture<'_, Result<bool, Error>> {
-        Box::pin(async move {
-            let mut stream = LeaseStream::new(self, ReadMode::Snapshot, offsets.start, offsets.end);
-            loop {
-                match stream.next().await {
-                    // A give-up writes a pad where its replica ended, which may be short of where the lease did.
-                    Ok(Some(stretch))
-                        if stretch.frames.iter().all(|frame| frame.header.kind == Kind::Pad) => {}
-                    Ok(Some(_)) | Err(Error::Trimmed { .. }) => return Ok(true),
-                    Ok(None) => return Ok(false),
-                    Err(error) => return Err(error),
-                }
-            }
-        })
     }
 }

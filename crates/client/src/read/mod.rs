@@ -28,6 +28,7 @@ mod lease_stream;
 mod lease_watch;
 mod locate;
 mod loose_frames;
+mod losses;
 mod merge;
 mod numbered;
 mod offset_set;

@@ -165,6 +165,9 @@ impl Client {
                 if last.is_whole_file && amended > Version(0) {
                     undated.insert(Offset(0)..last.start.offset + 1);
                 }
+                if amended > Version(0) {
+                    undated.insert_all(&Box::pin(source.losses_beside(last.start.offset)).await?);
+                }
                 may_skip_below = end.lowest();
                 if !options.follow {
                     to = Some(to.into_iter().fold(end.clone(), Position::intersection));
@@ -192,8 +195,6 @@ impl Client {
             allows_repeats: false,
             gaps: Gaps::default(),
             given_up: Default::default(),
-            newly_given_up: Default::default(),
-            voids: Default::default(),
             marking: Default::default(),
             known_amendment: None,
             seal_waits: Default::default(),

@@ -130,10 +130,7 @@ impl Pipeline {
             // Numbers leap at each amendment, so such a reader deals with it when it gets there (T5).
             self.amended = amendments::last_version(&self.amendments);
         }
-        self.source.voids = self.given_up_after(Version(0));
-        self.source.given_up = self.source.voids.clone();
-        self.source.newly_given_up =
-            self.given_up_after(cursor.position().version.unwrap_or(Version(u32::MAX)));
+        self.source.given_up = self.given_up();
         self.source.marking = Marking::new(&self.amendments);
         let steps = match (self.error_of_split(), self.pending()) {
             (Some(error), _) => stream::repeat_with(move || Err(error.clone())).boxed(),
@@ -143,10 +140,9 @@ impl Pipeline {
         self.steps = steps.take_until(outdated.notified_owned()).fuse().boxed();
     }
 
-    fn given_up_after(&self, version: Version) -> OffsetSet {
+    fn given_up(&self) -> OffsetSet {
         let mut offsets = OffsetSet::default();
-        let losses =
-            self.amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp && version < it.version);
+        let losses = self.amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp);
         losses.for_each(|it| offsets.insert(it.offsets.clone()));
         offsets
     }
@@ -165,7 +161,9 @@ impl Pipeline {
                     AmendmentKind::Reopened { .. } => {
                         (!self.source.allows_repeats).then_some(Error::Missed { from, to })
                     }
-                    AmendmentKind::LostHistory => self.source.gaps.pass(Gap::Lost(from..to)).err(),
+                    AmendmentKind::LostHistory | AmendmentKind::LostEnd => {
+                        self.source.gaps.pass(Gap::Lost(from..to)).err()
+                    }
                     _ => None,
                 }
             },
@@ -180,6 +178,12 @@ impl Pipeline {
             AmendmentKind::Reopened { .. } => {
                 let batches = CatchUp::stream(&self.source, amendment, cursor, self.query.options.follow);
                 batches.map(|batch| Ok(batch?.map_or(Step::End, Step::Batch))).boxed()
+            }
+            // A seal can prove short long after readers have passed it (S11).
+            AmendmentKind::LostEnd if cursor.position().passed().contains(offsets.start) => {
+                let (source, follows) = (self.source.clone(), self.query.options.follow);
+                let tell = move |()| report_loss_behind(source.clone(), offsets.start, follows);
+                stream::repeat(()).then(tell).boxed()
             }
             // A reader that is beyond the gap can't go on at all, and its scan says so.
             AmendmentKind::LostHistory if cursor.offset <= offsets.end => {
@@ -217,6 +221,19 @@ impl Pipeline {
             Some((step, reader))
         };
         stream::unfold(reader, next).boxed()
+    }
+}
+
+async fn report_loss_behind(source: SourceFile, start: Offset, follows: bool) -> Result<Step, Error> {
+    loop {
+        match source.loss_behind_reader(start).await {
+            Err(error) if follows && error.is_transient() => {
+                runtime::sleep(source.client.config().backoff_max).await
+            }
+            loss => {
+                return loss?.map_or(Ok(()), |loss| source.gaps.pass(Gap::Lost(loss))).map(|()| Step::End);
+            }
+        }
     }
 }
 

@@ -29,10 +29,6 @@ pub struct SourceFile {
     pub gaps: Gaps,
     /// The offsets of the acknowledged records that were given up on. A scan stops at each, or names it.
     pub given_up: OffsetSet,
-    /// Those of them that were given up on after the reader's cursor was made.
-    pub newly_given_up: OffsetSet,
-    /// Where each frame that was given up on began, whether or not the reader stops there.
-    pub voids: OffsetSet,
     pub marking: Marking,
     /// The version of the last amendment that the reader knows of, and where to say that the file has another.
     pub known_amendment: Option<(Version, Arc<Notify>)>,

@@ -6,11 +6,9 @@ use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::numbers::LeapCause;
 use protocol::{Offset, RecordNumber, Version};
 
-use super::lease_stream::LeaseStream;
 use super::offset_set::OffsetSet;
 use super::source_file::SourceFile;
 use super::time::Cut;
-use super::visibility::ReadMode;
 use crate::Error;
 
 /// A loss that a read by number would pass, since it begins beyond the loss's leap.
@@ -29,33 +27,6 @@ impl SourceFile {
     ) -> Result<Vec<Range<Offset>>, Error> {
         let amendments = self.list_amendments().await?.into_iter();
         Ok(amendments.filter(|it| it.kind == kind && version < it.version).map(|it| it.offsets).collect())
-    }
-
-    /// The void or the gap at one of these offsets, if a frame was given up on there and no disk has filled it since.
-    pub async fn loss_among(&self, offsets: &OffsetSet) -> Result<Option<Range<Offset>>, Error> {
-        if offsets.is_empty() {
-            return Ok(None);
-        }
-        let first_stored = self.locate(Default::default(), 1).await?.start;
-        for Range { start: offset, .. } in self.losses_after(Version(0), AmendmentKind::GivenUp).await? {
-            if offset < first_stored || !offsets.contains(offset) {
-                continue;
-            }
-            let mut stream = Box::new(LeaseStream::new(self, ReadMode::Snapshot, offset, offset + 1));
-            if Box::pin(stream.next()).await?.is_none_or(|stretch| stretch.frames.is_empty()) {
-                return Ok(Some(stream.void_at_end().unwrap_or(offset..self.chunk_end(offset))));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Stops at the first loss at one of these offsets, or names them all.
-    pub async fn pass_losses_among(&self, mut offsets: OffsetSet) -> Result<(), Error> {
-        while let Some(lost) = self.loss_among(&offsets).await? {
-            offsets.remove(lost.clone());
-            self.gaps.pass(super::Gap::Lost(lost))?;
-        }
-        Ok(())
     }
 
     /// A loss that may be from the time of `cut` or later, and of which no leap from `number` on tells.

@@ -171,10 +171,9 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
         // An attempt that failed because its chunks were dropped says nothing about those that are left.
         let is_current = leader.read(|it| chunks.values().all(|chunk| it.row_of(chunk.handle).is_some()));
         leader.repair.pending_seals.lock().note_stuck(lease, stuck_reason.filter(|_| is_current));
-        if chunks.values().any(|chunk| chunk.lacks_target)
-            && chunks.values().all(|chunk| !chunk.confirmed.is_empty())
-        {
-            raise_mark(&leader, lease, version).await;
+        if chunks.values().any(|chunk| chunk.lacks_target) {
+            let copies = chunks.values().map(|chunk| chunk.confirmed.len()).min().unwrap_or(0);
+            raise_mark(&leader, lease, version, copies).await;
         }
         join_all(chunks.values_mut().map(|chunk| chunk.look_for_unreadable_frame(&leader))).await;
         runtime::sleep(runtime::jitter(backoff.delay(failures))).await;
@@ -184,12 +183,14 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
 }
 
 /// Keeps a cluster readable while it has no disk for a third copy. Losing the frames that this lets readers have would stop
-/// every later reader, so it is done only for somebody who is waiting.
-async fn raise_mark(leader: &Arc<Leader>, lease: LeaseId, version: Version) {
+/// every later reader, so it is done only for somebody who is waiting, and on one copy only if they may have been acknowledged.
+async fn raise_mark(leader: &Arc<Leader>, lease: LeaseId, version: Version, copies: usize) {
     let is_awaited = leader.repair.pending_seals.lock().is_awaited(lease);
-    if is_awaited
-        && leader.read(|catalog| catalog.has(Feature::FinalSeals) && catalog.ends_beyond_mark(lease))
-    {
+    let is_worth_it = |catalog: &Catalog| {
+        let copies_min = if catalog.is_commit_final(lease) { 2 } else { 1 };
+        catalog.has(Feature::FinalSeals) && catalog.ends_beyond_mark(lease) && copies >= copies_min
+    };
+    if is_awaited && leader.read(is_worth_it) {
         runtime::cover("a seal's mark is raised for want of a third disk");
         // After a refusal, the next attempt to finalize the seal tries again.
         let _ = propose(leader, Housekeeping::RaiseMark(Added, lease, version)).await;

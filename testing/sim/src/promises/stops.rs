@@ -39,10 +39,9 @@ impl FileAtRest<'_> {
     /// The hole that justifies this error of a reader that began at `from`, if one does.
     pub fn cause_of(&self, error: &Error, from: Offset) -> Option<Hole> {
         if let Error::Lost { from: lost, to } = *error {
-            let void = self.voids.iter().find(|void| void.start == lost)?;
-            let starts_in_lost_end =
-                (lost..to).contains(&from) && self.contents.range(lost..to).next().is_none();
-            return ((from <= lost && to <= void.end) || starts_in_lost_end).then_some(Hole::Void);
+            let is_loss = self.voids.iter().any(|void| void.start == lost);
+            return (is_loss && from < to && self.contents.range(lost..to).next().is_none())
+                .then_some(Hole::Void);
         }
         let (Error::MayRepeat { offset } | Error::OutOfOrder { offset }) = *error else { return None };
         let (record, &bound) = (self.contents.get(&offset)?, self.bounds.get(&offset)?);

@@ -248,7 +248,9 @@ impl SourceFile {
         };
         let start = offset_of(numbers.start).await?;
         let end = if end_the_file { Offset(u64::MAX) } else { offset_of(numbers.end).await? };
-        let given_up = self.loss_among(&OffsetSet::from(start..end.max(start))).await?;
+        let mut offsets = self.losses_beside(start).await?;
+        offsets.insert(start..end.max(start));
+        let given_up = self.loss_among(&offsets).await?;
         Ok(self.first_behind(given_up, None, numbers.start).await?.map(|loss| loss.offsets))
     }
 

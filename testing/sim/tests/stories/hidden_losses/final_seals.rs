@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use client::{AppendOptions, Client, Error, ReadOptions, Record, Start};
+use client::{AppendOptions, Client, Error, Gap, OnGap, ReadOptions, Record, Start};
 use protocol::frame::HEADER_BYTES;
 use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::amendments::{AmendmentKind, ListAmendments};
+use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::ListFiles;
-use protocol::{ChunkIndex, Lease, Offset};
+use protocol::messages::width::{Bucket, WidthLimits};
+use protocol::{ChunkIndex, Lease, Offset, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
@@ -118,6 +120,84 @@ fn a_snapshot_a_cursor_and_a_bare_offset_see_the_same_file_after_a_late_disk_ret
     });
 }
 
+#[test]
+fn a_proved_loss_stops_every_reader_that_had_passed_it_until_gaps_are_allowed() {
+    usual().trusting_restarts().tell(async |cluster, client| {
+        let (late, _) = lose_acknowledged(cluster, &client, "cdefghi").await;
+        let (next, _) = append(cluster, &client, "z").await;
+        let mut follower = client.reader(PATH, following()).await.unwrap();
+        assert_eq!(drain(&mut follower).await, ("abz".to_owned(), None));
+        let (cursor, splits) = (Start::Cursor(follower.cursor()), client.splits(PATH, 1).await.unwrap());
+        late.mount().await;
+
+        let lost = Offset(2000)..cluster.chunk_size().start_of(next.first);
+        let stop = Some(Error::Lost { from: lost.start, to: lost.end });
+        assert_eq!(drain(&mut follower).await, (String::new(), stop.clone()));
+        for split in &splits {
+            let (_, error) = drain(&mut client.read_split(split).await.unwrap()).await;
+            assert!(matches!(error, Some(Error::Lost { .. })), "{error:?}");
+        }
+        let within = Start::Offset(Offset(CHUNK_BYTES.into()));
+        for (from, before, all) in [(cursor, "", ""), (Start::Beginning, "ab", "abz"), (within, "", "z")] {
+            let options = ReadOptions { from, allow_repeats: true, ..Default::default() };
+            assert_eq!(read_with(&client, options.clone()).await, (before.to_owned(), stop.clone()));
+            let (named, gaps) = std::sync::mpsc::channel();
+            let on_gap = OnGap::new(move |gap| named.send(gap.clone()).unwrap());
+            let options = ReadOptions { allow_gaps: true, on_gap, ..options };
+            assert_eq!(read_with(&client, options).await, (all.to_owned(), None));
+            assert_eq!(Vec::from_iter(gaps.try_iter()), [Gap::Lost(lost.clone())]);
+        }
+    });
+}
+
+#[test]
+fn a_reader_that_a_trim_has_overtaken_names_the_range_if_it_allows_gaps() {
+    usual().tell(async |cluster, client| {
+        append(cluster, &client, "abcdef").await;
+        sleep(30 * SECOND).await;
+        let start = Offset(CHUNK_BYTES.into());
+        client.trim(PATH, &client::Stop::Seek(start)).await.unwrap();
+        let by_number =
+            (Start::Number(RecordNumber(1)), Gap::TrimmedNumbers(RecordNumber(1)..RecordNumber(4)));
+        for (from, gap) in [(Start::Seek(Offset(0)), Gap::Trimmed(Offset(0)..start)), by_number] {
+            let options = ReadOptions { from, allow_repeats: true, ..Default::default() };
+            assert_eq!(read_with(&client, options.clone()).await, (String::new(), Some(gap.clone().into())));
+            let (named, gaps) = std::sync::mpsc::channel();
+            let on_gap = OnGap::new(move |gap| named.send(gap.clone()).unwrap());
+            let options = ReadOptions { allow_gaps: true, on_gap, ..options };
+            assert_eq!(read_with(&client, options).await, ("ef".to_owned(), None));
+            assert_eq!(Vec::from_iter(gaps.try_iter()), [gap]);
+        }
+    });
+}
+
+/// The lower of two leases loses its only record, which may have been the newest.
+#[test]
+fn a_read_of_a_wide_files_last_records_is_told_of_a_loss_at_a_lower_offset() {
+    usual().tell(async |cluster, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        let mut offsets = Vec::new();
+        for bucket in [Bucket::all().next(), Bucket::all().last()] {
+            let appender =
+                client.appender_with(PATH, AppendOptions { bucket, ..Default::default() }).await.unwrap();
+            offsets.push(appender.append(vec![b'a'; 950]).await.unwrap().await.unwrap());
+        }
+        let catalog = cluster.leaders_catalog();
+        let [lower, higher] = Vec::from_iter(catalog.leases().map(|it| it.lease.clone())).try_into().unwrap();
+        offsets.sort();
+        assert_eq!(offsets, [lower.first, higher.first].map(|it| cluster.chunk_size().start_of(it)));
+        let servers = cluster.replicas(&lower);
+        while_down(&servers, || servers.iter().for_each(|it| rot(it, lower.id.handle(lower.first), 0)));
+        sleep(60 * SECOND).await;
+        let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
+        client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        sleep(60 * SECOND).await;
+        let last = ReadOptions { from: Start::Last(1), number_order: true, ..Default::default() };
+        let outcome = client.reader(PATH, last).await.map(drop);
+        assert!(matches!(outcome, Err(Error::Lost { from: Offset(0), .. })), "{outcome:?}");
+    });
+}
+
 fn with_three_servers() -> Story {
     Story::on(Settings { disks_by_server: vec![1; 3], ..Settings::plain(CHUNK_BYTES) }).damaging_disks()
 }
@@ -152,6 +232,16 @@ fn a_seal_that_can_get_no_third_copy_is_read_to_its_end_once_somebody_asks() {
         assert!(cluster.leaders_catalog().provisional(lease.id).is_some());
         servers[2].restart();
         expect_a_healthy_file(&client, "abc").await;
+    });
+}
+
+#[test]
+fn one_secondary_of_three_servers_gives_the_records_that_no_heartbeat_reported() {
+    with_three_servers().tell(async |cluster, client| {
+        let (_, servers) = append_unreported(cluster, &client).await;
+        servers[..2].iter().for_each(|server| server.stop(Stop::PowerCut));
+        heal_and_lose_heartbeats(cluster);
+        assert_eq!(read(&client).await, (ALPHABET.to_owned(), None));
     });
 }
 

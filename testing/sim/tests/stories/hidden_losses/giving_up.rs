@@ -162,7 +162,7 @@ fn a_cursor_between_two_frames_that_one_void_has_replaced_stops_there_or_goes_on
         expect_what_is_left(&client, &ALPHABET.replace("cd", "")).await;
 
         let resumed = ReadOptions { from: Start::Cursor(reader.cursor()), ..ReadOptions::default() };
-        let [from, to] = [2, 4].map(|frame| Offset((frame * FRAME_BYTES) as u64));
+        let (from, to) = (Offset(2 * FRAME_BYTES as u64), Offset(CHUNK_BYTES.into()));
         assert_eq!(
             read_with(&client, resumed.clone()).await,
             (String::new(), Some(Error::Lost { from, to }))

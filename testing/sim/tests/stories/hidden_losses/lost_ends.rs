@@ -97,9 +97,7 @@ fn a_reader_anywhere_in_a_lost_end_of_several_chunks_is_told() {
     });
 }
 
-/// It is the offset that `Lost` gives as the end of the loss.
 #[test]
-#[should_panic(expected = "passes the loss")] // Known bug W722
 fn a_bare_offset_at_the_start_of_a_chunk_in_a_lost_end_is_told() {
     usual().tell_twins(async |cluster, client| {
         lose_an_end_of_four_chunks(cluster, &client).await;

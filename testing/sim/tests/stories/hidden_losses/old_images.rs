@@ -114,9 +114,10 @@ fn every_reader_is_told_of_what_was_given_up_on_after_an_old_image() {
         assert_eq!(drain(&mut follower).await, ("ab".to_owned(), None));
         let cursor = Start::Cursor(follower.cursor());
         give_up_as_the_alarm_says(&client).await;
-        append(cluster, &client, "z").await;
+        let (next, _) = append(cluster, &client, "z").await;
 
-        let (from, to) = (protocol::Offset(2 * FRAME_BYTES as u64), protocol::Offset(CHUNK_BYTES.into()));
+        let (from, to) =
+            (protocol::Offset(2 * FRAME_BYTES as u64), cluster.chunk_size().start_of(next.first));
         let lost = Some(Error::Lost { from, to });
         assert_eq!(drain(&mut follower).await, (String::new(), lost.clone()));
         let split = &client.splits(PATH, 1).await.unwrap()[1];
