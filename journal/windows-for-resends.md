@@ -48,7 +48,9 @@ No writer asks the leader at such a kill, at a reconnection or at a hand-over. O
 - **A trim can make an outcome unknown though the record never arrived.** A bound is the last commit mark that the writer heard, up to 2 s old. If a trim to an offset passes it, and the writer then loses its primary, nothing can show that the record is absent. A trim to a cursor keeps its resend window, which makes that rare.
 - **A retry that is partly lost and then trimmed** appends its trimmed frames again, since they are gone too. A follower that had them before the loss gets them twice, as it does the lost ones. The same holds if the lost frames were second copies, and the first were trimmed.
 
-## A wrong guess
+## Wrong guesses
+
+We took the gateway's table of statuses for the whole of the 409. Its numbered path turns every other error into 503 first, which only a test over HTTP showed.
 
 The leader first had a task that woke every second to look for closed windows. Five stories with no window in them then failed, because one more task changes the order of everything in a seed, and those stories race the first entry that names the witnesses. The task now runs only while there are windows.
 
@@ -62,4 +64,5 @@ The leader first had a task that woke every second to look for closed windows. F
 | `a_replica_that_is_given_up_on_is_kept_whole_and_its_readable_frames_still_count` | A second batch shows that a refused give-up counts no loss | The first keeps its claim after the loss |
 | `a_closed_leases_successor_is_announced_at_once_and_a_drain_that_is_overdue_is_fenced_by_any_leader` | It also expects the successor's hand-over | That is the new rule |
 | `a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend` (W960) | Its mark is gone. The writer is told that its outcome is unknown, and the consumer gets the next record with no stop | The trim passed the writer's bound, so the resend is no longer stored |
+| `test_a_batch_that_a_restore_dropped_is_stored_when_it_is_sent_again` | It is renamed, and expects 409 and an unchanged file. It used to allow any failure | The outcome is unknown |
 | The simulator's `never_false` | It also takes an acknowledgement from the leader, if that very frame is at the offset and is durable on three servers. The record is then owed like any other | Only primaries used to acknowledge |

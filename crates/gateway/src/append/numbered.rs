@@ -30,7 +30,7 @@ impl NumberedBatch<'_> {
         let outcome = self.send_to_its_file(appender, writers, &records).await;
         let NumberedOutcome { offsets, record_bytes_max, is_repeat, .. } =
             outcome.map_err(|cause| match cause {
-                Error::BadEpoch(_) => cause.into(),
+                Error::BadEpoch(_) | Error::Untraceable(_) => cause.into(),
                 _ if runtime::now() < self.deadline.at => partly_appended(cause.into()),
                 _ => partly_appended(self.deadline.missed(format_args!("appending: {cause}"))),
             })?;
