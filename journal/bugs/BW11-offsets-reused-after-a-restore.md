@@ -15,3 +15,7 @@ Moving every such file up would instead make the consumers of those that weren't
 **Cost.** After a restore, new topics begin at offsets of about 10¹⁵. A fetch from 0 still gives the first record.
 
 **Test.** `a_topic_that_is_made_again_after_a_restore_reuses_no_offset_of_the_lost_one`.
+
+## The outcome
+
+It is fixed at level 3. Every name's first range after a loss begins above its used offsets plus the allowance, and its old consumers are stopped. Only a name with over 1,000 files since the backup can still reuse an offset. See [the journal](../topics-that-end.md).

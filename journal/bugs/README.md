@@ -180,7 +180,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W309](W309-false-high-watermark.md) | Fixed | A fetch gave a false end |
 | [W310](W310-seek-of-a-kafka-group.md) | Fixed | `consumer seek` sent a Kafka group to the end, or was undone |
 | [W311](W311-deleting-a-running-groups-offsets.md) | Fixed | A running group's offsets could be deleted |
-| [W312](W312-a-returned-file-or-a-restore.md) | **Partly open** | A group skipped records when its file returned to its name, or after a restore |
+| [W312](W312-a-returned-file-or-a-restore.md) | Fixed, or as on Kafka | A group skipped records when its file returned to its name, or after a restore |
 | [W313](W313-a-marker-read-as-a-record.md) | Fixed | kafka-go was given a record that nobody wrote |
 | [W314](W314-old-path-after-growth.md) | Fixed | Searches and DeleteRecords used a grown topic's old path |
 | [W315](W315-a-window-by-number-ends-early.md) | Fixed | A window of time that was read by number ended early |
@@ -216,7 +216,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W408](W408-fsck-and-the-trash-before-finalizing.md) | Fixed | Before finalizing, `fsck` passed over the trash |
 | [W420](W420-a-consumer-read-a-moved-file.md) | Fixed | A Kafka consumer got records that were appended to its file after a move |
 | [W422](W422-a-group-skipped-a-new-partitions-start.md) | Fixed | A group skipped the first records of an added, empty or replaced partition |
-| [W423](W423-a-quiet-member-that-joins-again.md) | **Partly open** | A member that has committed nothing skips records when it joins again |
+| [W423](W423-a-quiet-member-that-joins-again.md) | Fixed, or as on Kafka | A member that has committed nothing skips records when it joins again |
 | [W440](W440-readers-by-number-passed-a-loss.md) | **Partly open** | Readers by number, and new consumers, passed a loss in silence |
 | [W442](W442-numbers-from-zero-on-old-images.md) | Fixed | Coordinators on images from before an upgrade numbered old records from 0 again |
 | [W443](W443-a-wide-file-is-numbered-again.md) | Fixed | A wide file's last records were numbered again in another order |
@@ -250,15 +250,15 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W790](W790-a-consumer-repeats-after-a-trim.md) | Fixed | A consumer got a committed record again after a trim |
 | [W801](W801-a-held-back-server-could-be-forgotten.md) | Fixed | A running server could be forgotten while its registration was held back |
 | [W802](W802-upgraded-servers-counted-as-old.md) | Fixed | Servers that were upgraded after a restore still counted as old |
-| [W810](W810-a-prepared-group-skipped.md) | **Partly open** | A group that a seek had prepared skipped an added partition's records |
+| [W810](W810-a-prepared-group-skipped.md) | Fixed, or as on Kafka | A group that a seek had prepared skipped an added partition's records |
 | [W812](W812-a-deleted-offset-stayed.md) | Fixed | OffsetDelete succeeded, and the offset stayed |
 | [W814](W814-a-consumer-at-zero-skipped.md) | Fixed | A consumer at offset 0 skipped a trimmed file that replaced its topic |
-| [W815](W815-a-returned-file-is-replayed.md) | **Partly open** | A returned file is replayed if another topic had its name meanwhile |
+| [W815](W815-a-returned-file-is-replayed.md) | Fixed | A returned file is replayed if another topic had its name meanwhile |
 | [W830](W830-a-kafka-consumer-repeats-after-a-trim.md) | **Partly open** | A Kafka consumer gets a resent record twice after a trim |
 | [W840](W840-a-slow-signal-handler.md) | **Partly open** | A Python `append` raised though its record had been sent, if a signal's handler was slow |
 | [W841](W841-a-damaged-copy-counts-as-gone.md) | **Open** | A look-back takes a frame that is damaged on three holders for gone |
 | [W842](W842-a-retry-across-a-give-up.md) | Fixed | A numbered batch was stored twice if its retry spanned a give-up of another frame |
-| [W850](W850-a-phantom-commit.md) | **Open** | A group that never commits gets the whole history at every restart |
+| [W850](W850-a-phantom-commit.md) | Fixed | A group that never commits gets the whole history at every restart |
 | [W880](W880-a-kafka-retry-after-a-rotation.md) | Refused, or as on Kafka | An idempotent Kafka producer's retry was stored again after a rotation |
 | [W881](W881-kafka-missed-what-a-trim-left.md) | Fixed | Kafka's consumers missed stored records of a trimmed wide file |
 | [W883](W883-a-numbered-retry-across-an-upgrade.md) | Fixed | A numbered batch with an oversized line was stored again after its gateway's upgrade |
@@ -285,7 +285,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W962](W962-committed-batches-came-again-after-a-release.md) | Fixed | Committed batches came again after a release |
 | [W963](W963-a-consumer-out-of-order-after-a-trim.md) | Fixed | A consumer gave a writer's records out of order after a trim |
 | [W971](W971-a-batch-overtook-refused-ones.md) | Fixed | A Kafka batch overtook those that were refused for another name's numbers |
-| [W972](W972-unread-records-of-a-rotated-topic.md) | **Open** | A Kafka consumer isn't told of what it had yet to read of a rotated topic |
+| [W972](W972-unread-records-of-a-rotated-topic.md) | Fixed | A Kafka consumer isn't told of what it had yet to read of a rotated topic |
 | [W980](W980-a-correction-was-logged-late.md) | Fixed | A correction of the clocks was logged up to 30 s late |
 | [W981](W981-a-rounded-stamp-hid-a-trim.md) | **Partly open** | A resend's rounded stamp hid a trim from a window |
 | [W982](W982-librdkafka-committed-past-a-marker.md) | Fixed | librdkafka committed past unread records as it closed |
@@ -297,7 +297,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1002](W1002-du-listed-no-trash-for-an-entry.md) | Fixed | `du DIR` showed no trash for an entry, although `du DIR/ENTRY` did |
 | [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |
 | [BW4](BW4-two-gateways-took-a-groups-commits.md) | Fixed | A group's old gateway could undo a commit that its new one had answered |
-| [BW11](BW11-offsets-reused-after-a-restore.md) | **Partly open** | A topic that was made again after a restore reused the lost one's offsets |
+| [BW11](BW11-offsets-reused-after-a-restore.md) | Fixed | A topic that was made again after a restore reused the lost one's offsets |
 | [BW12](BW12-an-unreachable-server-counted-as-up.md) | Fixed | In a large cluster, an unreachable idle server counted as up for minutes |
 
 | Hangs and crashes | State | What happened |

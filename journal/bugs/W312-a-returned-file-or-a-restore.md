@@ -19,3 +19,7 @@ Giving every group the start would give each truly new `latest` group old record
 **Test.** `a_consumer_keeps_its_place_in_a_file_that_returns_to_its_name`, `a_young_group_whose_members_are_restarted_during_a_restore_skips_nothing` and `a_group_that_is_younger_than_the_restored_backup_skips_nothing`.
 
 **An independent test of the fix** found that a consumer at an earlier offset inside a batch got the whole batch. The first batch of a returned file is now cut. Its test is `a_consumer_inside_a_batch_of_a_file_that_returns_to_its_name_gets_only_the_rest`.
+
+## The outcome
+
+What was left of the restore is Kafka's own behaviour, which the promises state. In 0.4.0 the consumers of a returned file are stopped, and no longer led to their old places. See [the journal](../topics-that-end.md).

@@ -29,3 +29,7 @@ The table gives the acknowledged records that each missed, though it got later o
 Sarama missed nothing when a broker stopped, whereas here it missed two records in one of two runs with stopped gateways. Adding a gateway also moves some groups, which adding a broker doesn't.
 
 No answer to the second OffsetFetch is right for every group. The end as it was at the first would make a group on `earliest` skip its backlog, if its member died before committing. The start would give a group on `latest` all the old records.
+
+## The outcome
+
+In 0.4.0 a gateway that is stopped sends its members on first, and one that is added takes no group. What is left is Kafka's own behaviour, which the promises state. See [the journal](../topics-that-end.md).

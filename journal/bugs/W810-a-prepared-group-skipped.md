@@ -23,3 +23,7 @@ It costs about 300 bytes of the catalog for each note, within the table's 64 MiB
 A partition that was itself added before finalizing is in the note, so the group follows `auto.offset.reset` there, as on Kafka. Level 1 is frozen, and stores a file's creation as a time and a consumer's as a log index, so nothing says which came first. Calling every such partition new would replay old records to groups that chose `latest`. `a_group_begins_at_the_start_of_a_partition_that_was_added_before_finalizing` is the marked test.
 
 The same holds if a lone file that no gateway has ever served is replaced, or is moved by hand into a directory of partitions. Noting those would fill the table in clusters that never use Kafka's port.
+
+## The outcome
+
+What was left is Kafka's own behaviour, which the promises state. See [the journal](../topics-that-end.md).

@@ -17,3 +17,7 @@ Sending no marker for an empty file was the other idea. It covers only that case
 ## What is left
 
 A consumer that has reconnected since it left the file still reads it again. No gateway can do better. Its fetch has the same bytes as that of a consumer which began in the other topic and has had none of the file, so any answer that spares the first would skip records for the second. `a_consumer_that_reconnects_keeps_its_place_in_a_file_that_returns_after_another_has_had_its_name` is the marked test.
+
+## The outcome
+
+It is a loud error in 0.4.0. The consumer is stopped on any connection, its group's place in the file is kept, and connections remember nothing. See [the journal](../topics-that-end.md).

@@ -1,7 +1,5 @@
 # W850: A group that never commits gets the whole history at every restart
 
-This is open. Its fix was undone.
-
 **Found by** an independent test of the clients and connectors.
 
 **How it showed.** A group on `latest` with commits turned off first ran on an empty topic. Every later run got all the records from offset 0, where 0.2.0 gave only new ones.
@@ -25,3 +23,7 @@ No request says whether commits are turned on, so the gateway must give both the
 - Storing the fetched position fails for both of those, and a fetch names no group.
 
 Kafka and 0.2.0 give no offset, and so lose the second group's records.
+
+## The outcome
+
+It is fixed at level 3, where a group that has never committed has no offset, as on Kafka. Starts that were stored stay. See [the journal](../topics-that-end.md).
