@@ -89,34 +89,34 @@ pub(crate) fn on_fetch_error(cluster: &Cluster, file: FileId, from: RecordNumber
 #[derive(Default)]
 pub(crate) struct NameHistory {
     /// In the order in which they were sent. Those of a file that has returned to the name come again.
-    pub sent: Vec<u64>,
+    pub sent: Vec<(FileId, u64)>,
     pub acknowledged: BTreeSet<u64>,
     offsets: BTreeMap<RecordNumber, u64>,
 }
 
 /// What a consumer of a name has had since it was last stopped.
-#[derive(Default)]
 pub(crate) struct Passage {
     had: BTreeSet<u64>,
-    last_acknowledged: Option<u64>,
+    /// How many records had been sent when it was given its place. `None` at offset 0, from where it may pass a removed file.
+    began: Option<usize>,
 }
 
 impl NameHistory {
+    pub fn begin(&self, offset: RecordNumber) -> Passage {
+        Passage { had: BTreeSet::new(), began: (offset > RecordNumber(0)).then_some(self.sent.len()) }
+    }
+
+    /// A wide file's records may come in any order, but none comes before the consumer has had all of the earlier files.
     pub fn on_record(&mut self, passage: &mut Passage, offset: RecordNumber, count: u64) {
         let known = *self.offsets.entry(offset).or_insert(count);
         require!(known == count, "offset {offset} of a name has both {known} and {count}");
         require!(passage.had.insert(count), "a consumer gets record {count} of a name again");
-        if !self.acknowledged.contains(&count) {
-            return;
-        }
-        let Some(last) = passage.last_acknowledged.replace(count) else { return };
-        let is_missed = |it: &u64| self.acknowledged.contains(it) && !passage.had.contains(it);
-        let mut stretches = self.sent.split(|it| *it == last).skip(1);
-        require!(
-            stretches.any(|after| after.iter().take_while(|it| !is_missed(it)).any(|it| *it == count)),
-            "a consumer of a name passes from record {last} to {count}, among {:?}",
-            self.sent
-        );
+        let last_sent = || self.sent.iter().rposition(|(_, it)| *it == count).expect("it was sent");
+        let due = &self.sent[*passage.began.get_or_insert_with(last_sent)..];
+        let Some(place) = due.iter().position(|(_, it)| *it == count) else { return };
+        let mut earlier = due[..place].iter().filter(|(file, _)| *file != due[place].0);
+        let missed = earlier.find(|(_, it)| self.acknowledged.contains(it) && !passage.had.contains(it));
+        require!(missed.is_none(), "a consumer of a name passes over {missed:?} to {count}, among {due:?}");
     }
 }
 

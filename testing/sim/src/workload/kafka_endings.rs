@@ -1,6 +1,6 @@
 //! An administrator who fills a topic and then moves, replaces or removes its file, and a consumer that follows the name (K5).
 //!
-//! Each record is a count. The consumer must get every acknowledged one once and in order, or else be stopped.
+//! Each record is a count. The consumer must get every acknowledged one once, or else be stopped.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -44,14 +44,14 @@ impl Topic<'_> {
         let client = self.cluster.client().ending_topics();
         let mut counts = 0..;
         let mut moved = Vec::new();
-        let mut contents = BTreeMap::<FileId, Vec<u64>>::new();
+        let mut contents = BTreeMap::<FileId, Vec<(FileId, u64)>>::new();
         loop {
             self.cluster.sleep_between_ms(200, 3000).await;
             let Ok(file) = client.open(&self.path, true).await.map(|it| it.file) else { continue };
             self.cluster.release(&QueueFile { id: file, path: self.path.clone() }, FileWireState::ALL);
             let new = Vec::from_iter(counts.by_ref().take(self.cluster.random().below(3)));
-            contents.entry(file).or_default().extend(&new);
-            self.history.borrow_mut().sent.extend(&new);
+            contents.entry(file).or_default().extend(new.iter().map(|count| (file, *count)));
+            self.history.borrow_mut().sent.extend(new.iter().map(|count| (file, *count)));
             _ = self.append(&client, new).await;
             self.cluster.sleep_between_ms(10, 4000).await;
             if self.cluster.level().has(Feature::EndedTopics) {
@@ -118,7 +118,7 @@ impl Topic<'_> {
         let mut connection = self.cluster.connect_to_any_gateway(&file).await?;
         let Some((position, passage)) = consumer else {
             let found = connection.list_offset(*self.cluster.random().pick(&[EARLIEST, LATEST])).await?;
-            *consumer = found.ok().map(|position| (position, Passage::default()));
+            *consumer = found.ok().map(|position| (position, self.history.borrow().begin(position)));
             return Ok(());
         };
         let (mut records, from) = (Vec::new(), *position);
