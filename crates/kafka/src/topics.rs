@@ -29,7 +29,6 @@ const CACHE_AGE_MAX: Duration = Duration::from_secs(1);
 const REFRESH_WAIT: Duration = Duration::from_millis(50);
 /// A topic that hasn't been looked up in this long leaves the cache.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(60);
-const LEVEL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How many look-ups one request has in flight.
 pub const LOOK_UPS_MAX: usize = 32;
 
@@ -94,8 +93,6 @@ pub struct Topics {
     cache: Mutex<Cache>,
     /// The cluster is known to have reached this.
     level: Mutex<Level>,
-    /// Of those who wait for a higher level, only the holder asks the cluster.
-    level_poller: tokio::sync::Mutex<()>,
 }
 
 struct Cache {
@@ -117,7 +114,7 @@ struct LookUp {
 impl Topics {
     pub fn new(client: Client, root: FilePath) -> Self {
         let cache = Mutex::new(Cache { topics: BTreeMap::new(), swept: runtime::now() });
-        Self { client, root, cache, level: Mutex::default(), level_poller: Default::default() }
+        Self { client, root, cache, level: Mutex::default() }
     }
 
     pub async fn partition(&self, name: &str, index: i32) -> Result<Partition, ResponseError> {
@@ -268,14 +265,6 @@ impl Topics {
             .await?
             .then_some(())
             .ok_or(ResponseError::UnsupportedForMessageFormat)
-    }
-
-    pub async fn until_cluster_has(&self, feature: Feature) {
-        let _turn = self.level_poller.lock().await;
-        while !self.level.lock().has(feature) {
-            runtime::sleep(LEVEL_POLL_INTERVAL).await;
-            _ = self.cluster_has(feature).await;
-        }
     }
 
     pub async fn cluster_has(&self, feature: Feature) -> Result<bool, ResponseError> {

@@ -5,10 +5,9 @@
 //! paused can't undo what its successor has committed. A gateway that finds itself fenced expels the members, who
 //! join again and resume from the offsets in the catalog.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use client::{Client, Error, ErrorKind, Opened};
-use futures::{StreamExt, stream};
+use client::{Error, ErrorKind, Opened};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use protocol::level::{Added, Feature};
@@ -19,12 +18,12 @@ use protocol::messages::consumers::{
 use protocol::messages::topics::{ForgetGroup, GetOffsetLeft, IsNewToGroup};
 use protocol::{FileId, Nonce, RecordNumber};
 
+use super::GroupRef;
 use super::membership::Identity;
 use super::table::{Group, GroupKey, SLOT_BYTES};
-use super::{GroupRef, TIMER_INTERVAL};
 use crate::fetch::log_start::log_start_among;
-use crate::topics::{LOOK_UPS_MAX, Partition};
-use crate::{Broker, Context, errors};
+use crate::topics::Partition;
+use crate::{Context, errors};
 
 /// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
 pub type Slot = tokio::sync::Mutex<Option<OpenConsumer>>;
@@ -161,23 +160,15 @@ impl GroupRef<'_> {
         let session = &self.context.session;
         let topic = session.topics.path_of(topic)?;
         let request = IsNewToGroup { added: Added, group: self.key.name.clone(), topic, partition };
-        Ok(self.has_beginnings().await?
-            && session.client.call(&request).await.map_err(|it| for_group(&it))?)
+        session.client.call(&request).await.map_err(|it| for_group(&it))
     }
 
     /// Removing its offsets takes a group out of the topics that exist, and this out of those that have gone or been replaced.
     pub async fn forget_topics(&self) -> Result<(), ResponseError> {
-        if !self.has_beginnings().await? {
-            return Ok(());
-        }
         let root = self.context.broker.config.root.clone();
         let request =
             ForgetGroup { added: Added, nonce: Nonce(runtime::random()), group: self.key.name.clone(), root };
         self.context.session.client.change(&request).await.map_err(|it| for_group(&it))
-    }
-
-    async fn has_beginnings(&self) -> Result<bool, ResponseError> {
-        self.context.session.topics.cluster_has(Feature::KafkaRosters).await.map_err(for_coordinator)
     }
 
     /// With no `place`, the group is left with no offset.
@@ -250,7 +241,6 @@ impl GroupRef<'_> {
         file: FileId,
     ) -> Result<Option<ConsumerState>, ResponseError> {
         let stored = self.read(file).await?;
-        // Below level 2 the owner isn't told.
         let may_own = |token| stored.as_ref().is_some_and(|it| it.owner.is_none() || *it.owner == token);
         let table = self.context.broker.groups.lock();
         let groups = table.named(&self.key.name).filter(|(key, _)| **key == self.key || may_own(key.token));
@@ -348,32 +338,6 @@ fn change_request(
         seen: seen.map(|it| it.epoch),
         change,
     }
-}
-
-/// Opens the members' consumers again, but for those that have been moved. Below level 2 the catalog didn't note who had opened
-/// one, so the group's next gateway would take them all for moved.
-pub async fn reopen_for_members(broker: Weak<Broker>, client: Client, key: GroupKey) {
-    let slots = broker.upgrade().and_then(|broker| {
-        let mut table = broker.groups.lock();
-        table.find(&key, broker.registry.tenure()?).filter(|it| has_members(it)).map(|it| it.slots.clone())
-    });
-    let reopen = |(file, slot): (FileId, Arc<Slot>)| {
-        let (client, key) = (&client, &key);
-        async move {
-            let mut open = slot.lock().await;
-            let Some(handle) = open.as_ref().map(|it| it.handle) else { return };
-            let change = ConsumerChange::OpenForGroup { place: None, has_members: true };
-            let request = change_request(key, file, Some(handle), change);
-            loop {
-                match client.call(&request).await {
-                    Ok(opened) => return *open = opened.as_ref().map(OpenConsumer::new),
-                    Err(error) if error.is_transient() => runtime::sleep(TIMER_INTERVAL).await,
-                    Err(_) => return,
-                }
-            }
-        }
-    };
-    stream::iter(slots.unwrap_or_default()).for_each_concurrent(LOOK_UPS_MAX, reopen).await;
 }
 
 fn has_members(group: &Group) -> bool {

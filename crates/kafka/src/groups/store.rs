@@ -5,21 +5,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use client::Error;
 use kafka_protocol::ResponseError;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::kafka_rosters::{FoundRoster, GetRoster, PAGE_BYTES, ROSTER_BYTES_MAX, SaveRoster};
 use protocol::{Fingerprint, Nonce};
 use runtime::Task;
 use tokio::sync::watch;
 
 use super::TIMER_INTERVAL;
-use super::offsets::reopen_for_members;
 use super::table::GroupKey;
 use crate::Context;
 use crate::session::Session;
 
 pub struct Store {
-    /// The catalog's, when the roster was read. It isn't known below level 2.
-    pub history_mark: Option<u64>,
+    /// The catalog's, when the roster was read.
+    pub history_mark: u64,
     /// The newest roster, until it is stored.
     unsaved: watch::Sender<Option<Bytes>>,
     /// It closes when the task that saves has been fenced, or has been dropped.
@@ -34,35 +33,18 @@ impl Store {
     pub async fn open(context: &Context, key: &GroupKey) -> Result<(Self, Bytes), ResponseError> {
         let session = context.session.clone();
         let group = context.broker.hash_of_group(key.name.as_str());
-        let has_rosters = session.topics.cluster_has(Feature::KafkaRosters).await;
-        let has_rosters = has_rosters.or(Err(ResponseError::CoordinatorNotAvailable))?;
-        let found = match has_rosters {
-            true => session.client.call(&GetRoster { added: Added, group }).await,
-            false => Ok(FoundRoster::default()),
-        };
+        let found = session.client.call(&GetRoster { added: Added, group }).await;
         let FoundRoster { version, bytes, history_mark } =
             found.or(Err(ResponseError::CoordinatorNotAvailable))?;
         let unsaved = watch::Sender::new(None);
         let (is_saving, saving) = watch::channel(());
-        let reopening = Box::pin(reopen_for_members(
-            Arc::downgrade(&context.broker),
-            session.client.clone(),
-            key.clone(),
-        ));
         let (session, latest) = watch::channel(session);
         let saver = Saver { session: latest, group, version, unsaved: unsaved.clone() };
         let _task = Task::spawn(async move {
-            if !has_rosters {
-                Box::pin(saver.hold_until_upgrade()).await;
-                reopening.await;
-            }
             saver.run().await;
             drop(is_saving);
         });
-        Ok((
-            Self { history_mark: has_rosters.then_some(history_mark), unsaved, saving, session, _task },
-            bytes,
-        ))
+        Ok((Self { history_mark, unsaved, saving, session, _task }, bytes))
     }
 
     pub fn handle_request(&self, session: &Arc<Session>) {
@@ -101,25 +83,6 @@ struct Saver {
 impl Saver {
     fn session(&self) -> Arc<Session> {
         self.session.borrow().clone()
-    }
-
-    /// Below level 2 the catalog takes no roster. The newest is kept here, with nobody waiting for it, until the level rises.
-    async fn hold_until_upgrade(&self) {
-        let (topics, mut changes) = (self.session().topics.clone(), self.unsaved.subscribe());
-        let mut held = None;
-        loop {
-            tokio::select! {
-                biased;
-                () = topics.until_cluster_has(Feature::KafkaRosters) => {}
-                _ = changes.wait_for(Option::is_some) => {}
-            }
-            match topics.cluster_has(Feature::KafkaRosters).await {
-                Ok(true) => break,
-                Ok(false) => held = self.unsaved.send_replace(None),
-                Err(_) => runtime::sleep(TIMER_INTERVAL).await,
-            }
-        }
-        self.unsaved.send_modify(|newest| *newest = newest.take().or(held));
     }
 
     async fn run(mut self) {

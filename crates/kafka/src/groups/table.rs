@@ -182,7 +182,7 @@ impl Group {
 
     /// It ends the id of each new member, which thereby shows the history that it joined in.
     pub fn history_mark(&self) -> Option<u64> {
-        self.store.as_ref()?.history_mark
+        Some(self.store.as_ref()?.history_mark)
     }
 
     /// Notes the id that a client presents, whether or not it is a member.
