@@ -51,7 +51,24 @@ K7's note counts a partition as empty by the leader's reports, which may be a he
 
 ## The runs beside Kafka
 
-RESULTS
+`testing/peers/kafka-resets` ran the six clients that default to `latest` against three brokers of Kafka 4.4.0, and against three gateways of an unoptimised build. Each case ran once, on loopback, on a busy machine.
+Each client was its group's only member, one broker coordinated all the groups, and no member had had a record before the fault. A cell gives the acknowledged records that a client missed, though it got later ones. A star means that its group's generation rose.
+
+| Case | Sent | System | librdkafka | Sarama | KafkaJS | Java, kafka-python, aiokafka |
+|---|---|---|---|---|---|---|
+| `add`: a broker is added | 20 | Both | 0 | 0 | 0 | 0 |
+| `stop`: the coordinator stops cleanly | 20 | Kafka | 0 | 0 | 3* | 0 |
+| | | Tallyfs | 0 | 0 | 6* | 0 |
+| `roll`: each broker is restarted before anything is sent | 20 | Both | 0 | 0 | 0* | 0 |
+| `kill`: the coordinator is killed | 20 | Kafka | 0 | 20* | 18* | 0 |
+| | | Tallyfs | 0 | 0* | 13* | 0 |
+| `grow`: a partition is added while a group that has committed is stopped | 10 | Kafka | 10 | 10 | 10 | 10 |
+| | | Tallyfs | 0 | 0 | 0 | 0 |
+
+How many records a member misses as it joins again depends on timing, so only the stars and the zeros compare.
+A retry in a topic that was made again (W880), and one after a producer has expired, are in [the producers' comparison](producer-ids-that-belong-to-a-token.md).
+
+The first runs started one gateway, and added the others once the groups had formed. kafka-python then hung when that gateway stopped, as did aiokafka when it was killed, and Java joined again. They had been told of no other broker, which Kafka's clients had, so the harness was changed.
 
 ## Replaced tests
 
