@@ -38,7 +38,7 @@ A failed lease from before windows has no floor, so the trim has the following r
 
 **The design's rule had no bound.** A failed lease's successor lies above every lease that overlaps it. So if a wide file has a failover in each set of leases, every place lies between some dead frame and its copy, and nothing is ever trimmed.
 `a_consumer_of_a_wide_file_that_trims_to_its_cursor_neither_repeats_nor_fails` showed that, with a failover every 25 s, and a flapping server would have filled the disks. Only the dead frames that a trim was asked to keep must have their copies.
-For the others it goes back up to three times to find a clean place, and otherwise parts them. Such a record was due to go, and readers treat it as trimmed, though its acknowledged offset is still above the file's start.
+For the others it goes back up to twice to find a clean place, which is enough for any leases that failed together, and otherwise parts them. Our first try went back three times, and the trim applied the rule again to its preview's result, so that test still trimmed nothing in five minutes. Such a record was due to go, and readers treat it as trimmed, though its acknowledged offset is still above the file's start.
 
 A preview ignores those waits, and the trim itself waits, or fails with the reason. We first had the preview stop at the floor. But then `trim --before` within ten seconds of a failover would have kept more in silence.
 On a wide file the preview can't ignore them, since a copy that is found later counts as kept, and may have a low number. A story then showed that such a trim would keep an old failed lease for ever, since nothing asked for its verdict. So the preview asks too.

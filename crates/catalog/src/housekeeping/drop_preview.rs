@@ -135,7 +135,10 @@ impl Catalog {
         let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();
         for (id, keep) in original.limited_files(target) {
-            let keep = if target.kind == Kind::Trim { original.orderly_keep(id, keep) } else { keep };
+            let keep = match target.kind {
+                Kind::Trim => original.orderly_keep(id, keep, &mut preview),
+                Kind::NewRule | Kind::Undelete => keep,
+            };
             let chunks_left = dropped.chunks_left;
             self.drop_oldest(id, keep, trimmer, &mut dropped);
             let [before, after] = [&original, &self].map(|it| it.file(id).expect("it is a file").totals);
@@ -166,8 +169,9 @@ impl Catalog {
     }
 
     /// What a caller's trim comes to, once it keeps whatever the rest of the file depends on.
-    fn orderly_keep(&self, file: FileId, keep: Keep) -> Keep {
-        let reached = self.chunk_size().index_of(self.clone().finish_trim(file, keep));
+    fn orderly_keep(&self, file: FileId, keep: Keep, preview: &mut DropPreview) -> Keep {
+        *preview.kept_from = self.clone().finish_trim(file, keep);
+        let reached = self.chunk_size().index_of(*preview.kept_from);
         Keep::From(self.chunk_size().start_of(self.limit_of_request(file, keep, reached, self.uptime())))
     }
 

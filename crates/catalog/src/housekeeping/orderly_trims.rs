@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use protocol::level::Feature;
-use protocol::messages::housekeeping::Keep;
+use protocol::messages::housekeeping::{Keep, TrimTo};
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{ChunkIndex, FileId, Offset, RecordNumber, Refusal};
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,9 @@ use super::trim_limit::Trimmer;
 use crate::{Answer, Catalog, Row, TrimHold, TrimmedStamps, Uptime};
 
 /// Keeping a dead frame's copy keeps the dead frames in between, and so their copies too. A wide file whose leases keep failing
-/// has no end of those, so a trim goes back only this many times for dead frames that are due to go anyway.
-const STEPS_BACK_MAX: usize = 3;
+/// has no end of those, so a trim goes back only this many times for dead frames that are due to go anyway. That is enough for
+/// any number of leases that have failed together.
+const STEPS_BACK_MAX: usize = 2;
 
 /// Who wants chunks dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,15 +86,14 @@ impl Catalog {
     /// The next step of a trim to `start`, which a preview has worked out.
     pub fn next_step_of_request(
         &self,
-        (file, start): (FileId, Offset),
-        cause: TrimCause,
+        &TrimTo { file, start, is_forced, kept_from, .. }: &TrimTo,
         chunks_max: u32,
         now: Uptime,
     ) -> TrimStep {
         let reach = |count| self.dry_run(file, Keep::From(start), count, now);
-        let kept = self.below_earlier_copies(file, self.chunk_size().index_of(start));
+        let kept = self.below_earlier_copies(file, self.chunk_size().index_of(start.max(*kept_from)));
         self.first_step(file, chunks_max, reach, |reached| {
-            if cause == TrimCause::Force {
+            if *is_forced {
                 return (reached, None);
             }
             let (cut, hold) = self.judged_cut(file, reached.min(kept), None, now);

@@ -9,7 +9,7 @@ use protocol::messages::housekeeping::{
     TrashPage, TrimTo, Undelete,
 };
 use protocol::messages::namespace::FilesPage;
-use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
+use protocol::{FilePath, Offset, Refusal, TokenId};
 
 use super::changes::{in_doubt_if, nonce_reused};
 use super::{Leader, expiry, held_trims};
@@ -19,8 +19,7 @@ const IDLE_STEPS_MAX: u32 = 16;
 
 pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) -> Result<Offset, Refusal> {
     let nonce = request.nonce;
-    let cause = if *request.is_forced { TrimCause::Force } else { TrimCause::Request };
-    let begin = Command::Housekeeping(Housekeeping::BeginTrim(request)).by(token);
+    let begin = Command::Housekeeping(Housekeeping::BeginTrim(request.clone())).by(token);
     let Answer::TrimTo(file, start) = leader.propose_once(nonce, begin).await? else {
         return Err(nonce_reused());
     };
@@ -30,7 +29,7 @@ pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) 
     let mut idle_steps = 0;
     while idle_steps < IDLE_STEPS_MAX {
         let before = leader.read(|catalog| catalog.live_file(file).map(|it| it.start))?;
-        let step = take_step(&leader, (file, start), cause).await;
+        let step = take_step(&leader, TrimTo { file, start, ..request.clone() }).await;
         if !step.map_err(|refusal| in_doubt_if(has_begun, refusal))? {
             return leader.read(|catalog| Ok(catalog.live_file(file)?.start));
         }
@@ -45,15 +44,12 @@ pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) 
 }
 
 /// Returns whether there may be more to drop.
-async fn take_step(
-    leader: &Arc<Leader>,
-    target: (FileId, Offset),
-    cause: TrimCause,
-) -> Result<bool, Refusal> {
+async fn take_step(leader: &Arc<Leader>, trim: TrimTo) -> Result<bool, Refusal> {
+    let TrimTo { file, start, .. } = trim;
+    let cause = if *trim.is_forced { TrimCause::Force } else { TrimCause::Request };
     let (chunks_max, now) = (leader.config.repair.chunks_per_entry, leader.clock.uptime());
     let (step, catalog) =
-        leader.query(move |it| (it.next_step_of_request(target, cause, chunks_max, now), it)).await?;
-    let (file, start) = target;
+        leader.query(move |it| (it.next_step_of_request(&trim, chunks_max, now), it)).await?;
     let reason = match step {
         TrimStep::Cut(cut) => return leader.cut_files(&catalog, vec![(file, cut)], cause).await.map(|()| true),
         TrimStep::Wait(hold) if leader.judge_for_trim(file, &hold).await => return Ok(true),

@@ -267,7 +267,14 @@ impl Trim {
     /// The request that drops what `preview` counted for this trim, and nothing else.
     pub fn as_previewed(&self, preview: &DropPreview, nonce: Nonce) -> TrimTo {
         let is_forced = matches!(self.keep, Keep::OnlyFrom(..)).into();
-        TrimTo { nonce, path: self.path.clone(), file: self.file, start: preview.start, is_forced }
+        TrimTo {
+            nonce,
+            path: self.path.clone(),
+            file: self.file,
+            start: preview.start,
+            is_forced,
+            kept_from: (*preview.kept_from).into(),
+        }
     }
 }
 
@@ -282,6 +289,8 @@ pub struct TrimTo {
     pub start: Offset,
     /// Whether that trim was to keep [`Keep::OnlyFrom`] an offset.
     pub is_forced: crate::level::Since<3, bool>,
+    /// Its [`DropPreview::kept_from`]. A verdict that has come since the preview may keep more for the sake of those records.
+    pub kept_from: crate::level::Since<3, Offset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -492,6 +501,8 @@ pub struct DropPreview {
     pub is_partial: bool,
     /// For an undelete, whether the node is known to keep from then on as much as it did before its removal.
     pub keeps_as_much: crate::level::Hint<2, bool>,
+    /// For a trim, where the file would start if nothing more were kept for the sake of the later records (W8).
+    pub kept_from: crate::level::Hint<3, Offset>,
 }
 
 impl DropPreview {

@@ -288,7 +288,7 @@ pub fn all() -> Result<Vec<Flood>> {
         PreviewDrop => it.call(PreviewDrop::SetRetention { path: path(DIRECTORY), retention: RETENTION }).await;
         Trim => {
             let (path, file) = (it.attacker.data.0.clone(), data_file(it));
-            it.call(Trim { nonce: nonce(), path, file, start: Offset(0), is_forced: false.into() }).await
+            it.call(Trim { nonce: nonce(), path, file, start: Offset(0), is_forced: false.into(), kept_from: Default::default() }).await
         };
         ListTrashFiles => it.call(ListTrashFiles { added: Default::default(), within: path(DIRECTORY), from: protocol::FileId(0) }).await;
         MeasureTrashFromAbove => it.call(MeasureTrashFromAbove { added: Default::default(), path: path(DIRECTORY) }).await;

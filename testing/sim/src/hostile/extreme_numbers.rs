@@ -65,7 +65,14 @@ impl Attacker {
                     send_mutated(
                         random,
                         &mut leader,
-                        TrimTo { nonce, path, file, start: from, is_forced: false.into() },
+                        TrimTo {
+                            nonce,
+                            path,
+                            file,
+                            start: from,
+                            is_forced: false.into(),
+                            kept_from: Default::default(),
+                        },
                     )
                     .await
                 }

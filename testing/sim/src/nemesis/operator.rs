@@ -27,7 +27,14 @@ impl Cluster {
         self.release(file, start);
         let (nonce, path) = (protocol::Nonce(runtime::random()), file.path.parse().expect("it is a path"));
         let is_forced = self.level().has(Feature::OrderlyTrims).into();
-        let trim = protocol::messages::housekeeping::TrimTo { nonce, path, file: file.id, start, is_forced };
+        let trim = protocol::messages::housekeeping::TrimTo {
+            nonce,
+            path,
+            file: file.id,
+            start,
+            is_forced,
+            kept_from: Default::default(),
+        };
         self.operator_client().change(&trim).await.expect("the file can be trimmed")
     }
 }
