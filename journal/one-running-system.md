@@ -20,7 +20,7 @@ One binary behaved as three releases, through 183 gates. `level.rs` changed in 3
 
 - **Old images of the coordinators are finalized too.** They still raise the alarm, since a position is judged by its leader epoch.
   But any entry that touches a file numbers it, and the lost history may have given those numbers to other records. A leader that hears from no server ends each open lease, which is such an entry.
-  Holding back the backlog's own task, as 0.3.0 did, was therefore not enough. Until numbering has begun, only registrations and an operator's `forget` commit before the check is done.
+  Holding back the backlog's own task, as 0.3.0 did, was therefore not enough. Without the wait, the story's lost history gave the numbers 0 to 11, and the migrated images began at 0 again. Until numbering has begun, only registrations and an operator's `forget` commit before the check is done.
 - **A backup of level 0 may lack a skipped lease's commit mark,** and `accept-loss` refused without the operator's word. The plan was to make that a warning of `restore`, since a migrated catalog seemed not to know its origin.
   It does: a grant at level 0 has a position that counts no servers. So the refusal stays.
 - **The wording of refusals is replicated state,** since the catalog stores answers and charges by their length. The text of `not_finalized` and of each `Feature` is unchanged.
@@ -73,6 +73,7 @@ These now start from stored disks, with the same demands unless noted.
 | `disks_that_went_earlier…`, `disks_that_go_with_the_history…`, `a_running_server_that_is_held_back…` | The same, on a migrated catalog with no panel |
 
 These moved from level 0 or 1 to level 2: the rest of `upgrades.rs`, the tests of levels in `rpc` and `consensus`, `drained_servers_leave_the_panel_before…`, each loop over two levels, and the seeds.
+`the_alarm_names_a_dead_disk_that_is_the_only_holder…` and `the_alarm_names_an_only_holder_that_had_recorded…` used level 1 to get a seal with no final commit mark. They now have a secondary make the seal, and demand the same.
 The rolling upgrade and two interop tests start from 0.3.0. The catalog's tests of old rules are unchanged, but `a_backup_that_lacks_a_commit_mark…` now demands the operator's word after the migration too.
 
 These went, since they showed how a cluster behaves while it runs at level 0 or 1.
@@ -85,7 +86,7 @@ These went, since they showed how a cluster behaves while it runs at level 0 or 
 | The marked tests of W720 and W880 at level 1, `a_resumed_reader_drops_a_batch_that_a_forgotten_producer…` | Their twins at later levels. No test reads the *data* that those runs left |
 | `a_cluster_that_is_not_finalized_waits…`, `until_the_upgrade_is_finalized_a_late_disk…`, `a_drain_waits_for_pieces…`, `the_alarm_for_such_a_lease_says…`, `fsck_fails_for_chunks_of_the_trash…` | Their twins at later levels |
 | `changes_go_on_with_one_server_down_during_drains…`, `one_of_three_draining_servers…` | A panel is now named within a heartbeat. `a_change_after_drains_is_witnessed_by_every_earlier_panel` keeps the rule |
-| `the_alarm_names_a_dead_disk_that_is_the_only_holder…`, `the_alarm_names_an_only_holder_that_had_recorded…`, and the second half of `a_sector_that_stays_bad…` | They used level 1 to get a primary's seal with no final commit mark. **Their alarms can still arise,** from an old seal or a secondary's, and need new stories |
+| The second half of `a_sector_that_stays_bad…` | It used level 1 to get a primary's seal with no final commit mark. Its first half raises the same alarm |
 
 L210 changed these.
 

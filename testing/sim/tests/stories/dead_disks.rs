@@ -187,3 +187,40 @@ fn a_sealed_chunk_is_copied_after_all_of_its_disks_are_known_to_be_read_only() {
         assert_eq!(count_records(&client).await, (1, None), "until then the alarms were {alarms:?}");
     });
 }
+
+/// Only a primary's commit mark is final, so a second seal can't do without a secondary that made the first.
+#[test]
+fn the_alarm_names_a_dead_disk_that_is_the_only_holder_of_a_sealed_chunk() {
+    let mut settings = Settings::plain(1 << 20);
+    settings.chunkserver.store.cache_bytes = 0;
+    Story::on(settings).as_operator().judging_losses().tell(async |cluster, client| {
+        let (appender, network) = (client.appender(PATH).await.unwrap(), cluster.world.network());
+        cluster.append(&appender, "first".into()).await.unwrap().await.unwrap();
+        let lease = cluster.lease(cluster.files()[0].id).unwrap();
+        let [primary, holder, other] = cluster.replicas(&lease);
+        let others = [primary, other];
+        others.iter().for_each(|it| it.disks[0].1.hang(sim_runtime::Hang::AllCalls));
+        let second = cluster.append(&appender, "second".into()).await.unwrap();
+        sleep(50 * MILLISECOND).await;
+        cluster.servers.iter().for_each(|it| network.raise_firewall(&it.machine, &holder.machine));
+        others.iter().for_each(|it| it.stop(Stop::PowerCut));
+        others.iter().for_each(|it| it.disks[0].1.end_hang());
+        while cluster.leaders_catalog().lease(lease.id).is_some() {
+            sleep(100 * MILLISECOND).await;
+        }
+        refuse_writes(&holder.disks[0].1);
+        holder.disks[0].1.fail_reads(u64::MAX);
+        network.heal();
+        others.iter().for_each(|it| it.restart());
+        second.await.unwrap();
+        sleep(60 * SECOND).await;
+
+        let Holder { addr, disk } = lease.replicas[1].holder();
+        let alarms = client.call(&Status).await.unwrap().alarms;
+        let command = format!("`tallyfs server forget {addr} --disk {disk}`");
+        assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
+        client.change(&Forget { addr, disk: Some(disk) }).await.unwrap();
+        sleep(60 * SECOND).await;
+        assert_eq!(count_records(&client).await, (2, None));
+    });
+}

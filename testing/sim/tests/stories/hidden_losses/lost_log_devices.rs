@@ -41,9 +41,10 @@ fn finalizing_late() -> Settings {
     settings
 }
 
-async fn lose_the_log_of_the_only_holder(cluster: &Cluster, client: &Client) {
-    let (_, servers) = append(cluster, client, "ab").await;
-    // A third record reaches only the primary, which then seals the lease alone.
+async fn lose_the_log_of_the_only_holder(cluster: &Cluster, client: &Client, slot: usize) {
+    let (_, mut servers) = append(cluster, client, "ab").await;
+    servers.swap(0, slot);
+    // A third record reaches only the disk of the replica in that slot, which then seals the lease alone.
     let appender = client.appender(PATH).await.unwrap();
     let devices = || servers[1..].iter().map(|it| it.log_device.as_ref().unwrap());
     devices().for_each(|device| device.hang(sim_runtime::Hang::AllCalls));
@@ -63,7 +64,7 @@ async fn lose_the_log_of_the_only_holder(cluster: &Cluster, client: &Client) {
 fn a_chunk_is_sealed_again_once_its_only_holder_has_lost_its_log_device() {
     Story::on(finalizing_late()).damaging_disks().tell(async |cluster, client| {
         sleep(5 * SECOND).await;
-        lose_the_log_of_the_only_holder(cluster, &client).await;
+        lose_the_log_of_the_only_holder(cluster, &client, 0).await;
         expect_a_healthy_file(&client, "abc").await;
     });
 }
@@ -71,7 +72,18 @@ fn a_chunk_is_sealed_again_once_its_only_holder_has_lost_its_log_device() {
 #[test]
 fn a_primary_that_loses_a_frame_beyond_its_last_commit_mark_needs_no_operator() {
     Story::on(finalizing_late()).damaging_disks().tell(async |cluster, client| {
-        lose_the_log_of_the_only_holder(cluster, &client).await;
+        lose_the_log_of_the_only_holder(cluster, &client, 0).await;
         expect_a_healthy_file(&client, "abc").await;
+    });
+}
+
+/// A disk's first health check records its replicas' lengths. A frame below a recorded length is lost as a rotten one is.
+#[test]
+fn the_alarm_names_an_only_holder_that_had_recorded_the_frame_which_it_lost() {
+    Story::on(finalizing_late()).damaging_disks().tell(async |cluster, client| {
+        lose_the_log_of_the_only_holder(cluster, &client, 1).await;
+        give_up_as_the_alarm_says(&client).await;
+        expect_a_healthy_file_past_losses(&client, "abc").await;
+        assert!(read_between_losses(&client).await.len() > 1, "a reader passed the void in silence");
     });
 }
