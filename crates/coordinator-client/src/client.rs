@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use protocol::level::OUTDATED_CLUSTER;
 use protocol::messages::consumers::{ChangeConsumer, CommitRange};
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::FindLeader;
@@ -462,6 +463,8 @@ impl Caller {
 
 /// An attempt in doubt says most, and then a refusal. Of equals, the later is taken.
 fn most_informative(earlier: Option<CallError>, later: CallError) -> CallError {
-    let rank = |error: &CallError| (error.is_in_doubt(), matches!(error, CallError::Refused(_)));
+    let is_outdated = |error: &CallError| matches!(error, CallError::Unreachable { reason, .. } if reason == OUTDATED_CLUSTER);
+    let rank =
+        |error: &CallError| (error.is_in_doubt(), matches!(error, CallError::Refused(_)), is_outdated(error));
     earlier.filter(|earlier| rank(earlier) > rank(&later)).unwrap_or(later)
 }
