@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use client::{Client, Config, Stop};
+use client::{Config, Stop};
 use protocol::level::{Added, Feature};
 use protocol::messages::housekeeping::{self, Keep, PreviewDrop, Retention};
 use protocol::messages::upgrade::GetLevel;
@@ -57,21 +57,6 @@ pub struct Trim {
 }
 
 impl Trim {
-    /// Where the catalog keeps no times of trims, a window knows that it is whole only if an earlier record is left (T10).
-    /// The trim goes ahead if that record can't be found, since it may be what gets rid of an unreadable chunk.
-    async fn limit_for_windows(&self, client: &Client) -> Option<Offset> {
-        let age = self.age.filter(|age| self.size.is_none() && !age.is_zero())?;
-        let level = client.call(&GetLevel).await.ok()?;
-        if !level.has(Feature::Times) || level.has(Feature::TimesOfTrims) {
-            return None;
-        }
-        let before = Stop::Time(runtime::wall_time().checked_sub(age)?);
-        let Keep::From(limit) = client.prepare_trim(self.path.as_str(), &before).await.ok()?.keep else {
-            return None;
-        };
-        Some(limit)
-    }
-
     pub async fn run(self, global: &Global) -> Result<()> {
         let cursor = self.cursor.as_deref().map(CursorFile::read).transpose()?;
         let usual = global.cluster.client().config().clone();
@@ -94,11 +79,7 @@ impl Trim {
             client.call(&GetLevel).await?.require(Feature::OrderlyTrims)?;
             trim.keep = Keep::OnlyFrom(Added, offset);
         }
-        let mut preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
-        if let Some(limit) = self.limit_for_windows(&client).await.filter(|it| *it < preview.start) {
-            trim.keep = Keep::From(limit);
-            preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
-        }
+        let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
         let kept = match trim.keep {
             Keep::From(offset) if Some(offset) < asked_offset => format!(
                 "what is from offset {offset} on, which a reader may need in order to recognise a resent record \

@@ -8,7 +8,6 @@ mod steps;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::level::Feature;
 use protocol::messages::consumers::{
     CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerChange, ConsumerState,
     FindConsumersHorizon, GetCommittedRecords, GetConsumer, METADATA_BYTES_MAX, RenewClaim, Superseded,
@@ -70,7 +69,6 @@ impl Leader {
         request: ChangeConsumer,
         token: Option<TokenId>,
     ) -> Result<Option<ConsumerState>, Refusal> {
-        self.read(|catalog| catalog.require(Feature::Consumers))?;
         request.name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
         if let ConsumerChange::Seek(Some(place)) | ConsumerChange::OpenForGroup { place: Some(place), .. } =
             request.change
@@ -146,7 +144,6 @@ impl Leader {
         request: CommitRange,
         caller: Principal,
     ) -> Result<(), Refusal> {
-        self.read(|catalog| catalog.require(Feature::Consumers))?;
         if request.metadata.len() > METADATA_BYTES_MAX {
             return Err(Refusal::Invalid(format!(
                 "a commit's metadata is at most {METADATA_BYTES_MAX} bytes"
