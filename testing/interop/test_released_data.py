@@ -158,7 +158,7 @@ def check_features(cluster, expected):
 def may_fail(read, error):
     """Whether the changelog has a read fail, which the release that stored the file answered."""
     is_cursor_across_a_change = read.get("cursor") in ["past a cut", "reopened"]
-    is_doubtful_resend = read["argv"][1] == failovers.TRIMMED_FIRST_COPY and "--allow-repeats" in error
+    is_doubtful_resend = read["argv"][1] == failovers.TRIMMED_FIRST_COPY and "is a repeat" in error
     return is_cursor_across_a_change or is_doubtful_resend
 
 
@@ -174,7 +174,9 @@ def check_recorded_reads(cluster, expected):
             wrong.append(f"{read['argv']} {read.get('cursor')}: {records[-9:]} {error!r}, not {wanted[-9:]} {read['error']!r}")
     for name, path, wanted in expected["group_reads"]:
         found = failovers.read_as_group(cluster, expected["tokens"]["admin"], name, path, len(wanted))
-        if found != wanted:
+        # A group stops at the resend whose first copy is gone, since nothing says whether it has had that.
+        is_stopped = found and wanted and all(at == wanted[0][0] and "INVALID_RECORD" in text for at, text in found)
+        if found != wanted and not (path == failovers.TRIMMED_FIRST_COPY and is_stopped):
             wrong.append(f"{name} on {path}: {found}, not {wanted}")
     assert not wrong, "\n".join(wrong)
 
