@@ -65,4 +65,5 @@ The leader first had a task that woke every second to look for closed windows. F
 | `a_closed_leases_successor_is_announced_at_once_and_a_drain_that_is_overdue_is_fenced_by_any_leader` | It also expects the successor's hand-over | That is the new rule |
 | `a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend` (W960) | Its mark is gone. The writer is told that its outcome is unknown, and the consumer gets the next record with no stop | The trim passed the writer's bound, so the resend is no longer stored |
 | `test_a_batch_that_a_restore_dropped_is_stored_when_it_is_sent_again` | It is renamed, and expects 409 and an unchanged file. It used to allow any failure | The outcome is unknown |
+| Three tests named `a_consumer_that_trims_outlasts_*` | They expect the late writer's record to be found and stored once, where they expected a second copy. The consumer must still get each record once | A late writer stores no duplicate |
 | The simulator's `never_false` | It also takes an acknowledgement from the leader, if that very frame is at the offset and is durable on three servers. The record is then owed like any other | Only primaries used to acknowledge |

@@ -125,7 +125,8 @@ fn consume_while_a_writer_is_cut_off(seconds: u32, short_lived_writers: usize) {
         cluster.world.network().heal();
         cut_off.await.unwrap();
         consumer.poll(&cluster, usize::MAX).await;
-        assert!(consumer.duplicates_stored > 0 && consumer.next.values().any(|next| *next == 2));
+        assert!(cluster.world.coverage().contains_key("a late writer's record is found"));
+        assert!(consumer.duplicates_stored == 0 && consumer.next.values().any(|next| *next == 2));
     });
 }
 
