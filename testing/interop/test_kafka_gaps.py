@@ -60,7 +60,12 @@ def test_a_group_that_has_read_everything_is_not_overtaken_by_a_trim_of_the_gap(
         eventually("the lease fails", lambda: secondary not in open_replicas(doomed, path))
     with fs.appender(path) as appender:
         offset = appender.append(b"new").result()
-    doomed.run("trim", path, "--before", str(offset), "--yes")
-    assert len(chunks_of(doomed, path)) == 1
+
+    def has_trimmed():
+        """A trim is refused until the failover's window has been judged."""
+        doomed.run("trim", path, "--before", str(offset), "--yes", check=False)
+        return len(chunks_of(doomed, path)) == 1
+
+    eventually("the gap is trimmed", has_trimmed)
     with consumer({**settings, "auto.offset.reset": "latest"}, "g", topic) as member:
         assert [it.value() for it in take(member, 1)] == [b"new"]

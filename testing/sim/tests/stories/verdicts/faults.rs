@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use protocol::messages::admin::Status;
+use protocol::messages::coding::{CodingRule, SetCoding};
 use protocol::messages::housekeeping::Forget;
 use tallyfs_sim::Stop;
 
@@ -195,6 +196,32 @@ fn after_a_restore_the_successors_of_an_unsettled_lease_have_their_unmarked_fram
         cluster.replicas(&first_lease).iter().for_each(|server| server.machine.resume());
         accept_loss(&client).await;
         let copies = TwoCopies { first_lease, firsts, resends };
+        assert_eq!(outcomes(&client, file, &copies.resends).await, copies.true_outcomes());
+    });
+}
+
+#[test]
+fn a_search_reads_coded_chunks() {
+    let settings = Settings { disks_by_server: vec![1; 12], racks: 4, ..Settings::plain(CHUNK_BYTES) };
+    at_level_2(settings).tell(async |cluster, client| {
+        let (file, copies) = (file_of(cluster), store_two_copies(cluster, &client).await);
+        client
+            .change(&SetCoding {
+                added: Added,
+                path: PATH.parse().unwrap(),
+                rule: Some(CodingRule::After(Duration::ZERO)),
+            })
+            .await
+            .unwrap();
+        sleep(120 * SECOND).await;
+        assert!(
+            cluster.leaders_catalog().table().rows(file, Default::default()).all(|row| row
+                .holders
+                .iter()
+                .count()
+                == 0)
+        );
+        finalize(&client).await;
         assert_eq!(outcomes(&client, file, &copies.resends).await, copies.true_outcomes());
     });
 }

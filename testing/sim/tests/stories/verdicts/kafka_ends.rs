@@ -4,6 +4,7 @@ use protocol::RecordNumber;
 use protocol::messages::verdicts::IsKnownLive;
 
 use super::*;
+use crate::kafka_calls::{STRIDE, write_each};
 use crate::kafka_produce::{Gateway, tell_at};
 
 const LATEST: i64 = -1;
@@ -74,5 +75,18 @@ fn the_end_of_a_partition_without_resends_is_found_with_no_read() {
         let holders = cluster.replicas(&lease).map(|server| server.machine.clone());
         cluster.world.network().partition(&[cluster.clients[0].machine.clone()], &holders);
         assert_eq!(latest(&mut gateway).await, 12);
+    });
+}
+
+#[test]
+fn a_consumer_that_has_read_a_removed_topic_to_its_last_record_goes_on_in_the_next() {
+    tell_at(Level::NEWEST, async |cluster, client, [mut gateway, _]| {
+        end_with_duplicates(cluster, &client).await;
+        assert_eq!(fetch_to_the_end(&mut gateway, 0).await, (Vec::from_iter(0..6), 6));
+        client.remove(PATH, false).await.unwrap();
+        write_each(&client, PATH, "z").await;
+        gateway.metadata().await;
+        assert_eq!(gateway.resume(6, STRIDE + 1).await.as_deref(), Ok("z"));
+        gateway.expect_stop(5).await;
     });
 }
