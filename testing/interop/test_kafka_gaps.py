@@ -53,7 +53,7 @@ def test_a_group_that_has_read_everything_is_not_overtaken_by_a_trim_of_the_gap(
     with consumer(settings, "g", topic) as member:
         take(member, len(RECORDS) + 1)
         assert member.get_watermark_offsets(TopicPartition(topic, 0), timeout=30) == (0, len(RECORDS))
-    assert [place for place, _ in places(doomed, "g")] == [len(RECORDS)]
+    eventually("the group has no lag", lambda: places(doomed, "g") == [(len(RECORDS), 0)])
 
     # The next record must be in another chunk, so that a trim can take the whole gap.
     with doomed.paused(secondary := doomed.replicas(path)[-1]):

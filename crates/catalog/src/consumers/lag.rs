@@ -24,6 +24,8 @@ struct Backlog {
     info: FileInfo,
     /// Reported records that have no numbers yet, as on a wide file that nobody is waiting for (T2).
     unnumbered: u64,
+    /// Only duplicates have numbers from here on, and a Kafka group never commits past those (V6).
+    live_end: RecordNumber,
     retention: Retention,
 }
 
@@ -83,13 +85,20 @@ impl Catalog {
         let info = self.file_info(file, self.file(file)?);
         let unnumbered = info.records.saturating_sub(self.count_numbers_from(file, RecordNumber(0)));
         let retention = self.retention_of(file).map(|(_, rule)| rule).unwrap_or_default();
-        Some(Backlog { path: self.path_of(file), info, unnumbered, retention })
+        Some(Backlog {
+            path: self.path_of(file),
+            info,
+            unnumbered,
+            live_end: self.known_live_end(file),
+            retention,
+        })
     }
 
     /// The catalog knows only when a record's chunk was finished, so the lag in time is a lower bound, which the leader refines.
     fn describe_consumer(&self, consumer: &Consumer, backlog: &Backlog, now: Uptime) -> ConsumerInfo {
         let FileInfo { id: file, start, records, payload_bytes, .. } = backlog.info;
-        let count_from = |number| self.count_numbers_from(file, number);
+        let count_from =
+            |number| if number < backlog.live_end { self.count_numbers_from(file, number) } else { 0 };
         let claims = consumer.place.claims();
         let claimed: u64 = claims
             .iter()

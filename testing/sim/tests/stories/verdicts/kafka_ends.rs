@@ -90,3 +90,16 @@ fn a_consumer_that_has_read_a_removed_topic_to_its_last_record_goes_on_in_the_ne
         gateway.expect_stop(5).await;
     });
 }
+
+#[test]
+fn a_place_after_the_last_record_has_no_lag() {
+    tell_at(Level::NEWEST, async |cluster, client, [mut gateway, _]| {
+        end_with_duplicates(cluster, &client).await;
+        let (_, end) = fetch_to_the_end(&mut gateway, 0).await;
+        sleep(3 * SECOND).await;
+        for (place, is_behind) in [(end - 1, true), (end, false)] {
+            client.seek_consumer("g", PATH, client::Start::Number(RecordNumber(place)), true).await.unwrap();
+            assert_eq!(client.list_consumers(PATH).await.unwrap()[0].lag_records > 0, is_behind);
+        }
+    });
+}
