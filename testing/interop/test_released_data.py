@@ -158,7 +158,7 @@ def check_features(cluster, expected):
 def may_fail(read, error):
     """Whether the changelog has a read fail, which the release that stored the file answered."""
     is_cursor_across_a_change = read.get("cursor") in ["past a cut", "reopened"]
-    is_doubtful_resend = read["argv"][1] == failovers.TRIMMED_FIRST_COPY and "is a repeat" in error
+    is_doubtful_resend = failovers.TRIMMED_FIRST_COPY in read["argv"] and "is a repeat" in error
     return is_cursor_across_a_change or is_doubtful_resend
 
 
