@@ -92,6 +92,8 @@ pub struct Consumer {
     /// Where a lone consumer was when it went back. Batches below this were given out, and may yet be committed.
     rewound_from: RecordNumber,
     fence_checked: Instant,
+    /// The file's start, as of the last trim that it passed among partly trimmed numbers.
+    passed_start: protocol::Offset,
     /// No more of a pool's batch than this is held in memory.
     held_bytes_max: usize,
 }
@@ -124,6 +126,7 @@ impl Client {
             released: Arc::default(),
             rewound_from: RecordNumber(0),
             fence_checked: runtime::now(),
+            passed_start: Default::default(),
             held_bytes_max: usize::MAX,
             state,
         })
@@ -336,12 +339,17 @@ impl Consumer {
     /// it has to see that no trim has since taken an uncommitted record (T6). The check for a fence only saves wasted work.
     async fn check_state(&mut self) -> Result<(), Error> {
         let known_trim = self.state.known_trim;
-        let may_have_skipped = self.from < known_trim.below && !self.options.allow_gaps;
+        let may_have_skipped = self.from < known_trim.below;
         if may_have_skipped || self.fence_checked.elapsed() >= FENCE_CHECK_INTERVAL {
             let state = self.current_state().await?;
-            if may_have_skipped && state.known_trim.start < state.file_start {
-                self.release_claim().await;
-                return Err(self.named.overtaken());
+            let trimmed = state.known_trim.start.max(self.passed_start)..state.file_start;
+            if may_have_skipped && !trimmed.is_empty() {
+                if !self.options.allow_gaps {
+                    self.release_claim().await;
+                    return Err(self.named.overtaken());
+                }
+                self.passed_start = trimmed.end;
+                self.options.on_gap.report(&crate::Gap::Trimmed(trimmed));
             }
             self.fence_checked = runtime::now();
         }

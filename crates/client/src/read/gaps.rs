@@ -56,6 +56,10 @@ impl OnGap {
     pub fn new(report: impl Fn(&Gap) + Send + Sync + 'static) -> Self {
         Self(Arc::new(report))
     }
+
+    pub(crate) fn report(&self, gap: &Gap) {
+        (self.0)(gap);
+    }
 }
 
 impl Default for OnGap {
@@ -97,7 +101,7 @@ impl Gaps {
         let Some(on_gap) = &self.on_gap else { return Err(gap.into()) };
         let mut named = self.named.lock();
         if !named.contains(&gap) {
-            (on_gap.0)(&gap);
+            on_gap.report(&gap);
             named.truncate(NAMED_GAPS_KEPT - 1);
             named.insert(0, gap);
         }

@@ -206,15 +206,20 @@ fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_
 
 #[test]
 fn a_consumer_is_told_of_a_second_trim_among_the_numbers_that_the_first_had_thinned() {
-    trim_a_wide_file_twice(false);
+    trim_a_wide_file_twice(false, false);
+}
+
+#[test]
+fn a_consumer_that_allows_gaps_names_a_second_trim_among_the_numbers_that_the_first_had_thinned() {
+    trim_a_wide_file_twice(false, true);
 }
 
 #[test]
 fn a_consumer_goes_on_after_a_second_trim_that_takes_only_what_it_has_committed() {
-    trim_a_wide_file_twice(true);
+    trim_a_wide_file_twice(true, false);
 }
 
-fn trim_a_wide_file_twice(commits_first: bool) {
+fn trim_a_wide_file_twice(commits_first: bool, allow_gaps: bool) {
     Story::on(Settings::plain(1 << 20)).after(3 * SECOND).as_operator().tell(async move |cluster, client| {
         let path = "/wide";
         let file = QueueFile { path: path.to_owned(), id: client.open(path, true).await.unwrap().file };
@@ -243,7 +248,9 @@ fn trim_a_wide_file_twice(commits_first: bool) {
         };
 
         let first = trim_through(0).await;
-        let options = ConsumeOptions { batch_records: 1, ..ConsumeOptions::default() };
+        let (named, gaps) = std::sync::mpsc::channel();
+        let on_gap = client::OnGap::new(move |gap| named.send(gap.clone()).unwrap());
+        let options = ConsumeOptions { batch_records: 1, allow_gaps, on_gap, ..ConsumeOptions::default() };
         let mut consumer = client.consumer("c", path, options).await.unwrap();
         let mut left = first.records;
         while commits_first && records_by_chunk.values().nth(1) > Some(&0) {
@@ -255,8 +262,13 @@ fn trim_a_wide_file_twice(commits_first: bool) {
         let second = trim_through(1).await;
         assert!(0 < second.records && second.records < first.records, "{first:?}, {second:?}");
         assert_eq!(second.numbers.unwrap().trimmed_below, first.numbers.unwrap().trimmed_below);
-        let expected = if commits_first { Ok(left) } else { Err(Error::Overtaken { name: "c".into() }) };
+        let expected = match (commits_first, allow_gaps) {
+            (true, _) => Ok(left),
+            (_, true) => Ok(second.records),
+            _ => Err(Error::Overtaken { name: "c".into() }),
+        };
         assert_eq!(count_to_the_end(consumer).await, expected);
+        assert_eq!(gaps.try_iter().count(), usize::from(allow_gaps));
     });
 }
 
