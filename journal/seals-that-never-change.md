@@ -67,12 +67,12 @@ A seal that proves short after it was numbered leaps at the file's end. A read o
 |---|---|---|
 | Seven stories in `late_disks.rs`, one in `orphaned_logs.rs`, two in `unsteady_servers.rs`, and the late branch of `a_commit_mark_that_races_the_seal…`, which expected records to be put back | The same faults, ending in `expect_late_records` | It requires the alarm, exactly the late records from its command, a healthy cluster afterwards, an unchanged file, and a stop by offset and by number just when a loss is proved |
 | `a_disk_that_returns_after_its_seal_was_trimmed…`, and L29's marked story | That story with an alarm in both cases, and `late_records_raise_the_alarm_even_if…` | A notice became an alarm |
-| `reopened_seals/`, `a_late_disk_that_dies_as_it_reopens…`, `the_numbers_of_an_absent_disks_records…`, and the catalog's tests of `Reopen` | Unchanged, at level 2. The snapshots' random test runs at both levels | Only level 2 reopens |
-| The four stories in `windows.rs` of a leap far before its loss | Unchanged, at level 2 | Only level 2 makes such a leap |
+| `reopened_seals/`, `a_late_disk_that_dies_as_it_reopens…`, `the_numbers_of_an_absent_disks_records…`, and the catalog's tests of `Reopen` | Unchanged, at level 2. The snapshots' random test runs at both levels, and the story of the absent disk has a twin at level 3 | Only level 2 reopens |
+| The four stories in `windows.rs` of a leap far before its loss | Unchanged, at level 2. `kafka_and_new_readers_get_what_precedes_a_loss…` is their twin at level 3 | Only level 2 makes such a leap |
 | W440's marked story | `a_read_from_any_number_before_a_loss_stops_just_there` | It tries every number, at level 3 |
 | `every_reader_is_told_of_what_was_given_up_on_after_an_old_image` | The same, with the lease's limit as the end of the loss | `Lost` gives the true end |
 | The simulator's liveness phase, and the black box's recovery | An operator now takes late replicas away, but only if a disk was harmed or changed, or under `--third-disk-timeout` | The alarm needs an operator. The checkers still require every acknowledged record |
-| The simulator's check of `Lost` | It also accepts a loss in a chunk that was provisional, if no acknowledged record follows in that chunk | A cut below a raised mark |
+| The simulator's check of `Lost` | It also accepts a loss between a seal's commit mark and its raised mark, if no acknowledged record of that lease follows | A cut below a raised mark. A review found the first version too loose, since it took any loss in a chunk that had been provisional |
 | The simulator's check of the end of `Lost` | The end may lie beyond the void's chunk, if no record is in the range | The same |
 | `test_consumers_are_told_of_records_that_were_put_back…`, and the probe `expect_late_records` | Tests that run the alarm's command on real processes | Promise 137 changed |
 | Each test that passed a loss or a trim with `allow_repeats` | The same with `allow_gaps` | The option was split |

@@ -50,7 +50,7 @@ use std::collections::BTreeMap;
 
 use protocol::frame::Header;
 use protocol::messages::amendments::ListAmendments;
-use protocol::messages::chunkserver_control::{Adopt, Discard};
+use protocol::messages::chunkserver_control::{Adopt, Discard, Examine};
 use protocol::messages::consumers::{ClaimRange, Claimed, CommitRange};
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
@@ -112,6 +112,8 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
         same_bytes::on_layout(cluster, exchange, &relayed.request, &layout);
     } else if let Some((request, amendments)) = exchange.granted::<ListAmendments>() {
         read_once::on_amendments(cluster, request.file, amendments);
+    } else if let Some((examine, _)) = exchange.granted::<Examine>() {
+        raised_marks::on_examination(cluster, examine.handle.lease);
     } else if let Some(file) = file_with_leaps(exchange) {
         raised_marks::note_losses(cluster, file);
     } else if let Some((relayed, amendments)) = exchange.granted::<Relayed<ListAmendments>>() {

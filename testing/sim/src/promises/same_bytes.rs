@@ -113,7 +113,6 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
         );
     }
     for chunk in &layout.chunks {
-        file.provisional_chunks.extend(chunk.provisional.then_some(chunk.handle.index));
         let newest = file.versions.entry(chunk.handle.index).or_insert((chunk.version, now));
         let is_stale = chunk.version < newest.0 && newest.1 < exchange.asked_at;
         require!(

@@ -74,24 +74,40 @@ fn numbers_go_on_without_a_leap_through_a_failover_and_a_power_cut() {
 }
 
 /// Two disks go back to before "c" while the third is away, so the seal lacks records whose numbers their writer knows.
+/// "cdef" are only on a disk that their seal does without. It returns once the next lease, which this gives, has "AB".
+async fn seal_without_a_disk_that_returns(cluster: &Cluster, client: &Client) -> protocol::Lease {
+    let (_, replicas) = append(cluster, client, "ab").await;
+    sleep(2 * SECOND).await;
+    replicas.iter().for_each(|replica| stop_reports(cluster, replica));
+    let old = replicas.each_ref().map(|replica| replica.images());
+    append(cluster, client, "cdef").await;
+    replicas[2].stop(Stop::PowerCut);
+    cluster.take_for_dead(&replicas[2]);
+    while_down(&replicas[..2], || (0..2).for_each(|slot| replicas[slot].restore(&old[slot])));
+    heal_and_lose_heartbeats(cluster);
+    sleep(60 * SECOND).await;
+    let (in_the_way, _) = append(cluster, client, "AB").await;
+    replicas[2].restart();
+    sleep(15 * SECOND).await;
+    assert_eq!(count_numbered(cluster, client).await, 4);
+    in_the_way
+}
+
+#[test]
+fn the_numbers_of_an_absent_disks_records_stay_unused_when_it_returns() {
+    tell(async |cluster, client| {
+        seal_without_a_disk_that_returns(cluster, &client).await;
+        crate::hidden_losses::final_seals::expect_late_records(cluster, &client, "abAB", "cdef", true).await;
+        assert_eq!(leaps_at_rest(cluster).await, [AbsentDisk, DestroyedLease]);
+        assert!(client.call(&runs_from(cluster, 2)).await.unwrap().runs[0].first >= RecordNumber(6));
+    });
+}
+
 #[test]
 fn the_numbers_of_an_absent_disks_records_go_to_no_others() {
     at_level_2(tallyfs_sim::Settings::plain(CHUNK_BYTES)).tell_twins(async |cluster, client| {
         cluster.keep_checking_numbers();
-        let (_, replicas) = append(cluster, &client, "ab").await;
-        sleep(2 * SECOND).await;
-        replicas.iter().for_each(|replica| stop_reports(cluster, replica));
-        let old = replicas.each_ref().map(|replica| replica.images());
-        append(cluster, &client, "cdef").await;
-        replicas[2].stop(Stop::PowerCut);
-        cluster.take_for_dead(&replicas[2]);
-        while_down(&replicas[..2], || (0..2).for_each(|slot| replicas[slot].restore(&old[slot])));
-        heal_and_lose_heartbeats(cluster);
-        sleep(60 * SECOND).await;
-        let (in_the_way, _) = append(cluster, &client, "AB").await;
-        replicas[2].restart();
-        sleep(15 * SECOND).await;
-        assert_eq!(count_numbered(cluster, &client).await, 4);
+        let in_the_way = seal_without_a_disk_that_returns(cluster, &client).await;
 
         // A bounded read doesn't end without the records that came back, and needn't wait for the lease to fall idle.
         let file = in_the_way.id.file;

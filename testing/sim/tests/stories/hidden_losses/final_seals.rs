@@ -258,6 +258,7 @@ fn a_second_seal_that_cuts_what_a_raised_mark_let_readers_have_records_a_loss() 
             sleep(60 * SECOND).await;
             let (letters, error) = read(&client).await;
             assert_eq!((letters.as_str(), error.is_some()), ("ab", is_read), "{error:?}");
+            assert_eq!(cluster.given_up(lease.id.file), Vec::from_iter(is_read.then_some(Offset(2000))));
             expect_a_healthy_file_past_losses(&client, "ab").await;
         });
     }

@@ -211,6 +211,30 @@ fn kafkas_earliest_offset_stays_at_a_leap_until_its_loss_is_trimmed() {
 }
 
 #[test]
+fn kafka_and_new_readers_get_what_precedes_a_loss_and_stop_there_until_it_is_trimmed() {
+    const EARLIEST: i64 = -2;
+    usual().tell(async |cluster, client| {
+        let time = lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        let ms = time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as i64;
+        let chunks = |count: u32| Stop::Seek(protocol::Offset((count * CHUNK_BYTES).into()));
+        let (leap, end) = (protocol::RecordNumber(13), client.numbers(PATH).await.unwrap().end);
+        let mut kafka = kafka_connection(cluster).await;
+        for (trimmed, asked, left) in [(0, ms, "jklm"), (2, EARLIEST, "ijklm"), (3, EARLIEST, "m")] {
+            client.trim(PATH, &chunks(trimmed)).await.unwrap();
+            let start = kafka.list_offset(asked).await.unwrap().unwrap();
+            assert_eq!(start + left.len() as u64, leap);
+            let error = kafka.fetch(start, end).await.map(|records| records.len()).unwrap_err();
+            assert_eq!(error.to_string(), format!("a fetch from {leap} gives InvalidRecord"));
+        }
+        expect_a_loss_by_number(&client, Start::Beginning, "mo").await;
+        append(cluster, &client, "A").await;
+        client.trim(PATH, &chunks(4)).await.unwrap();
+        assert_eq!(kafka.list_offset(EARLIEST).await.unwrap(), Ok(end));
+        expect_no_loss_by_number(&client, Start::Beginning, "A").await;
+    });
+}
+
+#[test]
 fn a_read_from_any_number_before_a_loss_stops_just_there() {
     usual().tell(async |cluster, client| {
         cluster.keep_checking_numbers();
