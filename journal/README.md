@@ -75,6 +75,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Failing an appender](failing-an-appender.md): no record follows a gap, and a Python program can't exit 0 with records unsent.
 - [JSON batches and refusals](json-batches-and-refusals.md): what ordinary shippers and proxies need of the gateway.
 - [Judging duplicates once](judging-duplicates-once.md): the leader searches for a resend's first copy, and the catalog keeps the verdict for every reader.
+- [Readers keep only a position](readers-keep-only-a-position.md): they obey verdicts, and get nothing that a seal can cut.
 - [Windows for resends](windows-for-resends.md): a resend is stored only while its evidence is safe, and a later writer asks the leader.
 - [Duplicates](duplicates.md): a reader looks back, and a cursor carries what a look-back can't find.
 - [Reading by time](reading-by-time.md): a time resolves to a cursor that no later append or seal can move.

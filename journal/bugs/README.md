@@ -167,7 +167,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W260](W260-copies-of-two-running-replicas.md) | Fixed, but for three clones | Copies of two running replicas let a lease be skipped before it had run out |
 | [W270](W270-a-file-that-joins-a-waiting-snapshot.md) | Fixed | A file that was moved in or undeleted while a snapshot waited lacked acknowledged records |
 | [W271](W271-a-forgotten-producers-retry.md) | Fixed, up to a stated limit | A resumed reader repeated a Kafka batch that its cursor listed as delivered |
-| [W272](W272-a-cut-kafka-batch-out-of-order.md) | **Partly open** | A Kafka batch that a second seal had cut came after a later one |
+| [W272](W272-a-cut-kafka-batch-out-of-order.md) | Fixed | A Kafka batch that a second seal had cut came after a later one |
 | [W300](W300-a-seal-that-grows-after-kills.md) | Fixed | After kills alone, a seal was reopened behind its readers |
 | [W301](W301-a-clone-beside-blank-machines.md) | **Partly open** | One clone and two blank machines sealed a lease that was still acknowledging |
 | [W302](W302-evidence-against-a-seal.md) | Fixed | Evidence that a seal was short was dropped |
@@ -226,7 +226,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W542](W542-a-slow-leader-after-an-outage.md) | Fixed | After an outage, a slow leader stamped new records as old |
 | [W543](W543-a-long-step-forward.md) | Fixed | A step forward that lasted longer than its size wasn't treated as undone |
 | [W545](W545-a-repeat-past-the-cut.md) | Fixed | A reader that resumed by offset beyond a cut repeated a record |
-| [W545b](W545b-stops-long-after-a-cut.md) | **Partly open** | Reads from an offset stop long after a cut |
+| [W545b](W545b-stops-long-after-a-cut.md) | Fixed | Reads from an offset stop long after a cut |
 | [W580](W580-a-give-up-that-leaves-no-void.md) | Fixed | Readers passed a given-up last frame in silence if it left no void |
 | [W600](W600-a-window-passed-a-given-up-record.md) | Fixed | A window of time left out a given-up record with no error |
 | [W612](W612-fsck-just-after-rm.md) | Fixed | `fsck` reported damage just after `rm` |
@@ -235,7 +235,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W641](W641-a-topic-made-again-with-more-partitions.md) | Fixed | A group skipped the extra partitions of a topic that was made again |
 | [W642](W642-a-deleted-groups-name.md) | Fixed | A group with a deleted one's name got a backlog |
 | [W710](W710-false-offsets-after-a-trim.md) | Fixed | librdkafka counted false offsets from a base of -1 |
-| [W720](W720-a-bare-offset-after-a-trim.md) | **Partly open** | A read that resumed from a bare offset or number repeated a resend |
+| [W720](W720-a-bare-offset-after-a-trim.md) | Fixed | A read that resumed from a bare offset or number repeated a resend |
 | [W721](W721-a-number-from-a-provisional-chunk.md) | Fixed | A read by number from a time skipped records after a second seal |
 | [W722](W722-a-reader-within-a-lost-end.md) | **Partly open** | A reader that started just beyond a given-up offset passed the loss |
 | [W734](W734-a-loss-of-a-frame-that-reads.md) | Fixed | A give-up recorded a loss though the frame read again |
@@ -256,7 +256,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W815](W815-a-returned-file-is-replayed.md) | Fixed | A returned file is replayed if another topic had its name meanwhile |
 | [W830](W830-a-kafka-consumer-repeats-after-a-trim.md) | **Partly open** | A Kafka consumer gets a resent record twice after a trim |
 | [W840](W840-a-slow-signal-handler.md) | **Partly open** | A Python `append` raised though its record had been sent, if a signal's handler was slow |
-| [W841](W841-a-damaged-copy-counts-as-gone.md) | **Open** | A look-back takes a frame that is damaged on three holders for gone |
+| [W841](W841-a-damaged-copy-counts-as-gone.md) | Fixed | A look-back takes a frame that is damaged on three holders for gone |
 | [W842](W842-a-retry-across-a-give-up.md) | Fixed | A numbered batch was stored twice if its retry spanned a give-up of another frame |
 | [W850](W850-a-phantom-commit.md) | Fixed | A group that never commits gets the whole history at every restart |
 | [W880](W880-a-kafka-retry-after-a-rotation.md) | Refused, or as on Kafka | An idempotent Kafka producer's retry was stored again after a rotation |
@@ -280,7 +280,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W930](W930-a-seek-forgot-commits.md) | Fixed | A seek made a pool forget what it had committed |
 | [W940](W940-an-overtaken-group-looped.md) | Fixed | A Kafka group that a trim had overtaken was reset at every start |
 | [W941](W941-a-shown-offset-vanished.md) | Fixed | An offset that a Kafka group had been shown vanished at its restart |
-| [W960](W960-a-consumer-stops-after-a-trim-of-an-open-lease.md) | **Open** | A consumer stops needlessly after a trim of an open lease |
+| [W960](W960-a-consumer-stops-after-a-trim-of-an-open-lease.md) | Fixed | A consumer stops needlessly after a trim of an open lease |
 | [W961](W961-a-consumer-made-by-a-seek-stopped.md) | Fixed | A consumer that a seek had made stopped needlessly |
 | [W962](W962-committed-batches-came-again-after-a-release.md) | Fixed | Committed batches came again after a release |
 | [W963](W963-a-consumer-out-of-order-after-a-trim.md) | Fixed | A consumer gave a writer's records out of order after a trim |
@@ -295,6 +295,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W990](W990-a-follower-skipped-what-came-while-it-waited.md) | Fixed | A follower skipped what was appended while it waited for a seal at its start |
 | [W991](W991-a-stream-passed-a-second-trim.md) | Fixed | A Spark stream passed a second trim of a wide file in silence |
 | [W1002](W1002-du-listed-no-trash-for-an-entry.md) | Fixed | `du DIR` showed no trash for an entry, although `du DIR/ENTRY` did |
+| [W1020](W1020-splits-after-a-silent-loss.md) | **Open** | A job of splits repeats a record after all three disks lose it |
 | [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |
 | [BW4](BW4-two-gateways-took-a-groups-commits.md) | Fixed | A group's old gateway could undo a commit that its new one had answered |
 | [BW11](BW11-offsets-reused-after-a-restore.md) | Fixed | A topic that was made again after a restore reused the lost one's offsets |

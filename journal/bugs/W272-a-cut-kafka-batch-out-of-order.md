@@ -31,3 +31,7 @@ The tests are `a_kafka_batch_that_was_cut_never_follows_a_later_one_among_a_crow
 ## What is left
 
 The catalog knows cuts only from level 2, and until they are trimmed. The check also misses a forgotten producer's second copy (K4), if the first was before the reader's start and the later records weren't provisional.
+
+## Outcome
+
+Fixed in 0.4.0. No reader is given a frame that a seal can cut, so a cut batch is seen only in its retry, in order. See [readers keep only a position](../readers-keep-only-a-position.md).

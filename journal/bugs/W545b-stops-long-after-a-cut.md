@@ -16,3 +16,7 @@ Hiding the seal from readers until it is listed would close that, but every fail
 `a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long_after` is marked as failing.
 
 A resend that lies about being from below the cut stops the read too. That is [X11](X11-backward-numbers.md).
+
+## Outcome
+
+Fixed in 0.4.0. No reader is given a frame that a seal can cut, so a Kafka batch that follows a cut is in no doubt. See [readers keep only a position](../readers-keep-only-a-position.md).

@@ -22,3 +22,7 @@ The tests are `splits_from_a_number_and_a_resumed_follower_in_offset_order_stop_
 
 Below level 2 a layout lists no cuts or provisional seals. Nor does any level list what a first seal drops of the frames that restarted replicas had served.
 `a_read_from_an_offset_repeats_no_cut_record_before_the_upgrade_is_finalized` is marked as failing.
+
+## Outcome
+
+Fixed in 0.4.0. A verdict outlives the first copy, and no reader is given a frame that a seal can cut. A read that allowed repeats can still be given one, so a bare offset taken from it promises nothing. See [readers keep only a position](../readers-keep-only-a-position.md).

@@ -28,3 +28,5 @@ A safe one must also compare the copies. The first is on an absent disk when the
 ## Outcome in 0.4.0
 
 A producer's id now belongs to one token, so its retry under another is refused, and the searches above are gone. `a_batch_that_a_late_disk_has_is_not_read_twice_though_its_retry_had_another_token` replaces the marked test. See [Producer ids that belong to a token](../producer-ids-that-belong-to-a-token.md).
+
+A batch that a seal has cut is stored again under any token, but no reader is given its first copy now. See [readers keep only a position](../readers-keep-only-a-position.md).

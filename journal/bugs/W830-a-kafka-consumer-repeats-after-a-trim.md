@@ -1,7 +1,5 @@
 # W830: A Kafka consumer gets a resent record twice after a trim
 
-It is fixed for groups whose trims follow them, and otherwise open.
-
 **Found by** a search for the twins of [W790](W790-a-consumer-repeats-after-a-trim.md).
 
 **How it showed.** A consumer fetched the first copy of a record that a native or HTTP writer had resent. That copy was trimmed, and the consumer went on through a new reader, as it does on another gateway. It got the second copy at a later offset, with no error.
@@ -27,3 +25,7 @@ No answer to the fetch is right. A new consumer at the earliest offset sends the
 
 That leaves never trimming between two copies. We tried it, by holding every trim of a partition as if a group stood at the cut. The marked test then passed, and nine other stories failed, since their trims dropped nothing.
 With no consumer to move on, a trim to a given offset after a failover is held for ever. Kafka has no such case, since it knows no native writers.
+
+## Outcome
+
+Fixed in 0.4.0. The gateway obeys the leader's verdict, which outlives the first copy. If a trim from before level 3 took that copy, the consumer stops at the record. What is left is a fetch at the log's very start, which can't be told from a new group's and so is given the record. See [readers keep only a position](../readers-keep-only-a-position.md).

@@ -13,3 +13,7 @@ That is promise 35, whose check damages three holders and demands the second cop
 
 Asking the leader wasn't built. It keeps no list of excess replicas, and learns of one only by auditing its disk, which is usually down, since that is how a replica becomes excess.
 It could only say whether any disk of the cluster is down or unaudited, and that would break the same promise whenever one is.
+
+## Outcome
+
+Fixed in 0.4.0. A search waits while a frame is only damaged, and counts it as gone once an operator has given it up. See [readers keep only a position](../readers-keep-only-a-position.md).

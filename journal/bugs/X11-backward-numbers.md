@@ -1,4 +1,4 @@
-# X11: A writer that numbers its records backwards can stop readers (partly open)
+# X11: A writer that numbers its records backwards can stop readers
 
 ## How it showed
 
@@ -58,3 +58,7 @@ It considered three ways to keep the honest case from arising, and built none of
 - A primary could refuse a resend whose bound has been trimmed. The hostile writer would then resend first, and wait for the trim.
 - A trim could keep whatever a stored resend points back to. A writer that resends in every lease would then stop every trim, which breaks promise 89 more badly.
 - A trim could keep the rest of a lease out of sight, for look-backs alone. Readers would then drop the resend, and a reader of the trimmed file would miss a record that was acknowledged above its start, against promise 35.
+
+## Outcome
+
+Fixed in 0.4.0, at level 3. A resend is stored only in a window, with a bound that no trim has passed, and the leader searches once for all readers. A false bound can still stop readers if it spans a loss that was accepted within its window's reach. At level 2 the bug is as it was, with three marked tests, and slightly worse: a hole in an earlier lease now counts, and one false bound can make `tail -n` or a read that allows repeats search up to 128 GiB. See [readers keep only a position](../readers-keep-only-a-position.md).

@@ -24,6 +24,8 @@ pub struct Ack {
 pub struct Exemptions {
     /// An operator has asked for the records below this to be dropped.
     pub trimmed_below: Offset,
+    /// No trim has taken a record's first copy and left its second.
+    pub are_trims_orderly: bool,
     /// For each record that was resent, how far back an earlier copy may be (S9).
     pub look_backs: FxHashMap<AppendId, Offset>,
     /// The places of the frames that an operator has given up on (S10).

@@ -270,7 +270,8 @@ impl<'a> ReadCheck<'a> {
         // A record belongs to the reader whose range holds its first copy.
         let is_first_elsewhere =
             checker.first_copies.get(&ack.id).is_some_and(|first| !self.is_in_range(*first, ack.id));
-        let may_be_trimmed = checker.exemptions.look_backs.get(&ack.id).is_some_and(|to| *to < trimmed_below);
+        let may_be_trimmed = !checker.exemptions.are_trims_orderly
+            && checker.exemptions.look_backs.get(&ack.id).is_some_and(|to| *to < trimmed_below);
         !(self.was_delivered(ack.id) || is_before_open || is_first_elsewhere || may_be_trimmed)
     }
 

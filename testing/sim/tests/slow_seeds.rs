@@ -114,20 +114,10 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
     assert!(wide < totals.passed, "no run kept every file to one lease");
 }
 
-/// A hostile writer makes a reader look back over half a file of tiny chunks, on busy disks. If a change to the schedule
-/// makes this seed pass, remove this constant and its test, so that the seed is swept with the others.
-const SEED_OF_X11: u64 = FIRST_SECURED_SEED + 617;
-
-#[test]
-#[should_panic(expected = "an honest read was given 10s, and got Err(Elapsed)")] // Known bug X11
-fn a_false_bound_on_a_resend_keeps_no_reader_waiting() {
-    all_pass([SEED_OF_X11].into_iter());
-}
-
 #[test]
 fn every_promise_is_kept_in_a_secured_cluster() {
     let seeds = (FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * machine_cores());
-    let totals = all_pass(seeds.filter(|seed| *seed != SEED_OF_X11));
+    let totals = all_pass(seeds);
     for mark in ["a client renews a file token", "a chunkserver refuses a file token"] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }

@@ -67,6 +67,9 @@ impl SourceFile {
             return Ok(search.finish(offsets));
         }
         let ranges = search.ranges();
+        if ranges.first().is_some_and(|range| range.end < self.chunk_size.start_of(first)) {
+            runtime::cover("a look-back leaves out an overlapping lease");
+        }
         let horizon = horizon_of(&chunks, &ranges);
         search.handle_hole(Offset(0)..horizon);
         for range in ranges {

@@ -312,7 +312,7 @@ impl Shared {
                 filled: None,
             });
         }
-        let mut reader = self.open_reader().await?;
+        let mut reader = self.open_reader(start).await?;
         let mut confirmed_lease = None;
         // Frames can grow a thousandfold when they are decompressed, so they wait here until there is room.
         let mut unconverted = VecDeque::new();
@@ -422,9 +422,11 @@ impl Shared {
             .max(page.numbers.trimmed_below))
     }
 
-    async fn open_reader(&self) -> Result<Reader, Error> {
+    /// A fetch at the log's start is taken for a new consumer's, which can have had no doubtful frame's first copy (S16).
+    async fn open_reader(&self, log_start: RecordNumber) -> Result<Reader, Error> {
         let from = Start::Number(self.recipient.from);
-        let options = ReadOptions { from, follow: true, ..ReadOptions::default() };
+        let delivered_from = protocol::Offset(if self.recipient.from <= log_start { u64::MAX } else { 0 });
+        let options = ReadOptions { from, delivered_from, follow: true, ..ReadOptions::default() };
         self.client.reader_of(self.partition.opened.clone(), self.partition.path.as_str(), options).await
     }
 

@@ -25,6 +25,7 @@ impl Cluster {
     /// Trims a file to an offset, and keeps nothing more for the sake of resends or of Kafka's log. Returns its new start.
     pub async fn force_trim(&self, file: &QueueFile, start: Offset) -> Offset {
         self.release(file, start);
+        self.has_forced_a_trim.set(true);
         let (nonce, path) = (protocol::Nonce(runtime::random()), file.path.parse().expect("it is a path"));
         let is_forced = self.level().has(Feature::OrderlyTrims).into();
         let trim = protocol::messages::housekeeping::TrimTo {
@@ -36,6 +37,13 @@ impl Cluster {
             kept_from: Default::default(),
         };
         self.operator_client().change(&trim).await.expect("the file can be trimmed")
+    }
+
+    /// Whether every trim has waited for verdicts and kept each duplicate's first copy, so that it excuses no reader.
+    pub(crate) fn are_trims_orderly(&self) -> bool {
+        self.settings.cluster.level.has(Feature::OrderlyTrims)
+            && !self.has_forced_a_trim.get()
+            && !self.may_have_lost_history.get()
     }
 }
 

@@ -24,7 +24,7 @@ pub(crate) struct ConsumerHistory {
     /// When a client was told that each number was committed.
     confirmed: BTreeMap<RecordNumber, Duration>,
     confirmed_records: BTreeSet<RecordId>,
-    /// The records that a client which allowed gaps was given after a trim. It doesn't stop at one that may be a repeat.
+    /// The records that a client which allowed gaps was given after a disorderly trim. It doesn't stop at one that may be a repeat.
     given_past_trims: BTreeSet<RecordId>,
     /// For each record, how many commits have been sent and not refused.
     sent_commits: BTreeMap<RecordId, u32>,
@@ -133,7 +133,7 @@ pub(crate) fn on_batch(
         gaps_allowed_below: if allows_gaps { released_below } else { Offset(0) },
     };
     with_history(cluster, key, |history| {
-        if seen.gaps_allowed_below > Offset(0) {
+        if seen.gaps_allowed_below > Offset(0) && !cluster.are_trims_orderly() {
             history.given_past_trims.extend(batch.records.iter().map(id_of));
         }
         history.batches.push(seen);

@@ -163,7 +163,7 @@ pub(crate) async fn at_the_end(cluster: &Cluster, file: &QueueFile, contents: &C
     }
 }
 
-/// Fetches a range of offsets, and seeks past each loss that it is told of. It must be told of each, and of nothing else.
+/// Fetches a range of offsets, and seeks past each loss or doubtful record. It must be told of each, and of nothing else.
 async fn consume(
     cluster: &Cluster,
     file: &QueueFile,
@@ -193,6 +193,7 @@ async fn consume(
         );
         match error {
             None => {}
+            Some(ResponseError::InvalidRecord) if is_doubtful(cluster, file, from).await? => from = from + 1,
             Some(ResponseError::InvalidRecord) => {
                 let next_run = runs.iter().find(|run| from < run.first + u64::from(run.count));
                 let next = next_run.map_or(to, |run| run.first);
@@ -207,6 +208,20 @@ async fn consume(
         }
     }
     Ok(records)
+}
+
+/// Whether a native reader stops at this number too, with cause, since its record may be a repeat (S16).
+async fn is_doubtful(cluster: &Cluster, file: &QueueFile, number: RecordNumber) -> io::Result<bool> {
+    let (from, to) = (Start::Number(number), Some(Stop::Number(number + 1)));
+    let options = ReadOptions { from, to, ..ReadOptions::default() };
+    let read = async { cluster.operator_client().reader(&file.path, options).await?.next().await };
+    match read.await {
+        Err(client::Error::MayRepeat { offset }) => {
+            Ok(super::true_stops::may_repeat(cluster, file.id, offset, offset))
+        }
+        Err(error) if error.is_transient() => Err(io::Error::other(error)),
+        _ => Ok(false),
+    }
 }
 
 /// V6: no batch leads a consumer past the duplicates before an end or a loss. This gives the number at which a native reader

@@ -44,7 +44,7 @@ pub(crate) async fn honest_clients_go_on(cluster: Rc<Cluster>, time: Duration) {
     }
 }
 
-/// A read from a bare offset must stop at a resend whose first copy may be gone, and nobody can tell if that is a lie (X11).
+/// A read from a bare offset must stop at a resend whose first copy may be gone, which takes a loss or a trim below level 3.
 /// A seek must then get through.
 async fn read_from(cluster: &Cluster, file: &QueueFile, offset: Offset) -> Result<(), Error> {
     let client = cluster.operator_client();

@@ -239,6 +239,7 @@ fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemption
     Exemptions {
         voids: wire_state.given_up.iter().map(void).filter(|void| !void.is_empty()).collect(),
         trimmed_below: wire_state.released_below,
+        are_trims_orderly: cluster.are_trims_orderly(),
         look_backs: look_backs.collect(),
         reopened: wire_state.reopened().collect(),
     }

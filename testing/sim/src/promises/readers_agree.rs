@@ -1,6 +1,7 @@
 //! All numbered readers deliver the same records under the same numbers, wherever they start (T9).
 //!
-//! They may differ only about a record whose first copy has been trimmed or given up on, since its second copy then takes over.
+//! They may differ only about a record whose first copy has been given up on, or taken by a disorderly trim, since its second
+//! copy then takes over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -80,7 +81,7 @@ impl<'a> NumberedRead<'a> {
             (*reads.numbers.entry(id).or_insert((number, offset)), was_passed)
         });
         require!(
-            other_number == number || self.may_be_gone(offset.min(other_offset)),
+            other_number == number || self.may_be_parted(offset.min(other_offset)),
             "{id:?} of file {file} was delivered as both number {other_number} and {number}"
         );
         if was_passed {
@@ -105,10 +106,16 @@ impl<'a> NumberedRead<'a> {
         let first_sent = one_number::first_sent(self.cluster, self.file, offset);
         let first_delivered = self.with_reads(|reads| reads.numbers[&id].1);
         require!(
-            self.may_be_gone(first_sent.min(first_delivered)),
+            self.may_be_gone(offset) || self.may_be_parted(first_sent.min(first_delivered)),
             "only some readers of file {} deliver number {number}, at offset {offset}",
             self.file
         );
+    }
+
+    /// Whether a first copy at this offset may be gone, while its second is left.
+    fn may_be_parted(&self, offset: Offset) -> bool {
+        let has_loss = !self.cluster.wire_state.borrow_mut().file(self.file).given_up.is_empty();
+        has_loss || (!self.cluster.are_trims_orderly() && self.may_be_gone(offset))
     }
 
     fn may_be_gone(&self, offset: Offset) -> bool {

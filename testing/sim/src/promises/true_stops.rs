@@ -58,8 +58,10 @@ fn earliest_kafka_copy(cluster: &Cluster, id: FileId, offset: Offset, batch: &He
 }
 
 /// Whether a trim or a give-up may have taken a frame from `bound` on, and before `offset`.
-fn has_hole(state: &WireState, id: FileId, bound: Offset, offset: Offset) -> bool {
-    bound < state.files[&id].shown_start() || may_have_void(state, id, bound, offset)
+fn has_hole(cluster: &Cluster, id: FileId, bound: Offset, offset: Offset) -> bool {
+    let state = cluster.wire_state.borrow();
+    (!cluster.are_trims_orderly() && bound < state.files[&id].shown_start())
+        || may_have_void(&state, id, bound, offset)
 }
 
 pub(crate) fn may_have_void(state: &WireState, id: FileId, bound: Offset, offset: Offset) -> bool {
@@ -75,7 +77,7 @@ pub(crate) fn may_repeat(cluster: &Cluster, id: FileId, offset: Offset, resumed_
     let state = cluster.wire_state.borrow();
     let is_put_back =
         |(put_back, _): (std::ops::Range<Offset>, _)| put_back.start < offset && bound < put_back.end;
-    has_hole(&state, id, bound, offset)
+    has_hole(cluster, id, bound, offset)
         || (resumed_at > Offset(0) && state.files[&id].reopened().any(is_put_back))
         || (cluster.may_have_lost_history.get() && bound < resumed_at)
 }
@@ -86,15 +88,17 @@ pub(crate) fn may_be_late(cluster: &Cluster, id: FileId, offset: Offset) -> bool
     let reopened = || state.files[&id].reopened().map(|(offsets, _)| offsets);
     reopened().any(|it| it.contains(&offset))
         || bound.is_some_and(|bound| {
-            has_hole(&state, id, bound, offset) || reopened().any(|it| it.start < offset && bound < it.end)
+            has_hole(cluster, id, bound, offset) || reopened().any(|it| it.start < offset && bound < it.end)
         })
 }
 
-/// Whether a trim may have taken the first copy of some resend before that had a verdict, as only one below level 3 does.
-pub(crate) fn may_have_trimmed_a_first_copy(cluster: &Cluster, id: FileId) -> bool {
-    let mut state = cluster.wire_state.borrow_mut();
-    let file = state.file(id);
-    file.stored_resends.values().any(|bound| *bound < file.released_below)
+/// Whether a loss or a disorderly trim may have taken the first copy of some resend before that had a verdict.
+pub(crate) fn may_have_doubtful_frame(cluster: &Cluster, id: FileId) -> bool {
+    let released_below = cluster.wire_state.borrow_mut().file(id).released_below;
+    let state = cluster.wire_state.borrow();
+    state.files[&id].stored_resends.iter().any(|(&offset, &bound)| {
+        (!cluster.are_trims_orderly() && bound < released_below) || may_have_void(&state, id, bound, offset)
+    })
 }
 
 /// No trim has reached a window of a narrow file, if a record from well before the window has never been released.

@@ -157,7 +157,7 @@ fn a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long
 
 #[test]
 fn a_batch_that_a_late_disk_brings_back_is_read_once() {
-    for twin in with_two_clients(Level::NEWEST).twins() {
+    for twin in with_two_clients(Level(2)).twins() {
         tell_as(twin, async |cluster, client, [mut gateway, _]| {
             assert_eq!(gateway.produce(batch("a")).await, at(0));
             let [primary, secondaries @ ..] = replicas(cluster);

@@ -110,8 +110,10 @@ fn a_read_of_the_last_records_passes_a_trim_of_older_ones_but_its_cursor_passes_
 
 /// The writer has no acknowledgements, so it resends all twenty records, and a trim takes the first copies of eight.
 #[test]
-fn a_trim_between_resent_records_first_copies_stops_a_scan_and_the_checkers_accept_that() {
-    tell(Settings::plain(1 << 14), async |cluster, client| {
+fn below_level_3_a_trim_between_first_copies_stops_a_scan_and_the_checkers_accept_that() {
+    let mut settings = Settings::plain(1 << 14);
+    settings.cluster.level = protocol::level::Level(2).into();
+    tell(settings, async |cluster, client| {
         let writer = client.appender(PATH).await.unwrap();
         write(cluster, &writer, 1).await;
         let [primary, ..] = cluster.replicas(&leases(cluster, &client).await[0]);

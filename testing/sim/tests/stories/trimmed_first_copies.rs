@@ -262,6 +262,43 @@ fn a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend() {
 }
 
 #[test]
+fn a_false_resend_stops_no_reader_of_a_trimmed_file() {
+    use protocol::frame::{Header, Kind};
+
+    use crate::verdicts::{WRITER, end_lease, open_lease, store};
+
+    usual().tell(async |cluster, client| {
+        append(cluster, &client, "abcde").await;
+        let start = Offset(CHUNK_BYTES.into());
+        assert_eq!(trim(cluster, &client, start).await, start);
+        let (lease, _) = store(cluster, &client, Kind::Record, 2..3).await;
+        end_lease(cluster, &client, &lease).await;
+
+        let (lease, sequence) = (open_lease(cluster, &client).await, protocol::Sequence(3));
+        let kind = Kind::Resent { look_back_to: Offset(0) };
+        let frame = Header { kind, ..Header::record(WRITER, sequence, b"d") }.encode().to_vec();
+        let request = protocol::messages::data::Append {
+            lease: lease.id,
+            writer: WRITER,
+            oldest_outstanding: sequence,
+        };
+        let primary = rpc::Connection::open(lease.primary().addr.clone(), rpc::Identity::client());
+        assert!(
+            primary.send(&request, &[frame.into(), "d".into()]).await.is_err(),
+            "a bound below the trim is taken"
+        );
+        let (_, lies) = store(cluster, &client, Kind::Resent { look_back_to: start }, 3..4).await;
+        append(cluster, &client, "z").await;
+
+        assert_eq!(consume(&client, "single", 9, false).await.unwrap(), "ecdz");
+        for from in [Start::Offset(lies[0]), Start::Number(RecordNumber(6))] {
+            let mut reader = client.reader(PATH, ReadOptions { from, ..Default::default() }).await.unwrap();
+            assert_eq!(drain(&mut reader).await, ("dz".to_owned(), None));
+        }
+    });
+}
+
+#[test]
 fn a_consumer_that_committed_at_level_1_stops_at_such_a_resend() {
     crate::migration::stored("level-1-trimmed-first-copy").after(30 * SECOND).tell(
         async |cluster, client| {
@@ -358,16 +395,29 @@ fn a_kafka_consumer_that_changes_its_gateway_does_not_get_such_a_resend() {
 }
 
 #[test]
-fn below_level_3_a_kafka_consumer_is_stopped_at_such_a_resend() {
-    kafka_produce::tell_at(Level(2), async |cluster, client, [mut gateway, _]| {
-        let offset = store_b_twice(cluster, &client).await;
-        assert_eq!(trim(cluster, &client, offset).await, offset);
+fn below_level_3_a_kafka_consumer_is_stopped_at_such_a_resend_unless_it_fetched_from_the_logs_start() {
+    use protocol::frame::Kind;
+
+    use crate::verdicts::{RESENT, end_lease, store};
+
+    kafka_produce::tell_at(Level(2), async |cluster, client, [mut gateway, mut other]| {
+        let (lease, _) = store(cluster, &client, Kind::Record, 0..1).await;
+        end_lease(cluster, &client, &lease).await;
+        append(cluster, &client, "x").await;
+        let (lease, _) = store(cluster, &client, RESENT, 0..1).await;
+        append(cluster, &client, "y").await;
+        sleep(5 * SECOND).await;
+        let start = cluster.chunk_size().start_of(lease.first);
+        assert_eq!(trim(cluster, &client, start).await, start);
+
         let (mut records, mut from, mut error) = (Vec::new(), RecordNumber(2), None);
         while error.is_none() {
             error = gateway.0.fetch_once(&mut records, &mut from).await.unwrap().err();
             assert!(records.is_empty(), "a record that may have been fetched came again");
         }
         assert_eq!(error, Some(kafka_protocol::ResponseError::InvalidRecord));
-        assert_eq!(gateway.0.fetch(RecordNumber(3), RecordNumber(4)).await.unwrap()[0].1[0], b'c');
+        assert_eq!(gateway.0.fetch(RecordNumber(3), RecordNumber(4)).await.unwrap()[0].1[0], b'y');
+        let records = other.0.fetch(RecordNumber(1), RecordNumber(4)).await.unwrap();
+        assert_eq!(String::from_iter(records.iter().map(|(_, value)| char::from(value[0]))), "xay");
     });
 }

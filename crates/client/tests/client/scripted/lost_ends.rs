@@ -6,7 +6,7 @@ use std::time::Duration;
 use protocol::frame::{Header, Kind};
 use tallyfs_client::{Error, ReadOptions, Reader, Start, Stop};
 
-use crate::scripted::fake_wide_file::{WideCluster, WideFile, given, name, on_wide_cluster, saved};
+use crate::scripted::fake_wide_file::{Stage, WideCluster, WideFile, given, name, on_wide_cluster, saved};
 
 /// Grants a lease with five records, which fill one chunk and begin another.
 fn add_open_lease(cluster: &WideCluster, grant: fn(&mut WideFile) -> usize) -> usize {
@@ -53,6 +53,22 @@ fn a_cursor_repeats_nothing_in_silence_after_all_three_disks_lose_the_end_of_a_l
             assert_stops(&cluster, cluster.reader(saved(&reader)).await, lease).await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "left: Ok(\"v0\")")] // Known bug W1020
+fn a_cursor_that_was_saved_under_a_provisional_seal_notices_that_a_second_seal_dropped_committed_records() {
+    on_wide_cluster(async |cluster| {
+        let lease = add_open_lease(&cluster, WideFile::grant_exclusive);
+        let mut follower = cluster.follower(Start::Beginning).await;
+        assert_eq!(given(&mut follower).await, "y0 z0 w0 x0 x1");
+        cluster.file().end(lease, Stage::Provisional);
+        for _ in 0..3 {
+            assert_eq!(given(&mut follower).await, "");
+        }
+        seal_and_resend(&cluster, lease, 4);
+        assert_stops(&cluster, cluster.reader(saved(&follower)).await, lease).await;
+    });
 }
 
 #[test]
@@ -124,35 +140,46 @@ fn cursors_stay_short_over_many_leases() {
 }
 
 /// The splits are made while a lease drains. It fails once they have its mark, and its writer's resend is below the mark
-/// of its successor. The first copy is then read, and is kept or given up on.
+/// of its successor. The first copy is then read, and is kept, given up on or cut off.
+fn read_splits_across_a_seal(kept: usize, is_given_up: bool) {
+    on_wide_cluster(async move |cluster| {
+        let lease = add_open_lease(&cluster, WideFile::grant);
+        let (successor, first_sent) = {
+            let mut file = cluster.file();
+            (file.grant_early(), file.leases[lease].offset_of(4))
+        };
+        cluster.file().append(successor, "v0");
+        cluster.file().resend(successor, "x1", first_sent);
+        let resend = cluster.file().leases[successor].offset_of(1);
+        let [_, second, last] = cluster.client.splits("/file", 1).await.unwrap().try_into().unwrap();
+        assert_eq!(given(&mut cluster.client.read_split(&second).await.unwrap()).await, "x0 x1");
+
+        {
+            let mut file = cluster.file();
+            if is_given_up {
+                let Header { payload_bytes, payload_checksum, .. } = file.leases[lease].frames[4];
+                file.leases[lease].frames[4] =
+                    Header { kind: Kind::Void, payload_bytes, payload_checksum, ..Header::PAD };
+            }
+            file.leases[lease].committed = kept;
+            file.seal_without_tail(lease);
+        }
+        let mut reader = cluster.client.read_split(&last).await.unwrap();
+        assert_eq!(next(&mut reader).await.unwrap(), "v0");
+        let is_lost = is_given_up || kept < 5;
+        let expected = if is_lost { Err(Error::MayRepeat { offset: resend }) } else { Ok(None) };
+        assert_eq!(reader.next().await.map(|record| record.as_ref().map(name)), expected);
+    });
+}
+
 #[test]
 fn a_job_of_splits_repeats_nothing_in_silence_after_a_lease_that_was_open_loses_a_record() {
-    for is_given_up in [false, true] {
-        on_wide_cluster(async move |cluster| {
-            let lease = add_open_lease(&cluster, WideFile::grant);
-            let (successor, first_sent) = {
-                let mut file = cluster.file();
-                (file.grant_early(), file.leases[lease].offset_of(4))
-            };
-            cluster.file().append(successor, "v0");
-            cluster.file().resend(successor, "x1", first_sent);
-            let resend = cluster.file().leases[successor].offset_of(1);
-            let [_, second, last] = cluster.client.splits("/file", 1).await.unwrap().try_into().unwrap();
-            assert_eq!(given(&mut cluster.client.read_split(&second).await.unwrap()).await, "x0 x1");
+    read_splits_across_a_seal(5, false);
+    read_splits_across_a_seal(5, true);
+}
 
-            {
-                let mut file = cluster.file();
-                if is_given_up {
-                    let Header { payload_bytes, payload_checksum, .. } = file.leases[lease].frames[4];
-                    file.leases[lease].frames[4] =
-                        Header { kind: Kind::Void, payload_bytes, payload_checksum, ..Header::PAD };
-                }
-                file.seal(lease);
-            }
-            let mut reader = cluster.client.read_split(&last).await.unwrap();
-            assert_eq!(next(&mut reader).await.unwrap(), "v0");
-            let expected = if is_given_up { Err(Error::MayRepeat { offset: resend }) } else { Ok(None) };
-            assert_eq!(reader.next().await.map(|record| record.as_ref().map(name)), expected);
-        });
-    }
+#[test]
+#[should_panic(expected = "Ok(Some(\"x1\"))")] // Known bug W1020
+fn a_job_of_splits_repeats_nothing_in_silence_after_all_three_disks_lose_a_record() {
+    read_splits_across_a_seal(4, false);
 }

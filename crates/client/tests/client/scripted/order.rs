@@ -195,3 +195,47 @@ fn a_follower_goes_on_when_only_provisional_frames_were_cut() {
         assert_eq!(given(&mut follower).await, "x1 y0 y1");
     });
 }
+
+/// Below level 3, this is an honest writer whose record 2 was outstanding, and had its first copy trimmed.
+#[test]
+#[should_panic(expected = "OutOfOrder")] // Known bug X11
+fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_trimmed_file() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(0)]);
+        trim_first_chunk(&cluster);
+        add_backward_numbers(&cluster, 1);
+        assert_eq!(cluster.read(Start::Beginning).await, [5, 2, 9]);
+    });
+}
+
+/// Below level 3, this is an honest writer that was paused, and whose first copy an earlier read may have given.
+#[test]
+#[should_panic(expected = "MayRepeat")] // Known bug X11
+fn a_false_resend_stops_no_read_from_an_offset_of_a_trimmed_file() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(0)]);
+        trim_first_chunk(&cluster);
+        cluster.add_chunk(1, [first(1)]);
+        cluster.add_frames(2, |_| vec![frame(1, first(2)), frame(6, resent(0)), frame(1, first(3))]);
+        assert_eq!(cluster.read(Start::Offset(offset_of(2, 0))).await, [2, 0, 3]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "called `Result::unwrap()`")] // Known bug X11
+fn a_writer_that_numbers_its_records_backwards_stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(0)]);
+        cluster.add_chunk(1, (1..4).map(first));
+        cluster.add_chunk(2, (4..7).map(first));
+        give_up_on(&cluster, 2, 1);
+        trim_first_chunk(&cluster);
+        let options = ReadOptions { follow: true, ..Default::default() };
+        let mut follower = cluster.client.reader("/file", options).await.unwrap();
+        add_backward_numbers(&cluster, 3);
+        assert_eq!(cluster.read(Start::Beginning).await, [1, 2, 3, 4, 6, 5, 2, 9]);
+        for expected in [1, 2, 3, 4, 6, 5, 2, 9] {
+            assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, expected);
+        }
+    });
+}

@@ -58,8 +58,11 @@ impl Lister<'_> {
         mut is_affordable: impl FnMut(&StoredChunk) -> bool,
     ) -> Plan {
         let (mut plan, mut bytes) = (Plan::default(), 0);
-        for chunk in search.ranges().iter().rev().flat_map(|range| self.catalog.chunks_to_search(file, range))
-        {
+        let ranges = search.ranges();
+        if ranges.len() > 1 {
+            runtime::cover("a look-back leaves out an overlapping lease");
+        }
+        for chunk in ranges.iter().rev().flat_map(|range| self.catalog.chunks_to_search(file, range)) {
             match chunk.standing {
                 ChunkStanding::Unsettled => plan.obstacle = Some(Obstacle::Unsettled(chunk.handle)),
                 ChunkStanding::Unnumbered => plan.obstacle = Some(Obstacle::Unnumbered(chunk.handle)),

@@ -239,10 +239,17 @@ async fn strand_frames(cluster: &Cluster, lease: &Lease, frames: &[(u64, Kind)])
     cluster.world.network().heal();
 }
 
+/// Only below level 3 does a primary store a resend long after its lease was granted.
+fn taking_late_resends() -> Settings {
+    let mut settings = Settings::plain(1 << 20);
+    settings.cluster.level = protocol::level::Level(2).into();
+    settings
+}
+
 /// The checkers must accept the reader's error, though the wiretap has seen no acknowledgement of the resend.
 #[test]
 fn a_resend_that_was_never_acknowledged_is_late_after_a_void() {
-    set_trap(async |cluster| {
+    set_trap_on(taking_late_resends(), async |cluster| {
         let (old, client) = (lease_after(cluster, Version(0)).await, cluster.operator_client());
         (0..2).for_each(|nth| cluster.note_append(old.id.file, WriterId(1), Sequence(nth), "late".into()));
         strand_frames(cluster, &old, &[(0, Kind::Record), (1, Kind::Record)]).await;
@@ -270,7 +277,7 @@ fn a_resend_that_was_never_acknowledged_is_late_after_a_void() {
 /// The same where the wiretap has seen an acknowledgement of the first copy, which the writer never got.
 #[test]
 fn a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged_copy() {
-    set_trap(async |cluster| {
+    set_trap_on(taking_late_resends(), async |cluster| {
         let (old, client) = (lease_after(cluster, Version(0)).await, cluster.operator_client());
         let file = &cluster.files()[0];
         (0..2).for_each(|nth| cluster.note_append(file.id, WriterId(1), Sequence(nth), "late".into()));
@@ -303,7 +310,7 @@ fn a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged
 /// The checkers must accept that readers pass its number before the trim, and deliver it afterwards.
 #[test]
 fn a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_copy() {
-    Story::on(Settings::plain(1 << 20)).after(2 * SECOND).as_operator().tell(async |cluster, _| {
+    Story::on(taking_late_resends()).after(2 * SECOND).as_operator().tell(async |cluster, _| {
         let old = lease_after(cluster, Version(0)).await;
         let file = &cluster.files()[0];
         let _appended = append_by_hand(cluster, &old).await;
