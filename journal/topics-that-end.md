@@ -47,7 +47,7 @@ Rendezvous hashing moved a share of the groups to each gateway that started, and
 
 A claim costs a log entry when a gateway first serves a group, and one a minute while it is in use. FindCoordinator and ListGroups each cost a read from the leader. A gateway that has been restarted has no groups until new ones start, or others have been idle for three minutes.
 
-K7's note counts a partition as empty by the leader's reports, which may be a heartbeat behind. A group on `latest` can therefore get the records of that moment. Counting a partition that has a lease as not empty would instead skip its first records.
+K7's note first counted a partition as empty by the leader's reports. Those may be a heartbeat behind, so a group on `latest` could get an old record, as a story showed. A partition that has a lease now counts as having records, and there the group gets Kafka's behaviour.
 
 ## The runs beside Kafka
 
@@ -64,11 +64,21 @@ Each client was its group's only member, one broker coordinated all the groups, 
 | | | Tallyfs | 0 | 0* | 13* | 0 |
 | `grow`: a partition is added while a group that has committed is stopped | 10 | Kafka | 10 | 10 | 10 | 10 |
 | | | Tallyfs | 0 | 0 | 0 | 0 |
+| `restart`: the member is restarted, and `empty`: the same on a new topic | 10 | Both | 10 | 10 | 10 | 0 |
+| `rejoin`: the member is paused for 50 s | 10 | Kafka | 10 | 10 | 9 | 0 |
+| | | Tallyfs | 10 | 0 | 9 | 0 |
+| `restore`: every directory goes back to a copy that is older than the group | 10 | Both | 10 | 10 | 10 | 10 |
+| `latest`: the end is asked for while the partition's leader or primary is paused | 20 | Kafka | 2 | | | |
+| | | Tallyfs | 0 | | | |
+| `control`: no fault | 20 | Both | 0 | 0 | 0 | 0 |
 
-How many records a member misses as it joins again depends on timing, so only the stars and the zeros compare.
+Generations were compared only in the first four cases and the control. In `assign`, both systems let librdkafka's next commit replace the offset that an administrator had set.
+The `latest` case shows that Kafka has the behaviour, but it didn't provoke ours, which takes a longer wait for a seal. Why Sarama missed nothing here in `rejoin` wasn't looked into.
+
+How many records a member misses as it joins again depends on timing, so the stars are what compares.
 A retry in a topic that was made again (W880), and one after a producer has expired, are in [the producers' comparison](producer-ids-that-belong-to-a-token.md).
 
-The first runs started one gateway, and added the others once the groups had formed. kafka-python then hung when that gateway stopped, as did aiokafka when it was killed, and Java joined again. They had been told of no other broker, which Kafka's clients had, so the harness was changed.
+The first runs started one gateway, and added the others once the groups had formed. kafka-python then hung when that gateway stopped, as did aiokafka when it was killed, and Java joined again. They had been told of no other broker, which Kafka's clients had, so the harness was changed. Kafka's figures are from before that change, which doesn't affect it.
 
 ## Replaced tests
 
@@ -86,6 +96,5 @@ The first runs started one gateway, and added the others once the groups had for
 | `a_gateway_that_has_not_heard_of_its_successor_undoes_no_commit_of_that_one` | It runs at level 2, since no gateway takes a running one's group at level 3. `a_gateway_that_returns_as_another_claims_its_group_does_not_share_it` has the race that is left |
 | `a_restarted_group_keeps_the_starts_that_it_was_shown`, `a_member_that_has_given_its_session_up_keeps_its_start` and `a_groups_place_in_an_empty_partition_outlives_its_gateway` | Level 3 shows no such start. They run at level 2, and the first two also across the finalizing. `a_group_that_commits_begins_at_the_start_of_each_partition_that_was_empty_then` has level 3's rule |
 | The two marked tests of W850 | They have no mark, and the first OffsetFetch gives no offset |
-| `a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_its_consumer` | It waits 2 s before it makes the consumer, since a partition whose only record is unreported now counts as empty |
 | The marked tests of W423, W312 and W810 | They assert what Kafka does, under names that begin `as_on_kafka` |
 | `test_clients_on_their_defaults_miss_nothing_and_store_no_idempotent_record_twice` | It sets its groups' offsets to 0, where it waited for the gateways to store that start. Its faults and its judge are unchanged |

@@ -104,12 +104,14 @@ impl Catalog {
         let mut made = LogIndex(0);
         if self.has(Feature::EndedTopics) {
             made = self.head.applied;
-            // The count may be a heartbeat behind, so the group may get a few records that are older than its first offset.
-            partitions.retain(|id| {
-                self.file(*id).is_some_and(|it| self.totals_with_open_chunks(*id, it).records > 0)
-            });
+            partitions.retain(|id| self.may_have_records(*id));
         }
         Beginning { topic, partitions, offsets_left: Since::default(), made: made.into() }
+    }
+
+    /// A lease may have records that it has yet to report.
+    fn may_have_records(&self, id: FileId) -> bool {
+        self.leases_of(id).next().is_some() || self.file(id).is_some_and(|file| file.totals.records > 0)
     }
 
     fn forget_offset_left(&self, beginning: &mut Beginning, file: FileId) {

@@ -208,8 +208,6 @@ fn a_group_begins_at_the_start_of_a_partition_that_a_native_writer_added_after_i
         client.remove(PATH, false).await.unwrap();
         write_each(&client, "/queues/0/0", "a").await;
         write_each(&client, "/queues/0/1", "b").await;
-        // A partition whose first record the leader has yet to hear of counts as empty.
-        sleep(2 * SECOND).await;
         client.consumer("group", "/queues/0/0", ConsumeOptions::default()).await.unwrap();
         write_each(&client, "/queues/0/2", "c").await;
         assert_eq!(first_offsets(cluster).await, [Ok(-1), Ok(0)], "the member would skip to the end");
