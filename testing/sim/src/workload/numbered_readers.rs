@@ -64,14 +64,27 @@ impl FileReader<'_> {
         Ok(())
     }
 
+    fn numbered_end(&self) -> RecordNumber {
+        let catalogs = self.cluster.catalogs.all();
+        let having = catalogs.iter().filter(|(_, catalog)| catalog.file(self.file.id).is_some());
+        having.map(|(_, catalog)| catalog.file_numbers(self.file.id).next).max().unwrap_or(RecordNumber(0))
+    }
+
     async fn follow_by_numbers(&self) -> Result<(), Error> {
         let mut read = NumberedRead::begin(self.cluster, self.file.id);
         let mut from = Start::Last(self.cluster.random().spread(0..=50) as u64);
         for _ in 0..self.cluster.random().spread(1..=6) {
+            let is_from_end = matches!(from, Start::Last(_));
             let options = ReadOptions { from, follow: true, number_order: true, ..ReadOptions::default() };
             let mut reader = self.open(options).await?;
+            // On a wide file, such a follower passes old records that were numbered among those of its own start.
+            let is_wide = !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty();
+            let start = match is_from_end && is_wide {
+                true => self.numbered_end(),
+                false => RecordNumber(0),
+            };
             let time = Duration::from_millis(self.cluster.random().spread(1..=8000) as u64);
-            runtime::timeout(time, drain(&mut read, &mut reader)).await.unwrap_or(Ok(()))?;
+            runtime::timeout(time, drain_from(start, &mut read, &mut reader)).await.unwrap_or(Ok(()))?;
             from = if self.cluster.random().one_in(3) {
                 Start::Cursor(reader.cursor().to_string().parse()?)
             } else {
@@ -83,11 +96,20 @@ impl FileReader<'_> {
 }
 
 async fn drain(read: &mut NumberedRead<'_>, reader: &mut Reader) -> Result<(), Error> {
+    drain_from(RecordNumber(0), read, reader).await
+}
+
+/// The reader owes no record below `start`.
+async fn drain_from(
+    start: RecordNumber,
+    read: &mut NumberedRead<'_>,
+    reader: &mut Reader,
+) -> Result<(), Error> {
     loop {
         let before = reader.next_number().expect("the read is numbered");
         let record = reader.next().await?;
         let reached = record.as_ref().map_or(reader.next_number(), |record| record.number);
-        read.pass(before..reached.expect("the read is numbered"));
+        read.pass(before.max(start)..reached.expect("the read is numbered").max(start));
         let Some(record) = record else { return Ok(()) };
         read.deliver(&record);
     }
