@@ -67,7 +67,7 @@ These now start from stored disks, with the same demands unless noted.
 | `images_from_before_there_were_numbers…`, `images_from_before_level_1_numbered…` | One test in `migration.rs`, which adds servers that stay silent |
 | `finalizing_before_a_loss_is_accepted_has…`, `an_operator_who_does_as_level_0_says…` | `a_rule_that_level_0_lifted_and_lost_is_suspended` |
 | `a_majority_goes_on_only_once_the_upgrade…` | `a_majority_goes_on_once_the_migration…`. It no longer shows level 0 waiting |
-| `old_records_are_numbered_when…`, and four tests in `times.rs` | The same, without the refusals of the old level. `a_trim_of_records_from_before_the_upgrade…` is merged into the test of W920, since every old lease is now sealed after the finalizing |
+| `old_records_are_numbered_when…`, and four tests in `times.rs` | The same, without the refusals of the old level. `a_trim_of_records_from_before_the_upgrade…` is merged into the test of W920, since every old lease is now sealed after the migration. That test fails at level 2, where it is marked |
 | `a_consumer_that_committed_before_the_upgrade…` | `a_consumer_that_committed_at_level_1…` |
 | Three tests in `kafka_new_partitions.rs` | The same |
 | `disks_that_went_earlier…`, `disks_that_go_with_the_history…`, `a_running_server_that_is_held_back…` | The same, on a migrated catalog with no panel |

@@ -125,9 +125,8 @@ fn records_from_before_the_upgrade_go_by_their_chunks_time_or_the_next_stamp() {
 }
 
 /// The stored file has "ab", with no stamp, in a lease that is sealed only after the migration.
-#[test]
-fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_window_that_has_been_read() {
-    stored("level-0-unstamped").tell(async |cluster, client| {
+fn trim_an_unstamped_lease_that_was_sealed_late(is_finalized: bool) {
+    stored("level-0-unstamped").tell(async move |cluster, client| {
         let began = StoredCluster::load("level-0-unstamped").times[0];
         append(cluster, &client, "cd").await;
         let middle = quiet_moment().await;
@@ -136,7 +135,9 @@ fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_wind
         let end = quiet_moment().await;
         let first = read_window(&client, began, middle).await;
         assert_eq!(first.clone() + &read_window(&client, middle, end).await, "abcde");
-        cluster.finalize().await.unwrap();
+        if is_finalized {
+            cluster.finalize().await.unwrap();
+        }
         trim_the_first_chunk(&client).await;
         match read_every_way(&client, middle, end, false).await {
             Ok(second) => assert!((first + &second).ends_with("cde"), "stored records are in neither window"),
@@ -144,6 +145,17 @@ fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_wind
         }
         assert_eq!(read_every_way(&client, end, wall_time(), false).await.unwrap(), "");
     });
+}
+
+#[test]
+fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_window_that_has_been_read() {
+    trim_an_unstamped_lease_that_was_sealed_late(true);
+}
+
+#[test]
+#[should_panic(expected = "stored records are in neither window")] // Known bug W920
+fn a_trim_of_an_unstamped_lease_moves_no_record_into_such_a_window_before_the_upgrade_is_finalized() {
+    trim_an_unstamped_lease_that_was_sealed_late(false);
 }
 
 type Sequences = BTreeMap<WriterId, Vec<Sequence>>;
