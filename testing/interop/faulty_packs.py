@@ -28,6 +28,7 @@ def upgraded_with_faulty_pack(kind: Any, path: str) -> Iterator[tuple[Any, str |
     released = Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0")
     with tempfile.TemporaryDirectory(prefix="tallyfs-test-") as directory:
         with kind.start(servers=3, binary=released, directory=directory) as cluster:
+            cluster.client = released
             token = cluster.token("read,append")["token"] if kind is wire.Secured else None
             cluster.run("append", path, input=b"before")
             with mock.patch.object(wire, "LEVEL", 1):

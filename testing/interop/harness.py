@@ -96,6 +96,9 @@ def is_stopped(pid):
 
 
 class Cluster:
+    # The command that `run` runs. This build's can't call a cluster of 0.2.0.
+    client = BINARY
+
     def __init__(self, manifest):
         self.addrs, self.http, self.nodes = manifest["cluster"], manifest["http"], manifest["nodes"]
         self.gateway = Gateway(manifest["gateway"].partition("://")[2])
@@ -127,7 +130,7 @@ class Cluster:
                 yield gateway
 
     def run(self, *arguments, input=b"", check=True):
-        argv = [BINARY, "--cluster", self.addrs, *arguments]
+        argv = [self.client, "--cluster", self.addrs, *arguments]
         return subprocess.run(argv, input=input, stdout=subprocess.PIPE, check=check, timeout=TIMEOUT).stdout
 
     def lines(self, path):

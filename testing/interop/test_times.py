@@ -107,7 +107,9 @@ def test_a_trim_by_age_of_records_from_0_2_0_stops_no_later_window(tmp_path):
     if "TALLYFS_RELEASES" not in os.environ:
         missing("TALLYFS_RELEASES isn't set")
     age_s = 4
-    with Cluster.start(servers=3, binary=Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0"), directory=tmp_path) as cluster:
+    released = Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0")
+    with Cluster.start(servers=3, binary=released, directory=tmp_path) as cluster:
+        cluster.client = released
         cluster.run("append", PATH, input=b"old")
     with Cluster.start(servers=3, directory=tmp_path) as cluster:
         fs = tallyfs.connect(cluster.addrs, timeout=TIMEOUT)
