@@ -174,9 +174,7 @@ def check_recorded_reads(cluster, expected):
             wrong.append(f"{read['argv']} {read.get('cursor')}: {records[-9:]} {error!r}, not {wanted[-9:]} {read['error']!r}")
     for name, path, wanted in expected["group_reads"]:
         found = failovers.read_as_group(cluster, expected["tokens"]["admin"], name, path, len(wanted))
-        # A group stops at the resend whose first copy is gone, since nothing says whether it has had that.
-        is_stopped = found and wanted and all(at == wanted[0][0] and "INVALID_RECORD" in text for at, text in found)
-        if found != wanted and not (path == failovers.TRIMMED_FIRST_COPY and is_stopped):
+        if found != wanted:
             wrong.append(f"{name} on {path}: {found}, not {wanted}")
     assert not wrong, "\n".join(wrong)
 
