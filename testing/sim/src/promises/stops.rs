@@ -58,7 +58,8 @@ impl FileAtRest<'_> {
             // The reader had nothing from before its start, or from what was trimmed.
             return has_void(bound.max(from), offset).then_some(Hole::Void);
         }
-        let (&later, _) = earlier().rfind(|(at, other)| **at >= from && other.sequence > record.sequence)?;
+        // A verdict doesn't say where the later record is, and whoever read up to `from` may have had it.
+        let (&later, _) = earlier().rfind(|(_, other)| from <= offset && other.sequence > record.sequence)?;
         // A trim that was only asked for leaves no hole.
         let is_trimmed = bound < self.released_below && self.contents.range(..=bound).next().is_none();
         has_void(bound, later).then_some(Hole::Void).or(is_trimmed.then_some(Hole::Trim))
@@ -92,7 +93,8 @@ mod tests {
         let may_repeat = |offset| Error::MayRepeat { offset };
         assert_eq!(cause([0, 2, 1], 15, 0, late), Some(Hole::Void));
         assert_eq!(cause([0, 1, 2], 15, 0, late), None, "no later record came first");
-        assert_eq!(cause([0, 2, 1], 15, 21, late), None, "the later record is before the start");
+        assert_eq!(cause([0, 2, 1], 15, 21, late), Some(Hole::Void));
+        assert_eq!(cause([0, 2, 1], 15, u64::MAX, late), None, "only one record is read");
         assert_eq!(cause([0, 2, 1], 25, 0, late), None, "the void is after the later record");
         assert_eq!(cause([0, 2, 1], 5, 0, late), None, "the void is before the first send");
         assert_eq!(cause([1, 2, 1], 15, 0, late), None, "the first copy is there");

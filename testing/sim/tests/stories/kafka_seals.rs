@@ -157,8 +157,10 @@ fn a_cut_whose_batches_were_never_listed_stops_no_read_at_a_batch_that_came_long
 
 #[test]
 fn a_batch_that_a_late_disk_brings_back_is_read_once() {
-    for twin in with_two_clients(Level(2)).twins() {
-        tell_as(twin, async |cluster, client, [mut gateway, _]| {
+    // Only below level 3 are its records put back.
+    let twins = |(level, stored)| with_two_clients(level).twins().map(|twin| (twin, stored));
+    for (twin, stored) in [(Level(2), 6), (Level::NEWEST, 4)].into_iter().flat_map(twins) {
+        tell_as(twin, async move |cluster, client, [mut gateway, _]| {
             assert_eq!(gateway.produce(batch("a")).await, at(0));
             let [primary, secondaries @ ..] = replicas(cluster);
             secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
@@ -173,7 +175,7 @@ fn a_batch_that_a_late_disk_brings_back_is_read_once() {
 
             primary.restart();
             sleep(90 * SECOND).await;
-            assert_eq!(client.stat(PATH).await.unwrap().file.unwrap().records, 6);
+            assert_eq!(client.stat(PATH).await.unwrap().file.unwrap().records, stored);
             assert_eq!(read(&client).await, ("abcd".to_owned(), None));
             expect_by_number(&client, "abcd").await;
             let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
