@@ -164,7 +164,7 @@ def store_a_record_twice(cluster):
         return copies == [b"first", b"resent", b"resent"] and (path, offset)
 
     def trim_first_copy():
-        cluster.run("trim", path, "--before", str(second_copy), "--yes")
+        cluster.run("trim", path, "--before", str(second_copy), "--force", "--yes")
         return fs.stat(path).start
 
     path, second_copy = eventually("a record is stored twice", store_twice)

@@ -214,7 +214,7 @@ def test_a_new_stream_since_a_time_has_what_a_trim_has_left_of_a_wide_file_and_a
         fs.numbers(path)
     older = stream(cluster, path, since="1h")
     start = older.initialOffset()
-    cluster.run("trim", path, "--seek", "--before", str(2 << 20), "--yes")
+    cluster.run("trim", path, "--seek", "--before", str(2 << 20), "--force", "--yes")
     left = sorted(int(it.key) for it in fs.read(path))
     assert left[-1] - left[0] >= len(left), "the trim left no gap"
     reader = stream(cluster, path, since="1h")
@@ -240,7 +240,7 @@ def test_a_replayed_batch_fails_after_a_second_trim_that_takes_only_numbers_belo
     fs.set_width_limits(path, min=1, max=1)
 
     def trim(offset):
-        cluster.run("trim", path, "--seek", "--before", str(offset >> 20 << 20), "--yes")
+        cluster.run("trim", path, "--seek", "--before", str(offset >> 20 << 20), "--force", "--yes")
         return sorted(int(it.key) for it in fs.read(path))
 
     left = trim(large[0])
