@@ -41,6 +41,7 @@ A failed lease from before windows has no floor, so the trim has the following r
 For the others it goes back up to twice to find a clean place, which is enough for any leases that failed together, and otherwise parts them. Our first try went back three times, and the trim applied the rule again to its preview's result, so that test still trimmed nothing in five minutes. Such a record was due to go, and readers treat it as trimmed, though its acknowledged offset is still above the file's start.
 
 A preview ignores those waits, and the trim itself waits, or fails with the reason. We first had the preview stop at the floor. But then `trim --before` within ten seconds of a failover would have kept more in silence.
+We then had the client retry, but its timeout is also ten seconds, so such a trim failed on the defaults. The leader now waits for up to 15 s within the request.
 On a wide file the preview can't ignore them, since a copy that is found later counts as kept, and may have a low number. A story then showed that such a trim would keep an old failed lease for ever, since nothing asked for its verdict. So the preview asks too.
 
 The older rule that a failed lease's chunks go together stays. It is no longer needed for order, but it makes a late writer's `Unknown` rarer, and level 2 needs it.
@@ -78,5 +79,6 @@ Its cursor is still a bare number, so one that is saved among those runs gives t
 | `machines_that_all_return_with_slow_clocks_stamp_no_record_early` (W380) | No system can pass it. It now asserts that the records are dated by the slow clocks, and that their windows meet and never change |
 | Three stories of `consumers.rs`, `a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after`, `a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_copy`, and `a_cursor_is_told_of_an_acknowledged_last_batch_that_was_put_back_and_then_trimmed` | An ordinary trim no longer makes their cuts, so they force them. Their assertions are the same |
 | The trims in two tests of `test_rotated_files.py`, in `store_a_record_twice` of `test_every_reader.py`, and in the probe `late_resend` | Likewise, they give `--force` |
+| `test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_is_trimmed` | The verdict outlasts the first copy, so the tail has no reason to stop. The test forces the trim, and demands the next record and not the resend |
 | The two stories named `a_trim_keeps_a_failed_lease…` | Their last trim fell between a dead frame and its copy. It now goes one chunk further |
 | The checker `one_number` | It excuses the same trimmed numbers as before, which it now reads from `dead_numbers` |

@@ -549,7 +549,7 @@ def test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_sh
             assert given == [b"first"] + [b"in doubt"] * (2 if flags else 1)
 
 
-def test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_is_trimmed(path):
+def test_a_tail_that_resumes_from_an_offset_skips_a_resend_whose_first_copy_is_trimmed(path):
     with record_in_doubt(path) as (operator, _, third, resume_writer):
         gateway = operator.cluster.gateway
         operator.start(third)
@@ -558,9 +558,8 @@ def test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_i
         assert gateway.post(path, b"last").status == 200
         resume = f"{path}?from={other.json['offsets'][0] + 1}&follow=true"
         assert gateway.get(resume).readline() == b"last\n"
-        operator.run("trim", path, "--before", str(other.json["offsets"][0]), "--yes")
-        with contextlib.suppress(http.client.IncompleteRead, ConnectionError):
-            assert (reply := gateway.get(resume)).status == 410 or reply.readline() == b""
+        operator.run("trim", path, "--before", str(other.json["offsets"][0]), "--force", "--yes")
+        assert gateway.get(resume).readline() == b"last\n"
         assert gateway.get(f"{resume}&allow_repeats=true").readline() == b"in doubt\n"
 
 

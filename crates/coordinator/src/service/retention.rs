@@ -10,6 +10,7 @@ use protocol::messages::housekeeping::{
 };
 use protocol::messages::namespace::FilesPage;
 use protocol::{FilePath, Offset, Refusal, TokenId};
+use runtime::Instant;
 
 use super::changes::{in_doubt_if, nonce_reused};
 use super::{Leader, expiry, held_trims};
@@ -24,12 +25,13 @@ pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) 
         return Err(nonce_reused());
     };
     leader.fold_before_trim(&[file]).await;
+    let deadline = runtime::now() + TrimTo::VERDICT_WAIT_MAX;
     let mut has_begun = false;
     // A step that the log refuses is worked out again, and the caller's retry goes on from there.
     let mut idle_steps = 0;
     while idle_steps < IDLE_STEPS_MAX {
         let before = leader.read(|catalog| catalog.live_file(file).map(|it| it.start))?;
-        let step = take_step(&leader, TrimTo { file, start, ..request.clone() }).await;
+        let step = take_step(&leader, TrimTo { file, start, ..request.clone() }, deadline).await;
         if !step.map_err(|refusal| in_doubt_if(has_begun, refusal))? {
             return leader.read(|catalog| Ok(catalog.live_file(file)?.start));
         }
@@ -44,21 +46,30 @@ pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) 
 }
 
 /// Returns whether there may be more to drop.
-async fn take_step(leader: &Arc<Leader>, trim: TrimTo) -> Result<bool, Refusal> {
+async fn take_step(leader: &Arc<Leader>, trim: TrimTo, deadline: Instant) -> Result<bool, Refusal> {
     let TrimTo { file, start, .. } = trim;
     let cause = if *trim.is_forced { TrimCause::Force } else { TrimCause::Request };
-    let (chunks_max, now) = (leader.config.repair.chunks_per_entry, leader.clock.uptime());
-    let (step, catalog) =
-        leader.query(move |it| (it.next_step_of_request(&trim, chunks_max, now), it)).await?;
-    let reason = match step {
-        TrimStep::Cut(cut) => return leader.cut_files(&catalog, vec![(file, cut)], cause).await.map(|()| true),
-        TrimStep::Wait(hold) if leader.judge_for_trim(file, &hold).await => return Ok(true),
-        TrimStep::Wait(hold) => held_trims::describe(&hold),
-        TrimStep::Done if catalog.is_trim_spared(file, start, now) => {
-            "a chunk can't be trimmed until its seal is final and its servers have listed its Kafka producers; \
-             try again, and if this lasts, start or forget the servers that `tallyfs status` names".to_owned()
+    let reason = loop {
+        let (trim, chunks_max, now) =
+            (trim.clone(), leader.config.repair.chunks_per_entry, leader.clock.uptime());
+        let (step, catalog) =
+            leader.query(move |it| (it.next_step_of_request(&trim, chunks_max, now), it)).await?;
+        match step {
+            TrimStep::Cut(cut) => {
+                return leader.cut_files(&catalog, vec![(file, cut)], cause).await.map(|()| true);
+            }
+            TrimStep::Wait(hold) if deadline <= runtime::now() => break held_trims::describe(&hold),
+            TrimStep::Wait(hold) => {
+                if !leader.judge_for_trim(file, &hold).await {
+                    runtime::sleep(leader.config.heartbeat_interval / 4).await;
+                }
+            }
+            TrimStep::Done if catalog.is_trim_spared(file, start, now) => {
+                break "a chunk can't be trimmed until its seal is final and its servers have listed its Kafka producers; \
+                       try again, and if this lasts, start or forget the servers that `tallyfs status` names".to_owned();
+            }
+            TrimStep::Done => return Ok(false),
         }
-        TrimStep::Done => return Ok(false),
     };
     Err(Refusal::Unavailable(reason))
 }

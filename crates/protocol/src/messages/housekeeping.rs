@@ -19,7 +19,7 @@ requests! {
     723: GetRepairInfo => RepairInfo, |_| Observer, reads super::REPORT_BYTES;
     724: Once<SetLimits> => (), |_| Admin, once nonce;
     725: Once<Rebalance> => (), |_| Admin, once nonce;
-    726: TrimTo => Offset, |it| Path(Rights::ADMIN, &it.path), waits HEARTBEAT_WAIT_MAX, once nonce;
+    726: TrimTo => Offset, |it| Path(Rights::ADMIN, &it.path), waits TrimTo::VERDICT_WAIT_MAX, once nonce;
     727: Once<SetRetention> => (), |it| Path(Rights::ADMIN, &it.change.path), once nonce;
     728: GetRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
     729: ListTrash => TrashPage, |it| Path(Rights::ADMIN, &it.within), reads super::PATHS_BYTES;
@@ -291,6 +291,11 @@ pub struct TrimTo {
     pub is_forced: crate::level::Since<3, bool>,
     /// Its [`DropPreview::kept_from`]. A verdict that has come since the preview may keep more for the sake of those records.
     pub kept_from: crate::level::Since<3, Offset>,
+}
+
+impl TrimTo {
+    /// The leader waits this long for the verdicts that a trim needs. After a failover, a window takes over ten seconds to close.
+    pub const VERDICT_WAIT_MAX: Duration = Duration::from_secs(15);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

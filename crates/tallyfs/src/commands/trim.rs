@@ -18,7 +18,7 @@ use crate::{Global, units};
 /// Drop a file's oldest chunks for good. The records that stay keep their offsets
 ///
 /// Only whole chunks go, and never one that is being appended to or any after it. So up to a chunk more is kept than was
-/// asked for, and of a wide file, after a failover or behind a consumer with many writers a few minutes of its appends more. It says what
+/// asked for, and of a wide file or after a failover a few minutes of its appends more. It says what
 /// would go and what would be left, and asks first.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keep").required(true).multiple(true))]
