@@ -79,6 +79,6 @@ Its cursor is still a bare number, so one that is saved among those runs gives t
 | `machines_that_all_return_with_slow_clocks_stamp_no_record_early` (W380) | No system can pass it. It now asserts that the records are dated by the slow clocks, and that their windows meet and never change |
 | Three stories of `consumers.rs`, `a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after`, `a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_copy`, and `a_cursor_is_told_of_an_acknowledged_last_batch_that_was_put_back_and_then_trimmed` | An ordinary trim no longer makes their cuts, so they force them. Their assertions are the same |
 | The trims in two tests of `test_rotated_files.py`, in `store_a_record_twice` of `test_every_reader.py`, and in the probe `late_resend` | Likewise, they give `--force` |
-| `test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_is_trimmed` | The verdict outlasts the first copy, so the tail has no reason to stop. The test forces the trim, and demands the next record and not the resend |
+| `test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_is_trimmed` | Its late writer now stores no second copy, so the tail has no reason to stop. The test demands the next record, even with repeats allowed |
 | The two stories named `a_trim_keeps_a_failed_lease…` | Their last trim fell between a dead frame and its copy. It now goes one chunk further |
 | The checker `one_number` | It excuses the same trimmed numbers as before, which it now reads from `dead_numbers` |

@@ -549,7 +549,7 @@ def test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_sh
             assert given == [b"first"] + [b"in doubt"] * (2 if flags else 1)
 
 
-def test_a_tail_that_resumes_from_an_offset_skips_a_resend_whose_first_copy_is_trimmed(path):
+def test_a_tail_that_resumes_from_an_offset_gets_no_late_resend_of_a_trimmed_record(path):
     with record_in_doubt(path) as (operator, _, third, resume_writer):
         gateway = operator.cluster.gateway
         operator.start(third)
@@ -558,9 +558,9 @@ def test_a_tail_that_resumes_from_an_offset_skips_a_resend_whose_first_copy_is_t
         assert gateway.post(path, b"last").status == 200
         resume = f"{path}?from={other.json['offsets'][0] + 1}&follow=true"
         assert gateway.get(resume).readline() == b"last\n"
-        operator.run("trim", path, "--before", str(other.json["offsets"][0]), "--force", "--yes")
+        operator.run("trim", path, "--before", str(other.json["offsets"][0]), "--yes")
         assert gateway.get(resume).readline() == b"last\n"
-        assert gateway.get(f"{resume}&allow_repeats=true").readline() == b"in doubt\n"
+        assert gateway.get(f"{resume}&allow_repeats=true").readline() == b"last\n"
 
 
 def test_a_read_that_fails_midway_does_not_look_complete(doomed, path):
