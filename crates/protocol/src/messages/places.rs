@@ -10,8 +10,8 @@ use crate::{ChunkIndex, DiskId, FileId, Handle, Rights, TimeOfDay, Version};
 
 requests! {
     240: FindTime => TimeCandidates, |it| File(Rights::READ, it.file), reads 0;
-    245: FindLastStamp => Option<TimeOfDay>, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
     310: FindFrame => FoundFrame, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
+    311: FindLastStamp => Option<TimeOfDay>, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
     747: SetTimeBack => (), |_| Operator, repeatable "it is refused once the clocks have moved on";
 }
 

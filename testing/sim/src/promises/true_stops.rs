@@ -101,6 +101,16 @@ pub(crate) fn may_have_doubtful_frame(cluster: &Cluster, id: FileId) -> bool {
     })
 }
 
+/// Whether a trim took a chunk that it couldn't read, on whose stamps this time may depend (T10).
+pub(crate) fn may_depend_on_unread_stamp(cluster: &Cluster, file: FileId, time: SystemTime) -> bool {
+    let request =
+        protocol::messages::places::FindTime { added: protocol::level::Added, file, time: time.into() };
+    let candidates =
+        cluster.catalogs.all().into_iter().filter_map(|(_, it)| it.find_time(&request, request.time).ok());
+    cluster.wire_state.borrow().files[&file].released_below > Offset(0)
+        && candidates.filter_map(|it| it.trimmed.0).any(|trimmed| !trimmed.unknown.is_empty())
+}
+
 /// No trim has reached a window of a narrow file, if a record from well before the window has never been released.
 pub(crate) fn may_have_trimmed_since(cluster: &Cluster, id: FileId, since: SystemTime) -> bool {
     let state = cluster.wire_state.borrow();

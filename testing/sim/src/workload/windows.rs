@@ -118,7 +118,7 @@ impl FileReader<'_> {
             let mut reader = match self.open(options).await {
                 // The time may be in the future of this leader.
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
-                Err(Error::WindowTrimmed) if self.may_be_trimmed(from) => return Ok(()),
+                Err(Error::WindowTrimmed) if self.may_be_trimmed(from, until) => return Ok(()),
                 Err(error) => return self.end_with(error),
                 Ok(reader) => reader,
             };
@@ -159,8 +159,11 @@ impl FileReader<'_> {
         file.released_below == Offset(0) && file.given_up.is_empty() && file.reopened().next().is_none()
     }
 
-    fn may_be_trimmed(&self, from: &Start) -> bool {
-        matches!(*from, Start::Time(since) if true_stops::may_have_trimmed_since(self.cluster, self.file.id, since))
+    fn may_be_trimmed(&self, from: &Start, until: Option<SystemTime>) -> bool {
+        let since = if let Start::Time(since) = *from { Some(since) } else { None };
+        let is_unknown = |time| true_stops::may_depend_on_unread_stamp(self.cluster, self.file.id, time);
+        since.is_some_and(|since| true_stops::may_have_trimmed_since(self.cluster, self.file.id, since))
+            || since.into_iter().chain(until).any(is_unknown)
     }
 
     fn count_reopenings(&self) -> usize {

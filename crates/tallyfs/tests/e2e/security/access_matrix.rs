@@ -49,7 +49,7 @@ fn needs(method: u16) -> Needs {
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 208 | 215 | 220..=222 | 300 | 770 => Needs::AppendTarget,
         160 | 280 | 281 => Needs::AnyRightSomewhere,
-        161 | 240 | 245 | 310 => Needs::ReadTarget,
+        161 | 240 | 310 | 311 => Needs::ReadTarget,
         230..=233 | 236..=238 | 715 | 716 => Needs::ReadTarget,
         234 | 235 => Needs::AdminTarget,
         239 | 211 => Needs::AppendTarget,
