@@ -51,7 +51,7 @@ Two excuses are wider than they were. `Missed` is accepted after any reopening. 
 | The stories in `reopened_seals` | They run at level 2, and expect `Missed` once where a reader used to catch up. Some that expected `OutOfOrder` expect `MayRepeat` |
 | `a_split_above_a_provisional_seal…` | It no longer demands a single split, since splits now end at the mark |
 | Three traps with late resends, and the trim between first copies in `readers.rs` | They run unchanged at level 2, since level 3 refuses the resend or the trim |
-| The simulator's follower by number, from a wide file's last records | It may pass numbers that had been given when it opened, since the fix of W990 has it pass older records there |
+| The simulator's follower by number, from a wide file's last records | It may pass numbers below those last records, since the fix of W990 has it pass older records there |
 | The checker of `OutOfOrder` in a file at rest | It now accepts the stop if the writer's later record lies before the reader's start. A verdict doesn't say where that is, and a reader from an offset follows another |
 | The marked test of W841 | `scripted/verdicts.rs` has it, unmarked |
 | The two marked scripted tests of X11, and `…stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease` | All three are marked, since the scripted cluster is at level 2. A story in `trimmed_first_copies.rs` covers level 3, and the marked seed is swept with the others |

@@ -74,14 +74,14 @@ impl FileReader<'_> {
         let mut read = NumberedRead::begin(self.cluster, self.file.id);
         let mut from = Start::Last(self.cluster.random().spread(0..=50) as u64);
         for _ in 0..self.cluster.random().spread(1..=6) {
-            let is_from_end = matches!(from, Start::Last(_));
+            let last = if let Start::Last(count) = from { Some(count) } else { None };
             let options = ReadOptions { from, follow: true, number_order: true, ..ReadOptions::default() };
             let mut reader = self.open(options).await?;
             // On a wide file, such a follower passes old records that were numbered among those of its own start.
             let is_wide = !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty();
-            let start = match is_from_end && is_wide {
-                true => self.numbered_end(),
-                false => RecordNumber(0),
+            let start = match last.filter(|_| is_wide) {
+                Some(count) => RecordNumber(self.numbered_end().0.saturating_sub(count)),
+                None => RecordNumber(0),
             };
             let time = Duration::from_millis(self.cluster.random().spread(1..=8000) as u64);
             runtime::timeout(time, drain_from(start, &mut read, &mut reader)).await.unwrap_or(Ok(()))?;
