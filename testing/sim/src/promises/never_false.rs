@@ -80,28 +80,40 @@ pub(crate) fn on_findings(cluster: &Cluster, request: &FindRecords, findings: &[
     }
 }
 
-/// Counts a chunk as acknowledged through the frame at `position`. A seal can keep batches that no secondary answered, so
-/// those are read from the disks.
+/// Counts a chunk as acknowledged through the frame at `position`.
 fn acknowledge_frame(cluster: &Cluster, handle: Handle, position: usize) -> Option<Header> {
+    if cluster.wire_state.borrow().chunks.get(&handle).is_none_or(|chunk| chunk.bytes.len() <= position) {
+        note_unanswered_frames(cluster, handle, position);
+    }
     let mut wire_state = cluster.wire_state.borrow_mut();
-    let chunk = wire_state.chunks.entry(handle).or_default();
+    let chunk = wire_state.chunks.get_mut(&handle)?;
+    let (header, _) = frames(chunk.bytes.get(position..)?).next()?;
+    chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
+    Some(header)
+}
+
+/// A seal can keep batches that no secondary answered, so a lease's frames are read from the disks, through the one at
+/// `position` of `last`. Those of its earlier chunks matter too, since they count towards that frame's number (T4).
+fn note_unanswered_frames(cluster: &Cluster, last: Handle, position: usize) {
+    let mut wire_state = cluster.wire_state.borrow_mut();
     for (server, disk) in cluster.servers.iter().flat_map(|it| it.disks.iter().map(move |disk| (it, disk))) {
-        let extend = |_, _, bytes: &[u8]| {
-            let end = frames(bytes.get(position..).unwrap_or_default())
-                .next()
-                .map(|it| position + it.0.frame_bytes());
-            let prefix = &bytes[..end.unwrap_or(0)];
+        let extend = |handle: Handle, _, bytes: &[u8]| {
+            let mut end = 0;
+            for (header, _) in frames(bytes) {
+                if handle == last && position < end {
+                    break;
+                }
+                end += header.frame_bytes();
+            }
+            let (chunk, prefix) = (wire_state.chunks.entry(handle).or_default(), &bytes[..end]);
             if prefix.starts_with(&chunk.bytes)
                 && frame::verify_all(prefix, handle, &mut Default::default()).is_ok()
             {
                 chunk.bytes = prefix.to_vec();
             }
         };
-        server.durable_replicas_on(disk, |it| it == handle, extend);
+        server.durable_replicas_on(disk, |it| it.lease == last.lease && it.index <= last.index, extend);
     }
-    let (header, _) = frames(chunk.bytes.get(position..)?).next()?;
-    chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
-    Some(header)
 }
 
 fn note_acknowledgement(cluster: &Cluster, lease: LeaseId, offset: Offset, header: &Header) {
