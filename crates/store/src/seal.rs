@@ -67,7 +67,7 @@ pub async fn adopt(
             .filter(|it| now < *it)
             .map_or(renewed, |it| it.min(renewed));
         replica.verified = Some(Verified { digest: sealed, scanned_bytes: None, expires });
-        state.replicas.clear_damage(handle, Damage::Mismatched);
+        state.replicas.clear_damage(handle, Damage::Mismatched, &mut state.log);
     });
     Ok(true)
 }

@@ -327,11 +327,16 @@ impl Replicas {
         known.is_none()
     }
 
-    /// Forgets damage for which the evidence was no stronger than `disproved`.
-    pub fn clear_damage(&mut self, handle: Handle, disproved: Damage) {
+    /// Forgets damage for which the evidence was no stronger than `disproved`. The replica's segments can then be drained at
+    /// once, however long the tries that met the damage took.
+    pub fn clear_damage(&mut self, handle: Handle, disproved: Damage, log: &mut Log) {
         if self.damaged.get(&handle).is_some_and(|known| *known <= disproved) {
             self.damaged.remove(&handle);
             self.has_unsaved_damage = true;
+            for extent in self.table.get(&handle).map_or(&[][..], Replica::extents) {
+                let segment = log.get_mut(extent.segment);
+                segment.backoff = super::Backoff::new(segment.closed);
+            }
         }
     }
 

@@ -71,7 +71,7 @@ impl<W> State<W> {
 
     /// All of a replica has been read from the drive, and its frames add up to `digest`.
     pub fn handle_verified(&mut self, handle: Handle, digest: ChunkDigest) {
-        self.replicas.clear_damage(handle, Damage::Unverifiable);
+        self.replicas.clear_damage(handle, Damage::Unverifiable, &mut self.log);
         if let Some(replica) = self.replicas.get_mut(handle) {
             let is_sealed = replica.version > handle.lease.version;
             replica.gap = None;
