@@ -53,6 +53,7 @@ Two excuses are wider than they were. `Missed` is accepted after any reopening. 
 | Three traps with late resends, and the trim between first copies in `readers.rs` | They run unchanged at level 2, since level 3 refuses the resend or the trim |
 | The simulator's follower by number, from a wide file's last records | It may pass numbers below those last records, since the fix of W990 has it pass older records there |
 | The checker of `OutOfOrder` in a file at rest | It now accepts the stop if the writer's later record lies before the reader's start. A verdict doesn't say where that is, and a reader from an offset follows another |
+| `a_lease_with_no_reachable_replica_is_never_taken…` | Its read of the last records now needs repeats allowed, and must otherwise fail, since they are resends that await a verdict |
 | The marked test of W841 | `scripted/verdicts.rs` has it, unmarked |
 | The two marked scripted tests of X11, and `…stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease` | All three are marked, since the scripted cluster is at level 2. A story in `trimmed_first_copies.rs` covers level 3, and the marked seed is swept with the others |
 | `a_writer_cannot_make_a_reader_of_the_last_records_scan_the_file`, and the limit on a look-back that allows repeats | Deleted, and **weaker at level 2**, as X11 says. At level 3 a window's floor bounds the search |

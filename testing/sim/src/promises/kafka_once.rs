@@ -210,14 +210,18 @@ async fn consume(
     Ok(records)
 }
 
-/// Whether a native reader stops at this number too, with cause, since its record may be a repeat (S16).
+/// Whether a native reader from this number stops too, with cause, since the next record that isn't dead is doubtful (S16).
 async fn is_doubtful(cluster: &Cluster, file: &QueueFile, number: RecordNumber) -> io::Result<bool> {
-    let (from, to) = (Start::Number(number), Some(Stop::Number(number + 1)));
-    let options = ReadOptions { from, to, ..ReadOptions::default() };
+    let options = ReadOptions { from: Start::Number(number), ..ReadOptions::default() };
     let read = async { cluster.operator_client().reader(&file.path, options).await?.next().await };
-    match read.await {
+    let outcome = read.await;
+    tracing::debug!(%number, ?outcome, "a native reader tries the record that stopped a Kafka consumer");
+    match outcome {
         Err(client::Error::MayRepeat { offset }) => {
             Ok(super::true_stops::may_repeat(cluster, file.id, offset, offset))
+        }
+        Err(client::Error::OutOfOrder { offset }) => {
+            Ok(super::true_stops::may_be_late(cluster, file.id, offset))
         }
         Err(error) if error.is_transient() => Err(io::Error::other(error)),
         _ => Ok(false),

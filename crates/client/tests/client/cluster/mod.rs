@@ -249,7 +249,17 @@ fn a_lease_with_no_reachable_replica_is_never_taken_for_the_end_of_the_file() {
         let replicas = cluster.replicas().await;
         replicas.iter().for_each(Machine::crash);
         append(&appender, 5).await;
-        assert_eq!(cluster.read(Start::Last(3)).await, [7, 8, 9]);
+        // The last records were resent, and the unsealed lease may have their first copies.
+        let last = async |allow_repeats| {
+            let options = ReadOptions { from: Start::Last(3), allow_repeats, ..ReadOptions::default() };
+            let (mut reader, mut sequences) = (cluster.client.reader(FILE, options).await?, Vec::new());
+            while let Some(record) = reader.next().await? {
+                sequences.push(record.sequence.0);
+            }
+            Ok(sequences)
+        };
+        assert!(matches!(last(false).await, Err(Error::Unfinalized { .. })));
+        assert_eq!(last(true).await, Ok(vec![7, 8, 9]));
 
         let mut reader = cluster.reader(Start::Beginning, false).await;
         assert!(matches!(reader.next().await, Err(Error::Unsealed { .. })));
