@@ -29,6 +29,7 @@ The change took 2,956 lines out of the client's source.
 ## The price
 
 - At level 2, a follower reads the end of a failed lease a second time, and a consumer stops at a resend whose first copy was trimmed, where 0.3.0 could often answer from its list.
+- While a lease can't be sealed, its acknowledged records above the last reported mark need `--allow-repeats`. A plain reader used to get all that a restarted replica had verified.
 - Native readers no longer drop a batch that a forgotten Kafka producer stored twice. Kafka's consumers never did.
 - If three disks silently lose committed frames, a cursor used to notice from its list. Now it notices only if its position lies beyond the chunk's new end, and [one that has left the lease doesn't](bugs/W1020-splits-after-a-silent-loss.md).
 - A bare offset or a cursor from a reader that allowed repeats may have been given frames that were cut, and can repeat them.
@@ -45,10 +46,12 @@ Two excuses are wider than they were. `Missed` is accepted after any reopening. 
 | The unit and property tests of `DuplicateFilter`, `scripted/recent_writers.rs`, the tests of forgetful readers, of their tables and credit, of the limits on look-backs, of holding records back (also the gateway's), of rehearsals for the last records, and two of the Kafka filter | Deleted with their code. The fuzz target and the model now run `protocol::verdict::Search` |
 | `a_follower_looks_back_at_nothing_that_it_has_read_itself`, and the bounds on bytes and requests in `look_backs.rs` | The first is deleted and the bounds are raised, since a reader at level 2 has no table to save it a search |
 | Cursors saved under a provisional seal, with 1,024 and 1,025 writers | One test with 100 writers, which requires that nothing above the mark is delivered |
-| `a_cursor_that_was_saved_under_a_provisional_seal_notices…`, the cut variant of the test of splits, and the scripted model's cuts of committed frames | The first two are marked as W1020, and the third is deleted. **This is a real weakening,** the third price above. The scripted model also accepts a late record for more causes |
+| `a_cursor_that_was_saved_under_a_provisional_seal_notices…`, the cut variant of the test of splits, and the scripted model's cuts of committed frames | The first two are marked as W1020, and the third is deleted. **This is a real weakening,** the fourth price above. The scripted model also accepts a late record for more causes |
 | The stories in `cut_records.rs` and `kafka_seals.rs`, with the marked tests of W720 and W545b | Rewritten. They require each record once and no error, where they allowed a stop. W720's tests at level 1 are deleted with that level |
 | The stories of consumers' lists in `trimmed_first_copies.rs`, with the marked test of W830, and the pool with an unfinished batch in `consumers.rs` | At level 3 they require no stop and no repeat. At level 2 they require a stop |
 | The stories in `reopened_seals` | They run at level 2, and expect `Missed` once where a reader used to catch up. Some that expected `OutOfOrder` expect `MayRepeat` |
+| `a_late_disk_that_dies_as_it_reopens…` | Its follower must be told `Missed` for just the late record, and its cursor must then give that record with repeats allowed |
+| Five stories in `lease_copies.rs` that read an unsealed lease's copy up to its rot | They require the same records with repeats allowed. A plain reader must get exactly those below the last reported mark, and then `Unsealed` |
 | `a_split_above_a_provisional_seal…` | It no longer demands a single split, since splits now end at the mark |
 | Three traps with late resends, and the trim between first copies in `readers.rs` | They run unchanged at level 2, since level 3 refuses the resend or the trim |
 | The simulator's follower by number, from a wide file's last records | It may pass numbers below those last records, since the fix of W990 has it pass older records there |

@@ -66,8 +66,9 @@ A seal that proves short after it was numbered leaps at the file's end. A read o
 | Test | Replaced by | Why |
 |---|---|---|
 | Seven stories in `late_disks.rs`, one in `orphaned_logs.rs`, two in `unsteady_servers.rs`, and the late branch of `a_commit_mark_that_races_the_seal…`, which expected records to be put back | The same faults, ending in `expect_late_records` | It requires the alarm, exactly the late records from its command, a healthy cluster afterwards, an unchanged file, and a stop by offset and by number just when a loss is proved |
+| `two_images_from_the_last_moment_lack_the_last_records…` | Unchanged, at level 2. `the_records_that_two_images_lack…` has the same faults at level 3, and ends in `expect_late_records` | Only level 2 reopens |
 | `a_disk_that_returns_after_its_seal_was_trimmed…`, and L29's marked story | That story with an alarm in both cases, and `late_records_raise_the_alarm_even_if…` | A notice became an alarm |
-| `reopened_seals/`, `a_late_disk_that_dies_as_it_reopens…`, `the_numbers_of_an_absent_disks_records…`, and the catalog's tests of `Reopen` | Unchanged, at level 2. The snapshots' random test runs at both levels, and the story of the absent disk has a twin at level 3 | Only level 2 reopens |
+| `reopened_seals/`, `a_late_disk_that_dies_as_it_reopens…`, `the_numbers_of_an_absent_disks_records…`, and the catalog's tests of `Reopen` | They run at level 2, where [readers are now told `Missed`](readers-keep-only-a-position.md#replaced-tests). The snapshots' random test runs at both levels, and the story of the absent disk has a twin at level 3 | Only level 2 reopens |
 | The four stories in `windows.rs` of a leap far before its loss | Unchanged, at level 2. `kafka_and_new_readers_get_what_precedes_a_loss…` is their twin at level 3 | Only level 2 makes such a leap |
 | W440's marked story | `a_read_from_any_number_before_a_loss_stops_just_there` | It tries every number, at level 3 |
 | `every_reader_is_told_of_what_was_given_up_on_after_an_old_image` | The same, with the lease's limit as the end of the loss | `Lost` gives the true end |

@@ -2,10 +2,12 @@
 
 use std::rc::Rc;
 
+use client::Client;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story, printed_forgets};
 
+use super::final_seals::expect_late_records;
 use super::old_images::{Imaged, KNOWN_AGE, append_after_images};
 use super::story::*;
 use super::zeroed_logs::expect_no_hidden_loss;
@@ -102,18 +104,30 @@ fn nobody_is_asked_to_give_up_on_a_frame_that_the_third_disk_may_have() {
 }
 
 /// This is the price of `third_disk_timeout`, and of forgetting a server that wasn't gone.
+async fn seal_from_two_images_and_bring_back_the_third_disk(cluster: &Cluster, client: &Client) {
+    let Imaged { servers, images, .. } = append_after_images(cluster, client, Default::default()).await;
+    cluster.take_for_dead(&servers[2]);
+    cut_the_sites_power(cluster, &servers[2..], || {
+        (0..2).for_each(|slot| servers[slot].restore(&images[slot]))
+    });
+    sleep(600 * SECOND).await;
+    assert_eq!(read(client).await, ("ab".to_owned(), None));
+    servers[2].restart();
+}
+
 #[test]
 fn two_images_from_the_last_moment_lack_the_last_records_until_the_third_disk_returns() {
-    usual().tell_twins(async |cluster, client| {
-        let Imaged { servers, images, .. } = append_after_images(cluster, &client, Default::default()).await;
-        cluster.take_for_dead(&servers[2]);
-        cut_the_sites_power(cluster, &servers[2..], || {
-            (0..2).for_each(|slot| servers[slot].restore(&images[slot]))
-        });
-        sleep(600 * SECOND).await;
-        assert_eq!(read(&client).await, ("ab".to_owned(), None));
-        servers[2].restart();
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell_twins(async |cluster, client| {
+        seal_from_two_images_and_bring_back_the_third_disk(cluster, &client).await;
         expect_a_healthy_file(&client, "abcd").await;
+    });
+}
+
+#[test]
+fn the_records_that_two_images_lack_raise_the_alarm_when_the_third_disk_returns() {
+    usual().tell_twins(async |cluster, client| {
+        seal_from_two_images_and_bring_back_the_third_disk(cluster, &client).await;
+        expect_late_records(cluster, &client, "ab", "cd", true).await;
     });
 }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::Client;
+use client::{Client, Error, ReadOptions};
 use protocol::Handle;
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
@@ -12,6 +12,14 @@ use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
+
+/// What a reader that allows repeats gets of an unsealed lease. Any other must stop after the `committed` letters, at the
+/// last mark that was reported (S16).
+async fn read_copy(client: &Client, committed: &str) -> (String, Option<Error>) {
+    let (letters, error) = read_with(client, ReadOptions::default()).await;
+    assert!(letters == committed && matches!(error, Some(Error::Unsealed { .. })), "{letters}, {error:?}");
+    read_with(client, ReadOptions { allow_repeats: true, ..ReadOptions::default() }).await
+}
 
 /// A lease's three servers stop together, and one comes back for a while.
 #[test]
@@ -52,7 +60,7 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_rotten_frame() {
         replicas[0].stop(Stop::PowerCut);
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
-        let (letters, error) = read(&client).await;
+        let (letters, error) = read_copy(&client, "ab").await;
         assert_eq!(letters, "abcdefghi");
         assert!(error.is_some() && !client.call(&Status).await.unwrap().healthy);
         give_up_as_the_alarm_says(&client).await;
@@ -248,7 +256,7 @@ fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
         survivor.stop(Stop::PowerCut);
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
-        assert_eq!(read(&client).await.0, "a");
+        assert_eq!(read_copy(&client, "").await.0, "a");
         give_up_as_the_alarm_says(&client).await;
         expect_what_is_left(&client, "ac").await;
     });
@@ -295,7 +303,11 @@ fn copy_from_two_sources_in_turn(rotten_at_second: usize) {
         }
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
-        let (letters, error) = read(&client).await;
+        let (letters, error) = match rotten_at_second {
+            // The copy is whole, so its lease has been sealed.
+            2 => read_with(&client, ReadOptions::default()).await,
+            _ => read_copy(&client, "").await,
+        };
         assert!(letters.starts_with("ab"), "the second source wasn't copied: {letters}, {error:?}");
         assert!(letters.starts_with("abc"), "the copy has lost a frame that it had: {letters}, {error:?}");
     });

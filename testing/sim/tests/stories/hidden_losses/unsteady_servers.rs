@@ -4,13 +4,14 @@ use std::rc::Rc;
 
 use client::{AppendOptions, Client};
 use protocol::Lease;
+use protocol::Offset;
 use protocol::frame::HEADER_BYTES;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Stop};
 
 use super::final_seals::expect_late_records;
 use super::old_images::{Imaged, KNOWN_AGE, append_after_images};
-use super::reopened_seals::{drain, following};
+use super::reopened_seals::{drain, following, go_back};
 use super::story::*;
 
 /// After "ab", only the primary stores "c", whose writer gives up. All three servers are left without power.
@@ -74,7 +75,9 @@ fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away(
         }
         late.restart();
         expect_a_healthy_file(&client, "abcyz").await;
-        assert_eq!(drain(&mut follower).await, ("c".to_owned(), None));
+        let missed = client::Error::Missed { from: Offset(2000), to: Offset(3000) };
+        assert_eq!(drain(&mut follower).await, (String::new(), Some(missed)));
+        go_back(&client, follower.cursor(), "c").await;
     });
 }
 

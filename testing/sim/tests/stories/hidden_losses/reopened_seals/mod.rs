@@ -136,7 +136,7 @@ async fn expect(client: &Client, options: ReadOptions, letters: &str) -> Cursor 
 }
 
 /// A reader from this cursor is told of a reopening and gets nothing. With repeats allowed, readers get these letters.
-async fn go_back(client: &Client, cursor: Cursor, letters: &str) -> Cursor {
+pub async fn go_back(client: &Client, cursor: Cursor, letters: &str) -> Cursor {
     let (none, error) = read_with(client, resuming(&cursor)).await;
     assert!(none.is_empty() && matches!(error, Some(Error::Missed { .. })), "{none} {error:?}");
     let (late, cursor) = one_at_a_time(client, cursor, true).await;
