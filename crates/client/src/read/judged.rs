@@ -106,12 +106,13 @@ impl<S: FrameSource> JudgedReader<S> {
             self.lease = batch.lease;
             self.concurrent = batch.concurrent;
         }
-        let mut deliveries = Vec::with_capacity(self.unjudged.len());
+        let count = self.unjudged.len();
+        let mut deliveries = Vec::with_capacity(count);
         while let Some(frame) = self.unjudged.front() {
             let kind = match self.plain_kind(frame) {
                 Some(kind) => kind,
-                // What is ready goes out first, since a verdict can be slow, or stop the reader.
-                None if !deliveries.is_empty() => break,
+                // A verdict can be slow, or stop the reader. So what is ready goes out first, even if that is only a position.
+                None if self.unjudged.len() < count => break,
                 None => Box::pin(self.judge_first()).await?,
             };
             let frame = self.unjudged.pop_front().expect("it was just judged");

@@ -145,6 +145,24 @@ fn a_doubtful_frame_stops_every_reader_that_may_have_had_its_copy_or_a_later_rec
     }
 }
 
+/// A Kafka consumer is told where to go on by the position of its reader.
+#[test]
+fn a_reader_that_stops_at_a_doubtful_frame_has_passed_the_duplicates_before_it() {
+    at_level_3(async |cluster| {
+        add_failover(&cluster);
+        let offset = offset_of(1, 2);
+        let outcome = Outcome::Doubtful { follows_later_record: false, gone_to: offset_of(1, 0) };
+        let mut verdict = dead();
+        verdict
+            .runs
+            .push(VerdictRun { by_offset: outcome, ..VerdictRun::unlisted(offset..offset_of(1, 3), 2) });
+        cluster.script().verdicts.push(verdict);
+        let mut reader = cluster.reader(Start::Offset(offset_of(1, 0))).await;
+        assert_eq!(drain(&mut reader).await, (vec![], Err(Error::MayRepeat { offset })));
+        assert_eq!(reader.cursor().offset(), offset);
+    });
+}
+
 #[test]
 fn a_frame_that_is_trimmed_before_its_verdict_comes_is_trimmed_like_any_other() {
     at_level_3(async |cluster| {
