@@ -35,7 +35,7 @@ def call(node, method, message, data=b""):
     with tls.wrap_socket(socket.create_connection((node.ip, 7400), 30)) as connection, connection.makefile("rb") as replies:
         connection.sendall(hello)
         replies.read(len(hello))
-        fields = struct.pack("<IIQH", len(message), len(data) | 2 << 24, 1, method) + message
+        fields = struct.pack("<IIQH", len(message), len(data) | 3 << 24, 1, method) + message
         connection.sendall(struct.pack("<I", crc32c(fields)) + fields + data)
         reply = replies.read(struct.unpack("<4xI14x", replies.read(22))[0])
         return None if reply[0] else reply[1:]
@@ -53,7 +53,7 @@ class Holder:
         chunk = self.c.json("locate", path)["chunks"][-1]
         file, version, _ = map(int, chunk["handle"].split("-"))
         reply = io.BytesIO(call(self.c.leader(), GET_FILE_TOKEN, self.key + varints(file) + b"\0" + self.key))
-        varint(reply), varint(reply), reply.read(1), varint(reply), varint(reply), reply.read(32)
+        varint(reply), varint(reply), reply.read(1), varint(reply), varint(reply), reply.read(32), varint(reply)
         frame = struct.pack("<5Q2I", 1 + resent | len(data) << 8 | len(data) << 30, writer, seq, 0, 0, crc32c(data), 0) + data
         message = varints(file, version, writer, seq) + b"\1" + reply.getvalue()[:reply.tell()]
         return call(self.c.node(chunk["primary"]), APPEND, message, frame) is not None
