@@ -61,3 +61,4 @@ Two excuses are wider than they were. `Missed` is accepted after any reopening. 
 | The two marked scripted tests of X11, and `…stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease` | All three are marked, since the scripted cluster is at level 2. A story in `trimmed_first_copies.rs` covers level 3, and the marked seed is swept with the others |
 | `a_writer_cannot_make_a_reader_of_the_last_records_scan_the_file`, and the limit on a look-back that allows repeats | Deleted, and **weaker at level 2**, as X11 says. At level 3 a window's floor bounds the search |
 | Seven mutants of the deleted code | Six new ones cover the new rules |
+| `test_a_stream_stops_at_a_resend_only_if_it_may_have_had_the_trimmed_copy` | It is now `test_a_stream_gives_a_resent_record_once_though_its_first_copy_is_trimmed`. The verdict outlasts the forced trim, so a stream between the copies neither stops nor repeats. A new stream skips the second copy too, since the record was trimmed with its first. A read that allows repeats shows that the copy remains |

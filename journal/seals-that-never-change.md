@@ -77,3 +77,4 @@ A seal that proves short after it was numbered leaps at the file's end. A read o
 | The simulator's check of the end of `Lost` | The end may lie beyond the void's chunk, if no record is in the range | The same |
 | `test_consumers_are_told_of_records_that_were_put_back…`, and the probe `expect_late_records` | Tests that run the alarm's command on real processes | Promise 137 changed |
 | Each test that passed a loss or a trim with `allow_repeats` | The same with `allow_gaps` | The option was split |
+| `test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank`, whose tail was kept from the record in doubt | The same faults. The tail gets that record, and its resumption must get no record, and from the second seal on 410 with the loss's exact range, even if it allows repeats. Only a read that allows gaps gets the resend | Three servers raise the mark, so the cut is a loss. The stories in `cut_records.rs` cover a cut above the mark |

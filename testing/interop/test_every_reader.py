@@ -6,7 +6,6 @@ import time
 from dataclasses import replace
 from functools import partial
 
-import pyarrow
 import pytest
 import tallyfs
 import tallyfs.spark
@@ -187,7 +186,7 @@ def test_a_consumer_gives_a_resent_record_once_though_its_first_copy_is_trimmed(
     assert given == [b"first", b"resent"]
 
 
-def test_a_stream_stops_at_a_resend_only_if_it_may_have_had_the_trimmed_copy(doomed):
+def test_a_stream_gives_a_resent_record_once_though_its_first_copy_is_trimmed(doomed):
     path, trim_first_copy = store_a_record_twice(doomed)
     source = tallyfs.spark.TallyfsDataSource({"cluster": doomed.addrs, "path": path, "columns": "data"})
     stream = source.streamReader(source.schema())
@@ -206,6 +205,7 @@ def test_a_stream_stops_at_a_resend_only_if_it_may_have_had_the_trimmed_copy(doo
     assert given == [b"first", b"resent"]
     between_copies = replace(Offset.parse(end), places=dict.fromkeys(Offset.parse(end).places, 2))
     trim_first_copy()
-    with pytest.raises(pyarrow.ArrowInvalid, match="is a repeat: it was resent"):
-        batch_after(between_copies.to_json())
-    assert batch_after(stream.initialOffset())[1] == [b"resent"]
+    assert batch_after(between_copies.to_json())[1] == []
+    assert batch_after(stream.initialOffset())[1] == []
+    # The second copy is still there, so it was the verdict that kept it from both batches.
+    assert [record.data for record in tallyfs.connect(doomed.addrs).read(path, allow_repeats=True)] == [b"resent"]

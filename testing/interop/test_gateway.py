@@ -534,19 +534,28 @@ def follow(gateway, target, quiet_seconds):
 
 
 def test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank(path):
-    """The tail that allows repeats is the control. The other used to wait only 10 s for the seal to be finalized."""
+    """With no third disk, the seal's mark is raised, so the cut is a loss. The read that allows gaps is the control."""
     with record_in_doubt(path) as (operator, holders, third, resume_writer):
         gateway = operator.cluster.gateway
-        tails = {"": follow(gateway, f"{path}?from=0", 13)}
-        tails["&allow_repeats=true"] = follow(gateway, f"{path}?from=0&allow_repeats=true", 5)
+        (_, first), (cut, in_doubt) = follow(gateway, f"{path}?from=0", 13)
+        assert (first, in_doubt) == (b"first", b"in doubt")
         operator.destroy(*holders)
         operator.start(*holders, third)
-        resume_writer()
+        resent = resume_writer()
         assert gateway.post(path, b"last").status == 200
-        for flags, records in tails.items():
-            lines = gateway.get(f"{path}?from={records[-1][0] + 1 if records else 0}&follow=true{flags}")
-            given = [data for _, data in records] + [line.strip() for line in iter(lines.readline, b"last\n")]
-            assert given == [b"first"] + [b"in doubt"] * (2 if flags else 1)
+        resume, loss = f"{path}?from={cut + 1}&format=json", f"offsets {cut} (and|to) {resent},"
+        # A tail that begins before the second seal has had its status, and so is cut off instead.
+        if (early := gateway.get(f"{resume}&follow=true")).status != 410:
+            with pytest.raises(http.client.IncompleteRead) as cut_off:
+                early.read()
+            assert not cut_off.value.partial.strip()
+        for flags in ["", "&allow_repeats=true"]:
+            refusal = gateway.get(f"{resume}&follow=true{flags}")
+            assert refusal.status == 410
+            assert re.search(loss, json.load(refusal)["error"])
+        gap, *records = map(json.loads, gateway.get(f"{resume}&allow_gaps=true").read().splitlines())
+        assert re.search(loss, gap["gap"])
+        assert [base64.b64decode(record["data"]) for record in records] == [b"in doubt", b"last"]
 
 
 def test_a_tail_that_resumes_from_an_offset_gets_no_late_resend_of_a_trimmed_record(path):
