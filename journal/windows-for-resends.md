@@ -68,3 +68,4 @@ The leader first had a task that woke every second to look for closed windows. F
 | Three tests named `a_consumer_that_trims_outlasts_*` | They expect the late writer's record to be found and stored once, where they expected a second copy. The consumer must still get each record once | A late writer stores no duplicate |
 | The simulator's `never_false` | It also takes an acknowledgement from the leader, if that very frame is at the offset and is durable on three servers. The record is then owed like any other | Only primaries used to acknowledge |
 | The simulator's count of numbers from a base, in `one_number` | The same rule. When the leader finds a frame that no secondary answered, `never_false` now reads the lease's earlier chunks from the disks too | The checker was wrong. In seed 3000000061 a seal kept five unanswered records at the end of one chunk, and the leader found a record in the next. The count missed the five, and gave that record number 795. The catalog, a reader and the disks all gave it 800 |
+| `an_acknowledgement_that_its_primary_exits_before_delivering_costs_only_a_marked_duplicate` | It is renamed to `…costs_at_most_a_marked_duplicate`. It runs at level 2 as before, and at level 3, where it expects no second copy | A lease that follows a hand-over has no window, so the writer is late |

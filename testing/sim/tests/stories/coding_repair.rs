@@ -9,7 +9,7 @@ use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, SetCoding};
 use protocol::messages::housekeeping::{Forget, Limits, ListServers, Mode, RepairInfo, SetLimits, SetMode};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Stop};
+use tallyfs_sim::{Cluster, Node, Stop, Story};
 
 use crate::rolled_back_coordinators::accept_loss;
 use crate::space::{
@@ -153,7 +153,9 @@ fn a_new_server_is_given_its_share_of_the_pieces() {
 
 #[test]
 fn a_catalog_from_before_the_coding_takes_the_pieces_back_though_a_server_has_lost_its_own() {
-    tell(settings(12, 4096), async |cluster, client| {
+    // If the wiped server had a replica of the open lease, then by default its seal waits for an operator (S10).
+    Story::on(settings(12, 4096)).tell_twins(async |cluster, client| {
+        let client = &client;
         append(cluster, client, PATH, RECORDS).await;
         await_repair(client, |info| info.replication.chunks == CHUNKS as u64).await;
         let lost_history = async {

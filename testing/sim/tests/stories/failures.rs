@@ -7,6 +7,7 @@ use bytes::Bytes;
 use client::{Client, ErrorKind, ReadOptions, RecordKind};
 use futures::future::join_all;
 use protocol::frame::{Header, Kind};
+use protocol::level::Level;
 use protocol::messages::admin::Status;
 use protocol::messages::chunkserver_control::{Adopt, MakeCopy};
 use protocol::messages::data::{Append, Tail};
@@ -150,13 +151,18 @@ fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() 
 }
 
 #[test]
-fn an_acknowledgement_that_its_primary_exits_before_delivering_costs_only_a_marked_duplicate() {
-    usual().tell_each(0..5, async |cluster, client| {
-        overtake_an_acknowledgement(cluster, &client, 2 * SECOND).await;
-        assert_eq!(read(&client, true).await, "a b pad (b)");
-        assert_eq!(read(&client, false).await, "a b");
-        cluster.run_liveness_phase().await;
-    });
+fn an_acknowledgement_that_its_primary_exits_before_delivering_costs_at_most_a_marked_duplicate() {
+    // From level 3 the writer is late, and the leader finds its record (S9).
+    for (level, frames) in [(Level(2), "a b pad (b)"), (Level::NEWEST, "a b pad")] {
+        let mut settings = Settings::plain(1 << 20);
+        *settings.cluster.level = level;
+        Story::on(settings).tell_each(0..5, async move |cluster, client| {
+            overtake_an_acknowledgement(cluster, &client, 2 * SECOND).await;
+            assert_eq!(read(&client, true).await, frames);
+            assert_eq!(read(&client, false).await, "a b");
+            cluster.run_liveness_phase().await;
+        });
+    }
 }
 
 #[test]
