@@ -19,6 +19,8 @@ pub struct Settings {
     pub disks_by_server: Vec<usize>,
     /// Each server has a further disk, for the logs of the others.
     pub has_log_devices: bool,
+    /// Each start of such a server draws its `--log-dir` from these directories of that disk.
+    pub log_dirs: &'static [&'static str],
     pub racks: usize,
     pub clients: usize,
     pub files: usize,
@@ -72,6 +74,7 @@ impl Settings {
             coordinators: 3,
             disks_by_server: vec![1; 6],
             has_log_devices: false,
+            log_dirs: &["a", "a", "a", "b"],
             racks: 3,
             clients: 0,
             files: 1,

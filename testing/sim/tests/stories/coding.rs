@@ -139,7 +139,7 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
         if is_primary() {
             holders[0].terminate.notify_one();
             until(|| !holders[0].machine.is_running()).await;
-            holders[0].restart();
+            until(|| holders[0].machine.is_running()).await;
             sleep(2 * SECOND).await;
         }
         assert!(!is_primary());

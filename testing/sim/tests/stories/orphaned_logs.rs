@@ -7,10 +7,12 @@ use tallyfs_sim::{Node, Settings, Stop, Story};
 
 use crate::hidden_losses::story::*;
 
+fn settings() -> Settings {
+    Settings { has_log_devices: true, disks_by_server: vec![2; 4], ..Settings::plain(CHUNK_BYTES) }
+}
+
 fn with_log_devices() -> Story {
-    let settings =
-        Settings { has_log_devices: true, disks_by_server: vec![2; 4], ..Settings::plain(CHUNK_BYTES) };
-    Story::on(settings).damaging_disks()
+    Story::on(settings()).damaging_disks()
 }
 
 /// Whether any file of this disk's log has the record "a".
@@ -25,14 +27,18 @@ fn has_record(server: &Node, disk: protocol::DiskId) -> bool {
 
 #[test]
 fn the_log_of_a_replaced_disk_is_removed() {
-    with_log_devices().tell(async |cluster, client| {
-        let (lease, servers) = append(cluster, &client, "ab").await;
-        let disk = lease.primary().disk;
-        while_down(&servers[..1], || servers[0].disk_named(disk).unwrap().1.wipe());
-        assert!(has_record(&servers[0], disk));
-        expect_a_healthy_file(&client, "ab").await;
-        assert!(!has_record(&servers[0], disk));
-    });
+    // A server looks for such logs only under its present `--log-dir`.
+    Story::on(Settings { log_dirs: &["a"], ..settings() }).damaging_disks().tell_each(
+        0..4,
+        async |cluster, client| {
+            let (lease, servers) = append(cluster, &client, "ab").await;
+            let disk = lease.primary().disk;
+            while_down(&servers[..1], || servers[0].disk_named(disk).unwrap().1.wipe());
+            assert!(has_record(&servers[0], disk));
+            expect_a_healthy_file(&client, "ab").await;
+            assert!(!has_record(&servers[0], disk));
+        },
+    );
 }
 
 #[test]
