@@ -83,3 +83,4 @@ Its cursor is still a bare number, so one that is saved among those runs gives t
 | The two stories named `a_trim_keeps_a_failed_lease…` | Their last trim fell between a dead frame and its copy. It now goes one chunk further |
 | The simulator's scan by windows of time | It now accepts `WindowTrimmed` at either bound of a read, but only if the file has been trimmed and the catalog lists a stamp that the trim couldn't read and that bears on that time. Seed 232 met this new stop. That part of the check takes the catalog's word |
 | The checker `one_number` | It excuses the same trimmed numbers as before, which it now reads from `dead_numbers` |
+| The choice of offsets in `test_each_reader_gives_every_record_once_or_fails_aloud` | It once waited in vain for a trim to reach the end of the crashed leases, probably since a resend lay beyond it. It now crashes the servers again until that end parts no resend. Each trim must still reach its offset, and the judge is the same |

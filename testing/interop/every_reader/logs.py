@@ -122,6 +122,13 @@ class Logs:
         self.await_packs(2)
         return end, time.monotonic()
 
+    def parts_a_resend(self, file: str, offset: int) -> bool:
+        """Whether a record is stored on both sides of the offset. A trim stops short of such a place (W8)."""
+        with self._moving:
+            frames = [frame for frame in self.fs.read(self.path(file), frames=True) if frame.kind != "pad"]
+        below = {frame.data for frame in frames if frame.offset < offset}
+        return any(frame.data in below for frame in frames if frame.offset >= offset)
+
     def trim(self, file: str, before: int, settled: float) -> None:
         def attempt() -> bool:
             with self._moving:
