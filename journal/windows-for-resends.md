@@ -66,6 +66,7 @@ The leader first had a task that woke every second to look for closed windows. F
 | `a_trim_of_an_open_lease_does_not_stop_a_consumer_at_a_later_resend` (W960) | Its mark is gone. The writer is told that its outcome is unknown, and the consumer gets the next record with no stop | The trim passed the writer's bound, so the resend is no longer stored |
 | `test_a_batch_that_a_restore_dropped_is_stored_when_it_is_sent_again` | It is renamed, and expects 409 and an unchanged file. It used to allow any failure | The outcome is unknown |
 | Three tests named `a_consumer_that_trims_outlasts_*` | They expect the late writer's record to be found and stored once, where they expected a second copy. The consumer must still get each record once | A late writer stores no duplicate |
+| `test_a_tail_holds_about_as_much_of_a_gateway_as_its_guide_says` | It has two cases, with the same million writers and the same limit. Today's primary must refuse the resend that claims the file's start, and take the same record as a first send. In the other, 0.3.0 stores that resend, and today's gateway follows it | A lease with no window refuses the resend, so the test asked for new leases for ever |
 | The simulator's `never_false` | It also takes an acknowledgement from the leader, if that very frame is at the offset and is durable on three servers. The record is then owed like any other | Only primaries used to acknowledge |
 | The simulator's count of numbers from a base, in `one_number` | The same rule. When the leader finds a frame that no secondary answered, `never_false` now reads the lease's earlier chunks from the disks too | The checker was wrong. In seed 3000000061 a seal kept five unanswered records at the end of one chunk, and the leader found a record in the next. The count missed the five, and gave that record number 795. The catalog, a reader and the disks all gave it 800 |
 | `an_acknowledgement_that_its_primary_exits_before_delivering_costs_only_a_marked_duplicate` | It is renamed to `…costs_at_most_a_marked_duplicate`. It runs at level 2 as before, and at level 3, where it expects no second copy | A lease that follows a hand-over has no window, so the writer is late |
