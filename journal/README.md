@@ -72,6 +72,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
 - [Floods](floods.md): they wait in the store's memory, where a quiet file can pass. Holding them at the door cost a quarter of the disk.
 - [The appender](appender.md): no task and no timer for a record.
+- [Stopping an `append`](stopping-an-append.md): every byte is stored, left in the pipe or named in an error.
 - [Failing an appender](failing-an-appender.md): no record follows a gap, and a Python program can't exit 0 with records unsent.
 - [JSON batches and refusals](json-batches-and-refusals.md): what ordinary shippers and proxies need of the gateway.
 - [Judging duplicates once](judging-duplicates-once.md): the leader searches for a resend's first copy, and the catalog keeps the verdict for every reader.
