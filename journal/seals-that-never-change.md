@@ -78,3 +78,5 @@ A seal that proves short after it was numbered leaps at the file's end. A read o
 | `test_consumers_are_told_of_records_that_were_put_back…`, and the probe `expect_late_records` | Tests that run the alarm's command on real processes | Promise 137 changed |
 | Each test that passed a loss or a trim with `allow_repeats` | The same with `allow_gaps` | The option was split |
 | `test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank`, whose tail was kept from the record in doubt | The same faults. The tail gets that record, and its resumption must get no record, and from the second seal on 410 with the loss's exact range, even if it allows repeats. Only a read that allows gaps gets the resend | Three servers raise the mark, so the cut is a loss. The stories in `cut_records.rs` cover a cut above the mark |
+
+`copies_of_all_three_seal_a_running_lease_whose_later_records_return_with_the_originals` runs unchanged at level 2. Its twin at level 3 demands the alarm, and that the late record can be copied out.

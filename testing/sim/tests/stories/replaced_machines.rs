@@ -4,11 +4,16 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use client::Client;
+use protocol::messages::admin::Status;
 use runtime::sleep;
 use sim_runtime::Machine;
-use tallyfs_sim::{Cluster, Node, Stop, printed_forgets};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, printed_forgets};
 
-use crate::hidden_losses::story::{PATH, SECOND, append, read, usual};
+use crate::hidden_losses::final_seals::copy_late_records;
+use crate::hidden_losses::story::{
+    CHUNK_BYTES, PATH, SECOND, append, at_level_2, read, read_past_losses, usual,
+};
 
 /// Appends until a record goes unanswered for three seconds, and returns when the last one that was acknowledged was sent.
 async fn append_until_stalled(cluster: Rc<Cluster>) -> Duration {
@@ -99,27 +104,43 @@ fn a_new_leader_that_has_heard_only_the_copies_waits_for_the_lease_too() {
 /// This is the limit: to the leader, the three copies look just like a power cut.
 #[test]
 fn copies_of_all_three_seal_a_running_lease_whose_later_records_return_with_the_originals() {
-    usual().tell_twins(async |cluster, client| {
-        let (lease, originals) = append(cluster, &client, "a").await;
-        let (writer, on_writer) = (cluster.world.machine("writer"), cluster.clone());
-        let appending = writer.run(append_b_and_later_c(on_writer));
-        let replacing = async {
-            sleep(SECOND).await;
-            let twins = cut_off_and_replace(cluster, &originals, &writer, &[true; 3]);
-            sleep(3 * SECOND).await;
-            let is_sealed = || cluster.leaders_catalog().lease(lease.id).is_none();
-            assert_eq!(is_sealed(), cluster.trusts_restarts(), "whether it is sealed before c is sent");
-            sleep(cluster.wait_after_reboot()).await;
-            assert!(is_sealed());
-            twins
-        };
-        let ((), twins) = futures::join!(appending, replacing);
-
-        twins.iter().for_each(|twin| twin.stop(Stop::Crash));
-        cluster.world.network().heal();
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell_twins(async |cluster, client| {
+        seal_from_three_copies_and_bring_back_the_originals(cluster, &client).await;
         sleep(30 * SECOND).await;
         assert_eq!(read(&client).await, ("abc".to_owned(), None));
     });
+}
+
+#[test]
+fn the_records_that_copies_of_all_three_lack_raise_the_alarm_when_the_originals_return() {
+    usual().tell_twins(async |cluster, client| {
+        seal_from_three_copies_and_bring_back_the_originals(cluster, &client).await;
+        sleep(30 * SECOND).await;
+        let status = client.call(&Status).await.unwrap();
+        assert!(!status.healthy && status.late_replicas > 0, "{status:?}");
+        assert!(copy_late_records(cluster, &client).await.contains('c'));
+        assert_eq!(read_past_losses(&client).await, ("ab".to_owned(), None));
+    });
+}
+
+async fn seal_from_three_copies_and_bring_back_the_originals(cluster: &Rc<Cluster>, client: &Client) {
+    let (lease, originals) = append(cluster, client, "a").await;
+    let (writer, on_writer) = (cluster.world.machine("writer"), cluster.clone());
+    let appending = writer.run(append_b_and_later_c(on_writer));
+    let replacing = async {
+        sleep(SECOND).await;
+        let twins = cut_off_and_replace(cluster, &originals, &writer, &[true; 3]);
+        sleep(3 * SECOND).await;
+        let is_sealed = || cluster.leaders_catalog().lease(lease.id).is_none();
+        assert_eq!(is_sealed(), cluster.trusts_restarts(), "whether it is sealed before c is sent");
+        sleep(cluster.wait_after_reboot()).await;
+        assert!(is_sealed());
+        twins
+    };
+    let ((), twins) = futures::join!(appending, replacing);
+
+    twins.iter().for_each(|twin| twin.stop(Stop::Crash));
+    cluster.world.network().heal();
 }
 
 /// The originals acknowledge "c" after the new machines have started, and return a minute later.
