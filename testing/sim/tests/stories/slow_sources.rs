@@ -333,9 +333,8 @@ fn a_trim_of_chunks_whose_seal_is_being_finalized_raises_no_alarm() {
             append().await;
             append().await;
             sleep(SECOND * tenths / 10).await;
-            let trim =
-                Trim { path: file.path.parse().unwrap(), file: file.id, keep: Keep::From(Offset(2 * 4096)) };
-            client.change(&trim).await.unwrap();
+            // Any other trim would wait for the seal.
+            assert_eq!(cluster.force_trim(&file, Offset(2 * 4096)).await, Offset(2 * 4096));
             for _ in 0..1000 {
                 let stuck = client.call(&GetRepairInfo).await.unwrap().stuck;
                 assert!(stuck.is_empty(), "after {tenths} tenths of a second: {stuck:?}");

@@ -190,6 +190,8 @@ fn nothing_is_copied_while_servers_boot_but_last_copies_are_once_four_have_come_
 fn boot_nine_servers_and_then_only(count: usize, forgets_the_rest: bool) {
     let mut settings = Settings { files: 12, ..settings(9, 4096) };
     settings.cluster.repair_delay = 300 * SECOND;
+    // Without this, a cluster with no spare witness does nothing while two servers are neither up nor forgotten (S19).
+    settings.coordinator.third_disk_timeout = (!forgets_the_rest).then_some(15 * SECOND);
     tell(settings, async move |cluster, client| {
         for file in cluster.files() {
             append(cluster, client, &file.path, 9).await;

@@ -295,22 +295,43 @@ fn stamps_are_right_again_once_a_clock_that_was_ahead_has_been_put_right() {
     });
 }
 
+/// Stores "b" twice, and gives a time between its copies.
+async fn resend_across_a_time(cluster: &Cluster, client: &Client) -> SystemTime {
+    let began = wall_time();
+    let (_, [primary, ..]) = append(cluster, client, "a").await;
+    let others = || cluster.servers.iter().filter(|node| node.addr != primary.addr);
+    others().for_each(|node| node.machine.pause());
+    let pausing = async {
+        sleep(6 * SECOND).await;
+        others().for_each(|node| node.machine.resume());
+        wall_time() - 3 * SECOND
+    };
+    let (middle, _) = tokio::join!(pausing, append(cluster, client, "b"));
+    sleep(20 * SECOND).await;
+    assert_eq!(read_window(client, began, middle).await, "ab");
+    assert_eq!(read_window(client, middle, wall_time()).await, "");
+    middle
+}
+
 #[test]
-fn a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_the_window_before() {
+fn a_window_gets_no_resend_whose_first_copy_was_trimmed_with_the_window_before() {
     usual().tell(async |cluster, client| {
-        let began = wall_time();
-        let (_, [primary, ..]) = append(cluster, &client, "a").await;
-        let others = || cluster.servers.iter().filter(|node| node.addr != primary.addr);
-        others().for_each(|node| node.machine.pause());
-        let pausing = async {
-            sleep(6 * SECOND).await;
-            others().for_each(|node| node.machine.resume());
-            wall_time() - 3 * SECOND
-        };
-        let (middle, _) = tokio::join!(pausing, append(cluster, &client, "b"));
-        sleep(20 * SECOND).await;
-        assert_eq!(read_window(&client, began, middle).await, "ab");
-        assert_eq!(read_window(&client, middle, wall_time()).await, "");
+        let middle = resend_across_a_time(cluster, &client).await;
+        let start = protocol::Offset(CHUNK_BYTES.into());
+        assert_eq!(cluster.force_trim(&cluster.files()[0], start).await, start);
+        assert_eq!(read_every_way(&client, middle, wall_time(), false).await.unwrap(), "");
+        let file = client.stat(PATH).await.unwrap().file.unwrap();
+        for from in [Start::Offset(file.start), Start::Number(file.numbers.unwrap().first)] {
+            let read = read_with(&client, ReadOptions { from, ..ReadOptions::default() }).await;
+            assert_eq!(read, (String::new(), None));
+        }
+    });
+}
+
+#[test]
+fn below_level_3_a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_the_window_before() {
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
+        let middle = resend_across_a_time(cluster, &client).await;
         trim_the_first_chunk(&client).await;
         let read = read_every_way(&client, middle, wall_time(), false).await;
         assert!(matches!(read, Err(Error::MayRepeat { .. })), "{read:?}");
