@@ -210,9 +210,10 @@ async fn consume(
     Ok(records)
 }
 
-/// Whether a native reader from this number stops too, with cause, since the next record that isn't dead is doubtful (S16).
+/// Whether a native reader stops at this number too, with cause, since its record is doubtful (S16).
 async fn is_doubtful(cluster: &Cluster, file: &QueueFile, number: RecordNumber) -> io::Result<bool> {
-    let options = ReadOptions { from: Start::Number(number), ..ReadOptions::default() };
+    let (from, to) = (Start::Number(number), Some(Stop::Number(number + 1)));
+    let options = ReadOptions { from, to, ..ReadOptions::default() };
     let read = async { cluster.operator_client().reader(&file.path, options).await?.next().await };
     let outcome = read.await;
     tracing::debug!(%number, ?outcome, "a native reader tries the record that stopped a Kafka consumer");
