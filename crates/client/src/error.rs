@@ -149,8 +149,8 @@ pub enum Error {
     /// [`ReadOptions::allow_gaps`](crate::ReadOptions::allow_gaps).
     #[error(
         "acknowledged records may be missing between offsets {from} and {to}, where an operator has accepted a loss \
-         (`repair give-up` or `accept-loss`); to go on without them, make the same read once with gaps \
-         allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
+         (`repair give-up` or `accept-loss`) or disks were lost; to go on without them, make the same read once \
+         with gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     Lost {
         /// Where the loss starts.
