@@ -129,7 +129,7 @@ impl Cursor {
     /// The numbers of the field that begins with `n`.
     fn numbered_place(&self) -> impl Iterator<Item = u64> {
         let trim = self.known_trim.into_iter().flat_map(|trim| [trim.below.0, trim.start.0]);
-        self.number.map(|number| number.0).into_iter().chain(trim)
+        self.number.map(|number| iter::once(number.0).chain(trim)).into_iter().flatten()
     }
 
     /// The origin and the provisional deliveries, as the numbers that follow that field.
