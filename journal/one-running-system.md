@@ -105,3 +105,5 @@ Three stories had passed by the luck of their seed's draws, which the redesign m
 | `a_catalog_from_before_the_coding_takes_the_pieces_back_though_a_server_has_lost_its_own` | The wiped server had become a replica of the open lease, whose seal then waits for `server forget`, as it did in 0.3.0 (S10). The story now runs as twins, with `--third-disk-timeout` and with an operator. Its faults and demands are the same |
 | `the_log_of_a_replaced_disk_is_removed` | The simulator draws `--log-dir` at each start, and the restart now drew another, so the server had no way to find the wiped disk's log. The story keeps one directory, and runs on four seeds. The guide states the limit |
 `nothing_is_copied_while_servers_boot_one_after_another_but_last_copies_are_once_no_more_come` now sets `--third-disk-timeout`, so it is looser. On the defaults, nine servers of which two stay away repair nothing until those are forgotten, which the story beside it covers.
+
+Seed 1663 destroyed one of four servers and restarted a coordinator on an old image. The simulator's operator retried a removal for 120 s, and would have forgotten that server only afterwards. It now runs the `server forget` that the error names, for a destroyed server only, within the same limit.

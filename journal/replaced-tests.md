@@ -2695,3 +2695,54 @@ And it took a `cat` that a trim overtook for the file's contents, and now reads 
 ## A seed that shows a known bug (X11)
 
 Seed 1000000617 of the secured sweep fails on what is left of [X11](bugs/X11-backward-numbers.md#what-is-left). It now runs as a test of its own, which is marked as expected to fail with that message. No limit or checker has changed, and every other seed must still pass. An independent check confirmed the trigger, and noted that this seed's later checks no longer run.
+
+## An independent review of the changes since 7c8f7889
+
+This review read the changes from 7c8f7889 to 26b4a3d7, and ran nothing. Its verdicts are model-made. "Follows the design" means that 0.4.0 changes the promise on purpose, and that the new test demands the new outcome as exactly as the old test demanded the old one.
+
+| Changes | Verdict |
+|---|---|
+| The checkers' excuses for second seals, cuts and catching up | Stricter. They are gone, and so are the excuses for levels 0 and 1 |
+| The checkers' excuses after a trim | Stricter. No trim excuses a repeat or a stop in a cluster that began at level 3, unless one was forced or history was lost |
+| The checkers' `Missed`, the end of `Lost`, the leader's acknowledgements, and the operator who takes late replicas away | They follow the design. Every acknowledged record is still owed, and the operator acts only after a disk was harmed or under `--third-disk-timeout` |
+| The checkers' `OutOfOrder`, whose later record may now precede the reader's start | It follows the design, since a verdict doesn't say where that record is. It was changed after seed 359 failed, and one of its unit test's assertions was reversed |
+| The excuse for a loss below a raised mark | It was looser than it need be, since it took any loss in a chunk that had been provisional. It now demands a raised mark above the loss, and no acknowledged record after it |
+| The excuse for a Kafka consumer's stop at a doubtful record | It was looser, since any trim past a resend excused any stop. It now needs a loss or a disorderly trim at some resend's bound |
+| The excuse for `WindowTrimmed` at a stamp that a trim couldn't read | It follows the design, and was added after seed 232 failed. It takes the catalog's word that the stamp was unreadable |
+| The follower from a wide file's end, which passes older records at its start | It follows W990's fix. At first it excused the last records too, and now it owes them |
+| The seeds, their faults and their limits | No time limit or count of seeds has changed, and X11's seed is swept with the others. Half of the plain seeds still begin below the newest level. New settings shift the random draws, so no seed repeats its old run |
+| Late disks, in the stories, the black box, the probes and the interop tests | They follow promise 137, with the same faults. The stories of reopening run at level 2, where they expect one `Missed` in place of catching up |
+| Stories of leaps, losses and Kafka's retries that had moved to level 2 | They had left level 3 uncovered. Each subject now has a story at level 3 too |
+| Stories of late resends, of trims between copies, of stored starts, and of a gateway that takes a running one's group | They run only at level 2, since level 3 refuses those steps. Other stories demand the refusals |
+| Cut records, W440, W545b, W620, W722, W830, W840, W850, W881, W972 and W982 | Stricter. Their marks are gone, or they forbid an error that they used to allow |
+| Tests of the last records and of provisional seals | They follow the design. A reader now waits or fails where it got records that could be cut |
+| Tests that now force a trim, allow gaps, or give `--end-topic` | As strict. The option only reaches the old state |
+| W841, W842, W960, late writers, and numbered batches after a loss | They follow the design. A late writer stores no second copy, and may be told that its outcome is unknown |
+| Kafka's tokens, moved and returned files, wide trims and markers | They follow the design, and demand exact offsets or the exact refusal. One story had gained a wait of 2 s to pass. The product was mended, and the wait is gone |
+| W312, W380, W423 and W810 | They now assert the stated behaviour, and fix nothing |
+| Small clusters that restart beside dead servers | They follow L210's fix, which weakens promise 13. Four stories have more servers, and two cases need `--third-disk-timeout` |
+| Tests of levels 0 and 1 | Most start from stored disks with the same demands, or went with the levels. Two tests of alarms had been deleted though their alarms remain, and are back |
+| The client's filter, tables and rehearsals, and their mutants | They went with their code. One mutant and one coverage mark of a rule that remains had been lost, and are back |
+| The archives of released data | Stricter. An excuse for Kafka's groups hid a regression, and both are gone |
+| The model, the fuzz targets, the lab's floods and the access matrix | As strict. They follow the new search and the new requests |
+
+### Still looser
+
+| Test | What it no longer shows |
+|---|---|
+| Two tests in `scripted/lost_ends.rs` | They passed at 7c8f7889, and are now marked for [W1020](bugs/W1020-splits-after-a-silent-loss.md). This is a regression: after three disks lose a committed record, a job of splits or a cursor can get its resend twice in silence |
+| The scripted readers' model | It no longer cuts committed frames, so it can't find more cases of W1020. It also accepts `OutOfOrder` for more causes |
+| `…stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease` | It passed, and is now marked for X11. Below level 3 a lying writer stops more readers than it did |
+| `scripted/look_backs.rs` | Three tests of the limit on a look-back are deleted, and three bounds are raised, one from 50 requests to 300. Below level 3 one false bound can make any reader search up to 128 GiB |
+| A trim of unstamped records before the upgrade is finalized | Its story passed at level 2, and its successor is marked for W920. After a migration from 0.1.0, that bug needs no late seal |
+| The second half of `a_sector_that_stays_bad…` | No story has a bad sector on a live replica that is a seal's only holder |
+| `may_have_doubtful_frame` | It asks whether the file may have such a frame, and not whether the consumer stopped at it. The read at the end of each run checks more |
+| `is_doubtful` in `kafka_once.rs` | It was widened after seed 718 failed, and now looks past dead frames. The cause was in the product, whose stop names a dead frame before the doubtful one, so the checker hides that. It should again read only the named number |
+
+No seed's reader allows repeats without also allowing gaps, so only stories and scripted tests cover that option alone. No test reads the data that a run of W720 or W880 left at level 1.
+
+### Not read
+
+The review left out the golden files, the stored clusters and archives, `testing/peers`, and most of the tests that are wholly new, of which it read only the names. It skimmed the unit tests that lie beside the source. It didn't check that each mutant is still caught.
+
+After that review, `is_doubtful` was made as strict as before. The tests that were replaced later are listed under "Replaced tests" in each decision's own file.

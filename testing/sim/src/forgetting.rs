@@ -31,7 +31,7 @@ async fn forgets_of(client: &Client, kinds: &[&str]) -> Vec<Forget> {
     alarms.iter().filter(is_wanted).flat_map(|alarm| forgets_in(alarm)).collect()
 }
 
-fn forgets_in(alarm: &str) -> impl Iterator<Item = Forget> {
+pub(crate) fn forgets_in(alarm: &str) -> impl Iterator<Item = Forget> {
     let parse = |command: &str| {
         let mut words = command.split_once('`')?.0.split(" --disk ");
         let addr = words.next()?.into();

@@ -226,7 +226,20 @@ impl LivenessPhase<'_> {
 
     /// Forgets the destroyed servers, which needs a person (S10), and finishes the removals and
     /// mode changes that the operator began.
+    /// Nothing changes while the check of the history waits for a destroyed witness, and the error says to forget it (S19).
     async fn finish_operator_work(&self) -> Result<(), Error> {
+        let outcome = self.try_operator_work().await;
+        if let Err(error) = &outcome {
+            for forget in crate::forgetting::forgets_in(&error.to_string()).collect::<Vec<_>>() {
+                if self.cluster.loss_budget.borrow().destroyed.contains(&forget.addr) {
+                    self.client.change(&forget).await?;
+                }
+            }
+        }
+        outcome
+    }
+
+    async fn try_operator_work(&self) -> Result<(), Error> {
         for file in self.cluster.files() {
             if self.cluster.wire_state.borrow_mut().file(file.id).released_below == FileWireState::ALL {
                 match self.client.remove(&file.path, false).await {
