@@ -8,6 +8,7 @@ import json
 import shutil
 import signal
 import subprocess
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from confluent_kafka import Consumer
@@ -50,7 +51,7 @@ def mark_places(maker: "Maker", path: str) -> None:
 def resends(maker: "Maker") -> None:
     cluster = maker.cluster
     for path in [ENDS_WITH_DUPLICATE, TWICE_RESENT, TRIMMED_FIRST_COPY]:
-        maker.append_twice(path, between=lambda path=path: mark_places(maker, path))
+        maker.append_twice(path, between=partial(mark_places, maker, path))
     assert kinds_of(cluster, ENDS_WITH_DUPLICATE) == ["record", "record", "duplicate"]
 
     maker.append(TWICE_RESENT, 2)
@@ -121,7 +122,8 @@ def run_read(cluster: ReleasedCluster, read: dict[str, Any]) -> tuple[list[list[
     """The offset, the number and the first words of each record that a read prints, and its error if it fails."""
     options = ["--timeout", "100s"]
     if "cursor" in read:
-        options += ["--cursor", shutil.copy(cluster.dir / "cursors" / read["cursor"], cluster.dir / "cursor")]
+        shutil.copy(cluster.dir / "cursors" / read["cursor"], cursor := cluster.dir / "cursor")
+        options += ["--cursor", str(cursor)]
     ended = cluster.attempt(*read["argv"][:2], *options, *read["argv"][2:])
     records = [json.loads(line) for line in ended.stdout.splitlines()]
     printed = [[it["offset"], it.get("number"), base64.b64decode(it["data"]).decode()[:12]] for it in records]
