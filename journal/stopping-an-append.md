@@ -13,6 +13,8 @@ SIGTERM or Ctrl-C killed `append` at once. In six runs of six, 20 to 120 lines h
 
 Ctrl-C also kills the program that writes the pipe, often within a line. So after a signal, the end of the input doesn't finish a line. The handler itself sets the flag, since a task could hear of the signal after the reading thread had seen that end.
 
+That narrows the race and doesn't close it, since the handler may run on another thread. A writer that dies first still has its unfinished line stored, as at any end of the input.
+
 The command then ends by the signal, as it did before. Status 0 would let `append < file && rm file` remove unread lines, and status 1 would make a service manager report every stop as a failure.
 
 The same six runs now lose nothing.

@@ -49,6 +49,17 @@ fn a_record_that_a_stop_leaves_unfinished_is_reported_and_not_stored() {
     }
 }
 
+#[test]
+fn a_stop_after_an_overlong_line_says_how_far_it_got() {
+    let (cluster, (output, mut input)) = (Cluster::small(), pipe().unwrap());
+    let append = cluster.tallyfs("append /log").read_from(output).start();
+    let text = format!("{}\nshort\n", "x".repeat(300_000));
+    write_and_await_reading(&mut input, &text);
+    let progress =
+        format!("records stored: 1, from the first {} bytes of the input; lines left out", text.len());
+    assert!(!append.signal(Signal::TERM).fails(1, &progress).stderr.contains("the rest were appended"));
+}
+
 fn write_and_await_reading(input: &mut PipeWriter, text: &str) {
     input.write_all(text.as_bytes()).unwrap();
     eventually("the input is read", || (rustix::io::ioctl_fionread(&*input) == Ok(0)).then_some(()));

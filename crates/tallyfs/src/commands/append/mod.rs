@@ -77,12 +77,12 @@ impl Append {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
         let format = self.format.unwrap_or(Format::Lines);
-        let stop = signals::stop_requested()?;
         let stdin = Stdin::open().context("can't read stdin")?;
+        let stop = signals::stop_requested()?;
         let signal = stdin.stop.clone();
         let (incoming, reader) = read_stdin(stdin, format);
         let acknowledged = Cell::new(0);
-        tokio::select! {
+        let left_out = tokio::select! {
             stored = self.store(&client, global, format, incoming, &acknowledged) => stored?,
             _ = stop.then(|()| signals::stopped_again()) => {
                 let count = show_count(acknowledged.get());
@@ -90,15 +90,20 @@ impl Append {
                     "stopped twice; records acknowledged: {count}, and any that were read after those may or may not be stored"
                 )));
             }
-        }
-        match signal.get() {
-            Some(signal) => {
-                end_by(signal, acknowledged.get(), reader.join().expect("a panic stops the process"))
-            }
-            None => Ok(()),
+        };
+        match (signal.get(), left_out) {
+            (Some(signal), left_out) => end_by(
+                signal,
+                acknowledged.get(),
+                reader.join().expect("a panic stops the process"),
+                left_out,
+            ),
+            (None, Some(left_out)) => Err(anyhow!("{left_out}; the rest were appended")),
+            (None, None) => Ok(()),
         }
     }
 
+    /// Describes the lines that it has left out, if there are any.
     async fn store(
         self,
         client: &Client,
@@ -106,7 +111,7 @@ impl Append {
         format: Format,
         mut incoming: mpsc::Receiver<Vec<Item>>,
         acknowledged: &Cell<u64>,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let mut records = pin!(stream::poll_fn(|context| incoming.poll_recv(context)).peekable());
         let bucket = Some(Bucket::of(self.producer.unwrap_or_else(host_name).as_bytes()));
         // The report awaits every outcome, which would send each record at once even though nobody is waiting for it.
@@ -160,25 +165,23 @@ impl Append {
         {
             say!("tallyfs: {}", not_finalized(Feature::Packs));
         }
-        ensure!(
-            skipped.oversized_lines == 0,
-            "lines left out for being over {limit}: {count}; the rest were appended"
-        );
-        Ok(())
+        Ok((skipped.oversized_lines > 0).then(|| format!("lines left out for being over {limit}: {count}")))
     }
 }
 
 /// The status tells a script that some of the input may be unread, and tells a service manager that the stop was clean.
-fn end_by(signal: i32, acknowledged: u64, taken: Taken) -> Result<()> {
+fn end_by(signal: i32, acknowledged: u64, taken: Taken, left_out: Option<String>) -> Result<()> {
     let Taken { bytes, unfinished_bytes } = taken;
     let progress = format!(
-        "stopped; records stored: {}, from the first {bytes} bytes of the input",
-        show_count(acknowledged)
+        "stopped; records stored: {}, from the first {bytes} bytes of the input{}",
+        show_count(acknowledged),
+        left_out.as_ref().map_or_else(String::new, |left_out| format!("; {left_out}"))
     );
     ensure!(
         unfinished_bytes == 0,
         "{progress}; the next {unfinished_bytes} bytes were read and aren't stored, since their record hadn't ended"
     );
+    ensure!(left_out.is_none(), "{progress}; nothing more was read");
     say!("tallyfs: {progress}; nothing more was read");
     Ok(signal_hook::low_level::emulate_default_handler(signal)?)
 }
