@@ -2746,3 +2746,15 @@ No seed's reader allows repeats without also allowing gaps, so only stories and 
 The review left out the golden files, the stored clusters and archives, `testing/peers`, and most of the tests that are wholly new, of which it read only the names. It skimmed the unit tests that lie beside the source. It didn't check that each mutant is still caught.
 
 After that review, `is_doubtful` was made as strict as before. The tests that were replaced later are listed under "Replaced tests" in each decision's own file.
+
+## A second independent review, of 26b4a3d7 to 548a2d03
+
+It found five tests looser than before. The others follow the design or are as strict. The mends below have had no further review.
+
+| Test | How it was looser | What was done |
+|---|---|---|
+| `a_paused_holder_or_a_hung_disk…` | Its workload was changed after it took 595 ms against 500 | The original is back beside it, marked for [H1030](bugs/H1030-a-paused-primary-that-holds-a-piece.md) |
+| `the_log_of_a_replaced_disk_is_removed` | It dropped the fault that failed it, a change of `--log-dir` | A new story wipes the disk and moves the logs from `a` to `b`. It is marked for [X1031](bugs/X1031-a-log-left-in-the-old-directory.md) |
+| `nothing_is_copied_while_servers_boot_one_after_another…` | It set `--third-disk-timeout`, so no story showed last copies repaired on the defaults with no operator | A twin boots ten of twelve servers in four racks, with no such timeout. Nine servers of which two stay away still need the timeout or an operator |
+| `the_records_that_copies_of_all_three_lack…` | It asked only that the late records include "c" | It calls `expect_late_records`, which demands exactly "c", and a healthy cluster afterwards |
+| `test_every_reader.py` | It repeats its crash until no resend straddles the trim | Nothing. It stays looser |

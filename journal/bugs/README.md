@@ -255,7 +255,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W814](W814-a-consumer-at-zero-skipped.md) | Fixed | A consumer at offset 0 skipped a trimmed file that replaced its topic |
 | [W815](W815-a-returned-file-is-replayed.md) | Fixed | A returned file is replayed if another topic had its name meanwhile |
 | [W830](W830-a-kafka-consumer-repeats-after-a-trim.md) | **Partly open** | A Kafka consumer gets a resent record twice after a trim |
-| [W840](W840-a-slow-signal-handler.md) | **Partly open** | A Python `append` raised though its record had been sent, if a signal's handler was slow |
+| [W840](W840-a-slow-signal-handler.md) | Fixed | A Python `append` raised though its record had been sent, if a signal's handler was slow |
 | [W841](W841-a-damaged-copy-counts-as-gone.md) | Fixed | A look-back takes a frame that is damaged on three holders for gone |
 | [W842](W842-a-retry-across-a-give-up.md) | Fixed | A numbered batch was stored twice if its retry spanned a give-up of another frame |
 | [W850](W850-a-phantom-commit.md) | Fixed | A group that never commits gets the whole history at every restart |
@@ -475,6 +475,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1000](H1000-a-snapshot-kept-a-lost-lease.md) | Fixed | A lost lease's alarm didn't name the snapshot that defeated its remedies |
 | [H1001](H1001-the-advised-read-past-a-lost-lease.md) | Fixed | The read that a lost lease's alarm advised stopped at a resent record |
 | [H1003](H1003-the-advice-for-an-absent-disk.md) | Fixed | The advice for an absent disk called off its server's other drains |
+| [H1030](H1030-a-paused-primary-that-holds-a-piece.md) | **Open** | A paused primary that holds a piece delays the reader of a coded chunk |
 | [BH3](BH3-each-election-restarted-a-leases-wait.md) | Fixed | Each election restarted the wait for a lease to run out |
 | [BH10](BH10-idle-partitions-held-up-commits.md) | Fixed | Idle partitions held up their token's commits and look-ups |
 | [BH17](BH17-repair-paid-an-old-debt.md) | Fixed | Repair stood still after its limit had been lowered and raised |
@@ -507,4 +508,5 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [X544](X544-slow-clocks-revived-a-token.md) | Fixed | Slow clocks revived an expired token |
 | [X730](X730-a-dead-disks-log.md) | Fixed | A dead disk's separate log kept its records |
 | [X765](X765-a-crowd-blocks-other-tokens.md) | Fixed | One token's crowd of producers blocked other tokens' |
+| [X1031](X1031-a-log-left-in-the-old-directory.md) | **Open** | A replaced disk's log stays in the old `--log-dir` |
 | [BX7](BX7-several-tokens-filled-a-relay.md) | Fixed | Several tokens together held up all calls that a follower relayed |

@@ -153,6 +153,20 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
 }
 
 #[test]
+#[should_panic(expected = "it took")] // Known bug H1030
+fn a_paused_holder_that_is_the_primary_and_a_hung_disk_cost_a_reader_only_a_moment() {
+    Story::on(twelve_servers()).tell(async |cluster, client| {
+        let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
+        holders[0].machine.pause();
+        holders[1].disks[0].1.evict();
+        holders[1].disks[0].1.hang(sim_runtime::Hang::AllCalls);
+        let began = runtime::now();
+        assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
+        assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
+    });
+}
+
+#[test]
 fn a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);

@@ -1,5 +1,7 @@
 //! The separate log of a disk that is gone is removed, but only once nothing can be needed from it.
 
+use std::rc::Rc;
+
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::Forget;
 use runtime::sleep;
@@ -39,6 +41,39 @@ fn the_log_of_a_replaced_disk_is_removed() {
             assert!(!has_record(&servers[0], disk));
         },
     );
+}
+
+/// Each start draws its `--log-dir`, so this restarts the server until it has logs under "b", or has none there.
+async fn restart_until_under_b(server: &Rc<Node>, is_wanted: bool) {
+    for _ in 0..20 {
+        sleep(2 * SECOND).await;
+        let files = server.log_device.as_ref().unwrap().files();
+        // A log that moves leaves its lock and stamp behind.
+        let mut logs = files.iter().filter(|(path, _)| path.parent().unwrap().ends_with("log"));
+        if logs.any(|(path, _)| path.iter().any(|it| it == "b")) == is_wanted {
+            return;
+        }
+        while_down(std::slice::from_ref(server), || {});
+    }
+    panic!("the logs never moved");
+}
+
+#[test]
+#[should_panic(expected = "the old directory keeps the record")] // Known bug X1031
+fn the_log_of_a_disk_that_is_replaced_as_the_logs_move_is_removed() {
+    let settings = Settings { log_dirs: &["a", "b"], ..settings() };
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        for server in &cluster.servers {
+            restart_until_under_b(server, false).await;
+        }
+        let (lease, servers) = append(cluster, &client, "ab").await;
+        let disk = lease.primary().disk;
+        while_down(&servers[..1], || servers[0].disk_named(disk).unwrap().1.wipe());
+        restart_until_under_b(&servers[0], true).await;
+        assert!(has_record(&servers[0], disk));
+        expect_a_healthy_file(&client, "ab").await;
+        assert!(!has_record(&servers[0], disk), "the old directory keeps the record");
+    });
 }
 
 #[test]

@@ -10,10 +10,8 @@ use runtime::sleep;
 use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, printed_forgets};
 
-use crate::hidden_losses::final_seals::copy_late_records;
-use crate::hidden_losses::story::{
-    CHUNK_BYTES, PATH, SECOND, append, at_level_2, read, read_past_losses, usual,
-};
+use crate::hidden_losses::final_seals::expect_late_records;
+use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, append, at_level_2, read, usual};
 
 /// Appends until a record goes unanswered for three seconds, and returns when the last one that was acknowledged was sent.
 async fn append_until_stalled(cluster: Rc<Cluster>) -> Duration {
@@ -118,8 +116,7 @@ fn the_records_that_copies_of_all_three_lack_raise_the_alarm_when_the_originals_
         sleep(30 * SECOND).await;
         let status = client.call(&Status).await.unwrap();
         assert!(!status.healthy && status.late_replicas > 0, "{status:?}");
-        assert!(copy_late_records(cluster, &client).await.contains('c'));
-        assert_eq!(read_past_losses(&client).await, ("ab".to_owned(), None));
+        expect_late_records(cluster, &client, "ab", "c", false).await;
     });
 }
 
