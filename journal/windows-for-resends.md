@@ -70,3 +70,5 @@ The leader first had a task that woke every second to look for closed windows. F
 | The simulator's `never_false` | It also takes an acknowledgement from the leader, if that very frame is at the offset and is durable on three servers. The record is then owed like any other | Only primaries used to acknowledge |
 | The simulator's count of numbers from a base, in `one_number` | The same rule. When the leader finds a frame that no secondary answered, `never_false` now reads the lease's earlier chunks from the disks too | The checker was wrong. In seed 3000000061 a seal kept five unanswered records at the end of one chunk, and the leader found a record in the next. The count missed the five, and gave that record number 795. The catalog, a reader and the disks all gave it 800 |
 | `an_acknowledgement_that_its_primary_exits_before_delivering_costs_only_a_marked_duplicate` | It is renamed to `…costs_at_most_a_marked_duplicate`. It runs at level 2 as before, and at level 3, where it expects no second copy | A lease that follows a hand-over has no window, so the writer is late |
+| `a_writer_waits_for_a_closed_lease_to_drain_and_resends_nothing` | It also demands that the leader finds no record for a late writer | With `resend-while-the-lease-drains`, the writer left early and got the same offsets from the leader, so the test passed |
+| The story of the mutant `look-back-through-every-lease` | It is now `a_resend_after_a_failure_is_judged_without_the_lease_that_overlaps_its_own`, in which the primary freezes before the split. The old story stays, with the same steps and checks | The old story's hand-over opens no window. With the mutant it failed in its preparation, before any checker |

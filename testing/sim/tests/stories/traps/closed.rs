@@ -84,6 +84,9 @@ fn a_writer_waits_for_a_closed_lease_to_drain_and_resends_nothing() {
         let next = cluster.append(&writer, "next".into()).await.unwrap();
         assert!(acks.await.into_iter().all(|offset| is_in(cluster, &lease, offset)));
         assert!(!is_in(cluster, &lease, next.await.unwrap()));
+        // A writer that left early would be late (S9), and would get the same offsets from a search by the leader.
+        let has_asked = cluster.world.coverage().contains_key("a late writer's record is found");
+        assert!(!has_asked, "the writer left without its primary's answers");
     });
 }
 

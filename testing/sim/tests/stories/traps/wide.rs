@@ -167,19 +167,32 @@ fn a_resend_points_back_to_its_own_lease_though_its_client_knows_a_higher_one() 
 
 #[test]
 fn a_look_back_does_not_take_an_unread_record_in_an_overlapping_lease_for_a_first_copy() {
-    [18, 20, 22].into_iter().for_each(resend_to_overlapping_leases);
+    [18, 20, 22].into_iter().for_each(|writer_count| resend_to_overlapping_leases(writer_count, false));
 }
 
-fn resend_to_overlapping_leases(writer_count: usize) {
+/// Only a failed lease's successors store marked frames. After a hand-over, writers ask the leader instead (S9).
+#[test]
+fn a_resend_after_a_failure_is_judged_without_the_lease_that_overlaps_its_own() {
+    resend_to_overlapping_leases(18, true);
+}
+
+fn resend_to_overlapping_leases(writer_count: usize, is_failure: bool) {
     set_trap_on(settings(), async move |cluster| {
         // Many writers' records never reach an exclusive lease, and are resent to the two that it is split into.
         let (client, network) = (cluster.client(), cluster.world.network());
         let lease = lease_after(cluster, Version(0)).await;
         let writers = join_all((0..writer_count).map(|_| write_to(cluster, &client, lease.clone()))).await;
-        network.cut(&cluster.operator, &cluster.replicas(&lease)[0].machine);
+        let [primary, ..] = cluster.replicas(&lease);
+        network.cut(&cluster.operator, &primary.machine);
         let appended = join_all(writers.iter().map(|it| cluster.append(&it.writer, "resent".into()))).await;
+        if is_failure {
+            primary.machine.pause();
+        }
         set_width(cluster, 2).await;
         join_all(appended.into_iter().map(Result::unwrap)).await;
+        if is_failure {
+            primary.machine.resume();
+        }
         network.heal();
 
         // One of the leases may be handing over.
