@@ -81,6 +81,7 @@ Its cursor is still a bare number, so one that is saved among those runs gives t
 | The trims in two tests of `test_rotated_files.py`, in `store_a_record_twice` of `test_every_reader.py`, and in the probe `late_resend` | Likewise, they give `--force` |
 | `test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_is_trimmed` | Its late writer now stores no second copy, so the tail has no reason to stop. The test demands the next record, even with repeats allowed |
 | The two stories named `a_trim_keeps_a_failed_lease…` | Their last trim fell between a dead frame and its copy. It now goes one chunk further |
+| `a_trim_stops_at_an_open_lease_below_a_sealed_one` and `a_follower_is_told_of_a_trim_that_passed_only_its_lower_position` | With an ordinary trim they no longer caught `trim-past-an-unsealed-lease` and `check-only-the-highest-position-for-a-trim`. Each now runs as before, and again with a forced trim, on which `never_false` and `read_once` catch those mutants |
 | The simulator's scan by windows of time | It now accepts `WindowTrimmed` at either bound of a read, but only if the file has been trimmed and the catalog lists a stamp that the trim couldn't read and that bears on that time. Seed 232 met this new stop. That part of the check takes the catalog's word |
 | The checker `one_number` | It excuses the same trimmed numbers as before, which it now reads from `dead_numbers` |
 | The choice of offsets in `test_each_reader_gives_every_record_once_or_fails_aloud` | It once waited in vain for a trim to reach the end of the crashed leases, probably since a resend lay beyond it. It now crashes the servers again until that end parts no resend. Each trim must still reach its offset, and the judge is the same |

@@ -2,6 +2,7 @@
 
 use client::{Appender, Client, Error, ReadOptions, Start};
 use futures::future::join_all;
+use protocol::level::Added;
 use protocol::messages::housekeeping::{Keep, Trim};
 use protocol::messages::layout::ListLeases;
 use protocol::messages::width::{SetWidth, WidthLimits};
@@ -74,12 +75,15 @@ async fn fail_over(cluster: &Cluster, lease: &Lease) {
     sleep(3 * SECOND).await;
 }
 
-async fn trim(cluster: &Cluster, index: ChunkIndex) {
-    cluster.release(&cluster.files()[0], cluster.chunk_size().start_of(index));
-    let keep = Keep::From(cluster.chunk_size().start_of(index));
-    let (path, file) = (cluster.files()[0].path.parse().unwrap(), cluster.files()[0].id);
-    cluster.client().change(&Trim { path, file, keep }).await.unwrap();
-    ask(cluster.leader(), &Locate { file: cluster.files()[0].id, from: ChunkIndex(0), limit: 1 }).await;
+/// An ordinary trim may stop early for the sake of resends or of Kafka's log, and so never meet the rule under test.
+async fn trim(cluster: &Cluster, index: ChunkIndex, is_forced: bool) -> Result<Offset, Error> {
+    let (file, start) = (&cluster.files()[0], cluster.chunk_size().start_of(index));
+    cluster.release(file, start);
+    let keep = if is_forced { Keep::OnlyFrom(Added, start) } else { Keep::From(start) };
+    let trim = Trim { path: file.path.parse().unwrap(), file: file.id, keep };
+    let trimmed = cluster.client().change(&trim).await;
+    ask(cluster.leader(), &Locate { file: file.id, from: ChunkIndex(0), limit: 1 }).await;
+    trimmed
 }
 
 fn following() -> ReadOptions {
@@ -235,26 +239,32 @@ fn a_follower_in_offset_order_waits_at_an_open_lease() {
 
 #[test]
 fn a_trim_stops_at_an_open_lease_below_a_sealed_one() {
-    set_wide_trap(async |cluster, lower, upper| {
-        fail_over(cluster, &upper.lease).await;
-        trim(cluster, upper.lease.limit).await;
-        write(cluster, &lower.writer).await;
-    });
+    for is_forced in [false, true] {
+        set_wide_trap(async move |cluster, lower, upper| {
+            fail_over(cluster, &upper.lease).await;
+            let trimmed = trim(cluster, upper.lease.limit, is_forced).await;
+            // A trim that fails may still have dropped chunks, so the checkers see this write first.
+            write(cluster, &lower.writer).await;
+            trimmed.unwrap();
+        });
+    }
 }
 
 #[test]
 fn a_follower_is_told_of_a_trim_that_passed_only_its_lower_position() {
-    set_wide_trap(async |cluster, lower, upper| {
-        let mut follower = ScriptedReader::open(cluster, following()).await;
-        follower.read_all().await.unwrap();
-        follower.resume().await.unwrap();
-        write(cluster, &lower.writer).await;
-        fail_over(cluster, &lower.lease).await;
-        trim(cluster, upper.lease.first).await;
-        if !matches!(follower.read_all().await, Err(Error::Trimmed { .. })) {
-            follower.expect_caught_up();
-        }
-    });
+    for is_forced in [false, true] {
+        set_wide_trap(async move |cluster, lower, upper| {
+            let mut follower = ScriptedReader::open(cluster, following()).await;
+            follower.read_all().await.unwrap();
+            follower.resume().await.unwrap();
+            write(cluster, &lower.writer).await;
+            fail_over(cluster, &lower.lease).await;
+            trim(cluster, upper.lease.first, is_forced).await.unwrap();
+            if !matches!(follower.read_all().await, Err(Error::Trimmed { .. })) {
+                follower.expect_caught_up();
+            }
+        });
+    }
 }
 
 #[test]
