@@ -2757,4 +2757,4 @@ It found five tests looser than before. The others follow the design or are as s
 | `the_log_of_a_replaced_disk_is_removed` | It dropped the fault that failed it, a change of `--log-dir` | A new story wipes the disk and moves the logs from `a` to `b`. It is marked for [X1031](bugs/X1031-a-log-left-in-the-old-directory.md) |
 | `nothing_is_copied_while_servers_boot_one_after_another…` | It set `--third-disk-timeout`, so no story showed last copies repaired on the defaults with no operator | A twin boots ten of twelve servers in four racks, with no such timeout. Nine servers of which two stay away still need the timeout or an operator |
 | `the_records_that_copies_of_all_three_lack…` | It asked only that the late records include "c" | It calls `expect_late_records`, which demands exactly "c", and a healthy cluster afterwards |
-| `test_every_reader.py` | It repeats its crash until no resend straddles the trim | Nothing. It stays looser |
+| `test_every_reader.py` | It repeated its crash until no resend straddled the trim | It has its old faults back, and forces a trim that stops at a resend |

@@ -84,6 +84,6 @@ Its cursor is still a bare number, so one that is saved among those runs gives t
 | `a_trim_stops_at_an_open_lease_below_a_sealed_one` and `a_follower_is_told_of_a_trim_that_passed_only_its_lower_position` | With an ordinary trim they no longer caught `trim-past-an-unsealed-lease` and `check-only-the-highest-position-for-a-trim`. Each now runs as before, and again with a forced trim, on which `never_false` and `read_once` catch those mutants |
 | The simulator's scan by windows of time | It now accepts `WindowTrimmed` at either bound of a read, but only if the file has been trimmed and the catalog lists a stamp that the trim couldn't read and that bears on that time. Seed 232 met this new stop. That part of the check takes the catalog's word |
 | The checker `one_number` | It excuses the same trimmed numbers as before, which it now reads from `dead_numbers` |
-| The choice of offsets in `test_each_reader_gives_every_record_once_or_fails_aloud` | It once waited in vain for a trim to reach the end of the crashed leases, probably since a resend lay beyond it. It now crashes the servers again until that end parts no resend. Each trim must still reach its offset, and the judge is the same |
+| The trims in `test_each_reader_gives_every_record_once_or_fails_aloud` | A trim now stops short of a resend's first copy, so the test waited in vain for it. Crashing again until no resend lay there avoided the hard case, and failed when ten crashes all left one. The test has its old faults back, and forces the rest of such a trim. Only a record whose first copy that drops is no longer owed to later readers. Three runs passed, with five forced trims |
 
 `a_trim_of_chunks_whose_seal_is_being_finalized_raises_no_alarm` forces its trim, since any other now waits for that seal. `a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_the_window_before` runs unchanged at level 2, and its twin at level 3 demands the right answer with no error.

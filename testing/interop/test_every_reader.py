@@ -57,18 +57,14 @@ def dead(operator, *addrs):
 
 
 def fail_every_lease(operator, logs):
-    """A paused secondary leaves records stored twice. Gives a plan for each file, to trim it where no resend is parted."""
+    """A paused secondary leaves records stored twice. Gives a plan for each file, to trim it between the copies."""
     earlier = {file: logs.newest(file) for file in WIDTHS}
     for file in WIDTHS:
         with operator.cluster.paused(logs.replicas(file)[-1]):
             logs.await_packs(5)
-    for _ in range(10):
-        with dead(operator, *operator.servers):
-            time.sleep(0.5)
-        plans = {file: logs.plan_trim(file, earlier[file]) for file in WIDTHS}
-        if not any(logs.parts_a_resend(file, end) for file, (end, _) in plans.items()):
-            return plans
-    pytest.fail("every crash left a resend beyond the sealed chunks")
+    with dead(operator, *operator.servers):
+        time.sleep(0.5)
+    return {file: logs.plan_trim(file, earlier[file]) for file in WIDTHS}
 
 
 def trim(logs, plans):

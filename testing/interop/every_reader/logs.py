@@ -122,17 +122,23 @@ class Logs:
         self.await_packs(2)
         return end, time.monotonic()
 
-    def parts_a_resend(self, file: str, offset: int) -> bool:
-        """Whether a record is stored on both sides of the offset. A trim stops short of such a place (W8)."""
-        with self._moving:
-            frames = [frame for frame in self.fs.read(self.path(file), frames=True) if frame.kind != "pad"]
-        below = {frame.data for frame in frames if frame.offset < offset}
-        return any(frame.data in below for frame in frames if frame.offset >= offset)
+    def _parted_resends(self, file: str, offset: int) -> dict[Id, int]:
+        """The records that are stored on both sides of the offset, each with the offset of a copy below it."""
+        frames = [frame for frame in self.fs.read(self.path(file), frames=True) if frame.kind != "pad"]
+        below = {frame.data: frame.offset for frame in frames if frame.offset < offset}
+        return {Id.of(frame.data): below[frame.data] for frame in frames if frame.offset >= offset and frame.data in below}
 
     def trim(self, file: str, before: int, settled: float) -> None:
+        """A trim stops short of a resend's first copy (W8). It is then forced, which drops that record with its first copy."""
+
         def attempt() -> bool:
             with self._moving:
-                self.operator.run("trim", self.path(file), "--before", str(before), "--seek", "--yes", f"--timeout={TIMEOUT}s")
+                trim = ["trim", self.path(file), "--before", str(before), "--seek", "--yes", f"--timeout={TIMEOUT}s"]
+                self.operator.run(*trim)
+                if self.fs.stat(self.path(file)).start < before and (parted := self._parted_resends(file, before)):
+                    for id, offset in parted.items():
+                        self.history.acks[id] = self.history.acks[id]._replace(offset=offset)
+                    self.operator.run(*trim, "--force")
                 return self.fs.stat(self.path(file)).start >= before
 
         began = time.monotonic()
