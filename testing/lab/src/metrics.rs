@@ -11,7 +11,7 @@ use crate::history::Time;
 use crate::observe::widths::Widths;
 use crate::scenario::{Expect, MB, MIB, Metric, ReaderGroup, ReaderKind, Scenario};
 
-const STEP_P99_MS: f64 = 50.0;
+pub(crate) const STEP_P99_MS: f64 = 50.0;
 const BUSY_FILE_APPENDS: usize = 200;
 
 /// What watching the servers' disks showed of repair.

@@ -97,7 +97,11 @@ pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration)
             Evidence::merge(shares, &first.root, scenario.end_s())?
         }
     };
-    history_files.extend(histories.iter().flat_map(|history| history.history_files.clone()));
+    let mut machines = vec![0; history_files.len()];
+    for history in &histories {
+        history_files.extend(history.history_files.clone());
+        machines.resize(history_files.len(), history.share.index);
+    }
 
     let mut findings = check::check(
         &history_files,
@@ -110,7 +114,7 @@ pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration)
         .flat_map(|history| &history.exits)
         .for_each(|exit| findings.violations.add(Breach::Exit, exit));
     let replicas = scan.replicas.values().map(Vec::len).sum();
-    let context = RunContext { replicas, checked_in: began.elapsed(), ..RunContext::default() };
+    let context = RunContext { replicas, machines, checked_in: began.elapsed(), ..RunContext::default() };
     Ok(Report::new(&scenario, &history_files, &findings, context))
 }
 

@@ -360,6 +360,7 @@ impl Run<'_> {
         let mut findings = check::check(&history_files, &scan, scenario.payload, 0.0);
         findings.violations.merge(violations);
         let context = RunContext {
+            machines: Vec::new(),
             faults: observed.faults,
             repairs: observed.repairs,
             samples: observed.samples,

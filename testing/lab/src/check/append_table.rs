@@ -32,6 +32,8 @@ pub struct AppendTable {
 pub struct Record {
     pub label: Label,
     pub group: u16,
+    /// The index of the history file that has it.
+    pub history_file: u32,
     pub bytes: u32,
     pub due: Time,
     /// Its producer was killed or paused before it was acknowledged, so its latency says nothing.
@@ -104,7 +106,7 @@ impl AppendTable {
         skew_s: f64,
     ) -> Self {
         let (mut table, mut builders) = (Self::default(), FxHashMap::default());
-        for source in history_files {
+        for (index, source) in (0..).zip(history_files) {
             source.events().for_each(|(at, event)| match event {
                 Event::Listed { file, lease } => {
                     FileBuilder::of(&mut builders, file).history.add_concurrent_lease(&lease, chunk_size)
@@ -117,7 +119,7 @@ impl AppendTable {
                     let expired_by = table.trims.entry((file, start)).or_insert(Time::INFINITY);
                     *expired_by = expired_by.min(at - age_s + skew_s);
                 }
-                event => table.enter(at, &event, source, &mut builders),
+                event => table.enter(at, &event, (index, source), &mut builders),
             });
         }
         let index = |(file, FileBuilder { mut history, records, .. })| {
@@ -132,7 +134,7 @@ impl AppendTable {
         &mut self,
         at: Time,
         event: &Event,
-        source: &HistoryFile,
+        (history_file, source): (u32, &HistoryFile),
         files: &mut FxHashMap<FileId, FileBuilder>,
     ) {
         let undisturbed = source.disturbed_at.is_none_or(|disturbed_at| at < disturbed_at);
@@ -144,6 +146,7 @@ impl AppendTable {
                 self.records.push(Record {
                     label,
                     group,
+                    history_file,
                     bytes,
                     due: at - late_us as f64 / 1e6,
                     disturbed: source.disturbed_at.is_some(),

@@ -14,11 +14,12 @@ pub use replicas::{Replica, ReplicaScan, ServerState, StoredFrame};
 pub use violations::{Breach, Violations};
 
 use append_table::FileAppends;
-use protocol::Offset;
+use protocol::{ChunkSize, Offset};
 
 use crate::history::{HistoryFile, Time};
 
 pub struct Findings {
+    pub chunk_size: ChunkSize,
     pub appends: AppendTable,
     pub reads: ReadStats,
     pub violations: Violations,
@@ -43,7 +44,7 @@ pub fn check(
     if reads.is_leaderless {
         violations.blame_missing_leader();
     }
-    Findings { appends, reads, violations }
+    Findings { chunk_size: scan.chunk_size, appends, reads, violations }
 }
 
 /// A record that retention dropped before its time is lost, even if a follower had read it by then.

@@ -187,8 +187,11 @@ pub async fn read_back(
     Ok(file)
 }
 
-/// Records a file's concurrent leases, by which the checker judges the order of its offsets.
+/// Records who holds a file's chunks, and its concurrent leases, by which the checker judges the order of its offsets.
 pub async fn record_leases(client: &Client, file: FileId, recorder: &Recorder) -> Result<(), Error> {
+    for page in load::layouts(file, |locate| async move { client.call(&locate).await }).await? {
+        page.chunks.iter().flat_map(Event::holders_of).for_each(|event| recorder.record(&event));
+    }
     for lease in load::concurrent_leases(client, file).await? {
         recorder.record(&Event::Listed { file, lease });
     }

@@ -104,7 +104,8 @@ pub struct Gatherer<'a> {
     listings: BTreeMap<FileId, Listings>,
     /// `None` unless it has followed the load. No trim then has any excuse.
     rule: Option<Rule>,
-    trims: Vec<(Time, Event)>,
+    /// The trims that it has seen, and who held its chunks.
+    events: Vec<(Time, Event)>,
 }
 
 impl<'a> Gatherer<'a> {
@@ -126,7 +127,7 @@ impl<'a> Gatherer<'a> {
             turns: Arc::new(Semaphore::new(CHUNKS_AT_ONCE)),
             listings: BTreeMap::new(),
             rule: None,
-            trims: Vec::new(),
+            events: Vec::new(),
         })
     }
 
@@ -175,18 +176,21 @@ impl<'a> Gatherer<'a> {
                 Vec::new()
             });
             for chunk in pages.iter().flat_map(|page| &page.chunks) {
-                self.begin_read(&path, chunk.handle);
+                if self.begin_read(&path, chunk.handle) {
+                    self.events.extend(Event::holders_of(chunk).map(|event| (0.0, event)));
+                }
             }
             self.listings.entry(file).or_default().add(&pages, self.chunk_size);
-            self.trims
+            self.events
                 .extend(self.rule.zip(pages.last()).map(|(rule, page)| rule.trim_seen(file, page.start)));
         }
         outcome
     }
 
-    fn begin_read(&mut self, path: &str, Handle { lease: LeaseId { file, .. }, index }: Handle) {
+    /// Whether the chunk is in this share, and new to it.
+    fn begin_read(&mut self, path: &str, Handle { lease: LeaseId { file, .. }, index }: Handle) -> bool {
         if !is_in(self.share, file, index) || !self.begun.insert((file, index)) {
-            return;
+            return false;
         }
         let (client, path, chunk_size) = (self.inspector.client.clone(), path.to_owned(), self.chunk_size);
         let (payloads, turns) = (self.payloads.clone(), self.turns.clone());
@@ -202,6 +206,7 @@ impl<'a> Gatherer<'a> {
             };
             (ChunkRead { file, index, frames }, rule.map(|rule| rule.trim_seen(file, start)))
         });
+        true
     }
 
     /// Reads the chunks that have yet to be read, and fetches the replicas of all that are left.
@@ -213,7 +218,7 @@ impl<'a> Gatherer<'a> {
         }
         let listed = list_share(self.inspector, &self.sets, self.share).await?;
         for (_, handle, _) in &listed {
-            self.begin_read(&files[&handle.lease.file].0, *handle);
+            _ = self.begin_read(&files[&handle.lease.file].0, *handle);
         }
         // A follower has to know how far each file was trimmed. Otherwise one machine's listing of a file is enough.
         let is_wanted = |file| self.rule.is_some() || is_in(self.share, file, ChunkIndex(0));
@@ -222,7 +227,7 @@ impl<'a> Gatherer<'a> {
         let (mut chunks, trims): (Vec<_>, Vec<_>) = self.reads.join_all().await.into_iter().unzip();
         let mut scan = fetch_replicas(self.inspector, &self.sets, self.share, listed, &self.payloads).await?;
         scan.trimmed_before = files.iter().map(|(file, (_, start))| (*file, *start)).collect();
-        let mut events = Vec::from_iter(trims.into_iter().flatten().chain(self.trims));
+        let mut events = Vec::from_iter(trims.into_iter().flatten().chain(self.events));
         for (file, listings) in self.listings {
             let is_ours = |index: &ChunkIndex| self.rule.is_some() && is_in(self.share, file, *index);
             let unread = |index| ChunkRead { file, index, frames: Err(Unread::TrimmedBeforeListing) };

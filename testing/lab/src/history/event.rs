@@ -1,13 +1,13 @@
 //! What can happen to a client.
 
 use load::Label;
-use protocol::{ChunkIndex, ConcurrentLease, FileId, Offset, WriterId};
+use protocol::{Chunk, ChunkIndex, ConcurrentLease, FileId, Handle, LeaseId, Offset, Version, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// The group of the records that are written before the clock starts, and of the lab's own reads.
 pub const PRELOAD: u16 = u16::MAX;
 
-const MAX_REASON_BYTES: usize = 200;
+const MAX_TEXT_BYTES: usize = 200;
 
 /// Names one reader's pass through one file. Unique within a history file.
 pub type ReadId = u32;
@@ -143,15 +143,37 @@ pub enum Event {
         read: ReadId,
         index: ChunkIndex,
     },
+    /// The coordinator listed this server among a chunk's holders. Only the report uses it.
+    Held {
+        file: FileId,
+        index: ChunkIndex,
+        lease: Version,
+        server: String,
+    },
 }
 
 impl Event {
+    /// A [`Held`](Self::Held) for each of the chunk's holders.
+    pub fn holders_of(chunk: &Chunk) -> impl Iterator<Item = Self> {
+        let Handle { lease: LeaseId { file, version: lease }, index } = chunk.handle;
+        chunk.holders.iter().map(move |holder| Self::Held {
+            file,
+            index,
+            lease,
+            server: shorten(&holder.addr),
+        })
+    }
+
     /// A [`Failed`](Self::Failed) that is short enough for a history file.
     pub fn failure(why: impl std::fmt::Display) -> Self {
-        let mut why = why.to_string();
-        why.truncate(why.floor_char_boundary(MAX_REASON_BYTES));
-        Self::Failed { why }
+        Self::Failed { why: shorten(why) }
     }
+}
+
+fn shorten(text: impl std::fmt::Display) -> String {
+    let mut text = text.to_string();
+    text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+    text
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! A run's report: as Markdown for a person, and as one line of JSON.
 
 mod plot;
+mod time_spent;
 
 use std::fmt::Write as _;
 use std::path::Path;
@@ -33,6 +34,8 @@ pub struct RunContext {
     pub usage: Option<[Usage; 2]>,
     pub replicas: usize,
     pub checked_in: Duration,
+    /// The client machine of each history file, if there were several.
+    pub machines: Vec<usize>,
 }
 
 #[derive(Serialize)]
@@ -46,6 +49,8 @@ pub struct Report {
     pub text: String,
     #[serde(skip)]
     plot: String,
+    #[serde(skip)]
+    pub time_spent: String,
 }
 
 /// One expectation's result. JSON has no infinity, so an infinite value is `null`, as is one with nothing to measure.
@@ -87,6 +92,7 @@ impl Report {
             acked_records: acked.count(),
             text: String::new(),
             plot: plot::draw(&measures, &context.faults),
+            time_spent: time_spent::describe(&measures, history_files, &context.machines),
         };
         let sections = [
             report.summary(&measures, &context),
@@ -107,13 +113,23 @@ impl Report {
     /// A run that couldn't be carried out.
     pub fn of_failure(name: &str, error: &anyhow::Error) -> Self {
         let (name, violations) = (name.to_owned(), vec![format!("error: {error:#}")]);
-        let (text, plot) = Default::default();
-        Self { name, passed: false, violations, expects: Vec::new(), acked_records: 0, text, plot }
+        let (text, plot, time_spent) = Default::default();
+        Self {
+            name,
+            passed: false,
+            violations,
+            expects: Vec::new(),
+            acked_records: 0,
+            text,
+            plot,
+            time_spent,
+        }
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
         std::fs::create_dir_all(dir)?;
         std::fs::write(dir.join("plot.svg"), &self.plot)?;
+        std::fs::write(dir.join("time.md"), &self.time_spent)?;
         std::fs::write(dir.join("report.json"), serde_json::to_string(self)? + "\n")?;
         Ok(std::fs::write(
             dir.join("report.md"),

@@ -11,6 +11,7 @@ use tallyfs_lab::history::{Event, HistoryFile};
 use tallyfs_lab::metrics::{Measures, Repairs, Samples};
 use tallyfs_lab::observe::widths::Widths;
 use tallyfs_lab::random_scenario;
+use tallyfs_lab::report::{Report, RunContext};
 use tallyfs_lab::scenario::{Metric, Place, Scenario};
 
 const BASE: &str = r#"
@@ -22,6 +23,11 @@ producers = [{ name = "p", count = 3000, files = "q", mode = "open", mb_s = 10, 
 
 fn with(more: &str) -> Scenario {
     Scenario::parse(&format!("{BASE}{more}")).unwrap()
+}
+
+fn no_replicas() -> ReplicaScan {
+    let (replicas, lacking_in_time, trimmed_before) = Default::default();
+    ReplicaScan { chunk_size: ChunkSize::DEFAULT, racks: 2, replicas, lacking_in_time, trimmed_before }
 }
 
 #[test]
@@ -237,18 +243,37 @@ fn measure_wide(expect: &str, samples: &Samples) -> f64 {
         events.push((due, Event::Sent { label, writer: WriterId(index.into()), file }));
         events.push((due + f64::from(index + 1) / 100.0, Event::Acked { label, offset }));
     }
-    let (replicas, lacking_in_time) = Default::default();
-    let scan = ReplicaScan {
-        trimmed_before: Default::default(),
-        chunk_size: ChunkSize::DEFAULT,
-        racks: 2,
-        replicas,
-        lacking_in_time,
-    };
-    let findings = check::check(&[HistoryFile::of(&events)], &scan, load::Content::Random, 0.0);
+    let findings = check::check(&[HistoryFile::of(&events)], &no_replicas(), load::Content::Random, 0.0);
     Measures { scenario: &scenario, findings: &findings, repairs: &Repairs::default(), samples }
         .value(&scenario.expects[0])
         .round()
+}
+
+#[test]
+fn the_report_tells_a_change_of_lease_from_a_slow_server() {
+    let (scenario, file) = (with("expect = [{ metric = 'p99_ms', max = 50 }]"), FileId(1));
+    let mut events = Vec::new();
+    // Chunks 0 and 1 are of one lease.
+    for (sequence, (index, lease, took_s)) in
+        (0..).zip([(0, 1, 0.01), (1, 1, 0.1), (2, 2, 0.3), (2, 2, 0.02)])
+    {
+        let (due, label) = (f64::from(sequence + 4), Label { producer: 0, sequence });
+        let offset = ChunkSize::DEFAULT.start_of(ChunkIndex(index)) + u64::from(sequence) * 1000;
+        let server = format!("server-{lease}");
+        events.push((due, Event::Held { file, index: ChunkIndex(index), lease: Version(lease), server }));
+        events.push((due, Event::Due { group: 0, label, bytes: 100, late_us: 0 }));
+        events.push((due, Event::Sent { label, writer: WriterId(1), file }));
+        events.push((due + took_s, Event::Acked { label, offset }));
+    }
+    let history = [HistoryFile::of(&events)];
+    let findings = check::check(&history, &no_replicas(), load::Content::Random, 0.0);
+    let text = Report::new(&scenario, &history, &findings, RunContext::default()).time_spent;
+    let row = |name| {
+        let line = text.lines().find(|line| line.contains(name)).unwrap();
+        Vec::from_iter(line.split('|').skip(2).take(3).map(str::trim))
+    };
+    assert_eq!(row("in a new lease"), ["25.0", "50.0", "300"]);
+    assert_eq!(row("1: server-1"), ["50.0", "100", "100"]);
 }
 
 #[test]

@@ -1,0 +1,165 @@
+#!/usr/bin/env python3
+"""Measures where machines' time goes during a run of `tallyfs-lab load`.
+
+`record` samples one machine each second. `summarize` gives, for each role and window, each figure on the middle machine, on the one at 90%,
+and on the highest. docs/internals/lab.md has an example.
+"""
+
+import argparse
+import collections
+import http.client
+import json
+import math
+import os
+import ssl
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+Sample = dict[str, float]
+
+CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+SECTOR_BYTES = 512
+LATENCY = "tallyfs_append_latency_seconds"
+SCRAPED = (LATENCY, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_failovers_total")
+
+
+def kernel_counters() -> Iterator[tuple[str, float]]:
+    ticks = Path("/proc/stat").read_text().split()[1:]
+    yield from ((state, float(count)) for state, count in zip(CPU_STATES, ticks))
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        name, _, counts = line.partition(":")
+        for key, column in ("received", 0), ("sent", 8), ("packets", 1):
+            yield f"{key} {name.strip()}", float(counts.split()[column])
+    for line in Path("/proc/diskstats").read_text().splitlines():
+        words = line.split()
+        for key, column in ("sectors", 9), ("busy_ms", 12):
+            yield f"{key} {words[2]}", float(words[column])
+    tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")]
+    yield from ((key, float(count)) for key, count in zip(*tcp) if key in ("ActiveOpens", "PassiveOpens", "RetransSegs"))
+
+
+def process_counters() -> Iterator[tuple[str, float]]:
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            name, _, rest = stat.read_text().partition("(")[2].rpartition(")")
+        except OSError:
+            continue
+        if name.startswith(("tallyfs", "exe")):
+            yield f"process {stat.parent.name}", sum(map(float, rest.split()[11:13]))
+
+
+def node_counters(port: int, credentials: str) -> Iterator[tuple[str, float]]:
+    """The node is on this machine, so its certificate isn't checked."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(credentials)
+    context.set_alpn_protocols(["http/1.1"])
+    connection = http.client.HTTPSConnection("localhost", port, timeout=0.5, context=context)
+    try:
+        connection.request("GET", "/metrics")
+        lines = connection.getresponse().read().decode().splitlines()
+    except (OSError, http.client.HTTPException):
+        return
+    finally:
+        connection.close()
+    for name, _, value in (line.rpartition(" ") for line in lines if line.startswith(SCRAPED)):
+        yield name, float(value)
+
+
+def record(options: argparse.Namespace) -> None:
+    print(json.dumps({"role": options.role, "name": os.uname().nodename, "cores": os.cpu_count()}))
+    for second in range(options.seconds + 1):
+        time.sleep(max(0, options.start_at + second - time.time()))
+        sample = {"at": time.time() - options.start_at, **dict(kernel_counters()), **dict(process_counters())}
+        if options.port and second % 5 == 0:
+            sample.update(node_counters(options.port, options.credentials))
+        print(json.dumps({key: value for key, value in sample.items() if value}), flush=True)
+
+
+def growth(samples: list[Sample]) -> Sample:
+    """How much each counter grew, between the first and last samples that have it."""
+    first: Sample = {}
+    grown: Sample = collections.defaultdict(float)
+    for sample in samples:
+        for key, value in sample.items():
+            grown[key] = value - first.setdefault(key, value)
+    return grown
+
+
+def latency_bound_ms(grown: Sample, share: float) -> float:
+    """The upper edge of the bucket that holds this quantile of a primary's latencies."""
+    count = grown[f"{LATENCY}_count"]
+    edges = [float(key.split('"')[1]) for key in grown if key.startswith(f"{LATENCY}_bucket") and grown[key] >= share * count]
+    return 1e3 * min(edges) if count and edges else math.nan
+
+
+def figures(samples: list[Sample]) -> Sample:
+    grown = growth(samples)
+    seconds, ticks = grown["at"], sum(grown[state] for state in CPU_STATES)
+
+    def matching(prefix: str) -> list[float]:
+        return [value for key, value in grown.items() if key.startswith(prefix) and not key.endswith(" lo")] or [0]
+
+    ours = sum(matching("process "))
+    busy = ticks - grown["idle"] - grown["iowait"] - grown["steal"]
+    return {
+        "% of CPU in Tallyfs and its load": 100 * ours / ticks,
+        "% of CPU in the kernel's own work and other programs": 100 * (busy - ours) / ticks,
+        "% of CPU stolen by the host": 100 * grown["steal"] / ticks,
+        "% of CPU idle, with a thread waiting for the disk": 100 * grown["iowait"] / ticks,
+        "% of CPU idle otherwise": 100 * grown["idle"] / ticks,
+        "% of the time that the disk was busy": max(matching("busy_ms ")) / seconds / 10,
+        "MB/s written": max(matching("sectors ")) * SECTOR_BYTES / seconds / 1e6,
+        "MB/s received": max(matching("received ")) / seconds / 1e6,
+        "MB/s sent": max(matching("sent ")) / seconds / 1e6,
+        "Connections accepted a second": grown["PassiveOpens"] / seconds,
+        "Connections opened a second": grown["ActiveOpens"] / seconds,
+        "Segments sent again a second": grown["RetransSegs"] / seconds,
+        "Most descriptors": max(sample.get("process_open_fds", 0) for sample in samples),
+        "Leases ended a second": grown["tallyfs_lease_moves_total"] / seconds,
+        "Of those, failovers": grown["tallyfs_failovers_total"] / seconds,
+        "A primary's mean latency, ms": 1e3 * grown[f"{LATENCY}_sum"] / (grown[f"{LATENCY}_count"] or math.nan),
+        "A primary's p99 is within, ms": latency_bound_ms(grown, 0.99),
+    }
+
+
+def summarize(options: argparse.Namespace) -> None:
+    machines = [[json.loads(line) for line in path.read_text().splitlines()] for path in options.files]
+    for window in options.window:
+        start, end = map(float, window.split("-"))
+        for role in sorted({head["role"] for head, *_ in machines}):
+            columns: dict[str, list[tuple[float, str]]] = collections.defaultdict(list)
+            for head, *samples in machines:
+                inside = [sample for sample in samples if start <= round(sample["at"]) <= end]
+                if head["role"] == role and len(inside) > 1:
+                    for name, value in figures(inside).items():
+                        columns[name] += [] if math.isnan(value) else [(value, head["name"])]
+            print(f"\n| {role}, {window} s | Half | 90% | The highest | Which is |\n|---|---|---|---|---|")
+            for name, values in columns.items():
+                values.sort()
+                if values and values[-1][0]:
+                    spread = (f"{values[math.ceil(share * len(values)) - 1][0]:.1f}" for share in (0.5, 0.9, 1))
+                    print(f"| {name} | {' | '.join(spread)} | {values[-1][1]} |")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    recorder = commands.add_parser("record", help="print a sample of this machine each second")
+    recorder.add_argument("--role", required=True, help="machines of one role are compared")
+    recorder.add_argument("--start-at", type=int, required=True, help="as for `tallyfs-lab load`")
+    recorder.add_argument("--seconds", type=int, required=True)
+    recorder.add_argument("--port", type=int, help="also scrape the secured node at this port")
+    recorder.add_argument("--credentials", default="monitor.pem")
+    recorder.set_defaults(run=record)
+    summary = commands.add_parser("summarize", help="print tables of what `record` printed")
+    summary.add_argument("files", nargs="+", type=Path)
+    summary.add_argument("--window", action="append", required=True, metavar="FROM-TO", help="in seconds")
+    summary.set_defaults(run=summarize)
+    options = parser.parse_args()
+    options.run(options)
+
+
+if __name__ == "__main__":
+    main()
