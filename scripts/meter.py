@@ -26,7 +26,7 @@ SCRAPED = (LATENCY, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_fa
 
 def kernel_counters() -> Iterator[tuple[str, float]]:
     ticks = Path("/proc/stat").read_text().split()[1:]
-    yield from ((state, float(count)) for state, count in zip(CPU_STATES, ticks))
+    yield from ((state, float(count)) for state, count in zip(CPU_STATES, ticks, strict=False))
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         name, _, counts = line.partition(":")
         for key, column in ("received", 0), ("sent", 8), ("packets", 1):
@@ -36,7 +36,8 @@ def kernel_counters() -> Iterator[tuple[str, float]]:
         for key, column in ("sectors", 9), ("busy_ms", 12):
             yield f"{key} {words[2]}", float(words[column])
     tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")]
-    yield from ((key, float(count)) for key, count in zip(*tcp) if key in ("ActiveOpens", "PassiveOpens", "RetransSegs"))
+    counts = dict(zip(*tcp, strict=True))
+    yield from ((key, float(counts[key])) for key in ("ActiveOpens", "PassiveOpens", "RetransSegs"))
 
 
 def process_counters() -> Iterator[tuple[str, float]]:

@@ -176,14 +176,7 @@ fn measure(
     }
     let mut history_file = HistoryFile::of(&events);
     history_file.disturbed_at = disturbed_at;
-    let scan = ReplicaScan {
-        trimmed_before: Default::default(),
-        chunk_size: ChunkSize::DEFAULT,
-        racks: 2,
-        replicas: BTreeMap::new(),
-        lacking_in_time: BTreeSet::new(),
-    };
-    let findings = check::check(&[history_file], &scan, load::Content::Random, 0.0);
+    let findings = check::check(&[history_file], &no_replicas(), load::Content::Random, 0.0);
     Measures { scenario: &scenario, findings: &findings, repairs, samples: &Samples::default() }
         .value(&scenario.expects[0])
         .round()
