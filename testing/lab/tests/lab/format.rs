@@ -1,6 +1,5 @@
 //! Scenario files, how their clients are dealt out, and the metrics that they ask for.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use load::Label;
