@@ -11,7 +11,9 @@ import http.client
 import json
 import math
 import os
+import socket
 import ssl
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,6 +23,10 @@ Sample = dict[str, float]
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 SECTOR_BYTES = 512
 LATENCY = "tallyfs_append_latency_seconds"
+EXCHANGE = "exchange_seconds"
+EXCHANGE_BYTES = 46 << 10  # The mean record of the main job.
+EXCHANGE_BOUNDS = [0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 1, math.inf]
+EXCHANGE_PORT = 7900
 SCRAPED = (LATENCY, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_failovers_total")
 
 
@@ -68,11 +74,40 @@ def node_counters(port: int, credentials: str) -> Iterator[tuple[str, float]]:
         yield name, float(value)
 
 
+def answer_exchanges(listener: socket.socket) -> None:
+    connection, _ = listener.accept()
+    while connection.recv(EXCHANGE_BYTES, socket.MSG_WAITALL):
+        connection.send(b"!")
+
+
+def time_exchanges(peer: str, start_at: int, histogram: Sample) -> None:
+    """What the network alone costs a record, under the run's load."""
+    time.sleep(max(0, start_at - time.time()))
+    connection = socket.create_connection((peer, EXCHANGE_PORT))
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    while True:
+        began = time.monotonic()
+        connection.sendall(bytes(EXCHANGE_BYTES))
+        if not connection.recv(1):
+            return
+        took = time.monotonic() - began
+        histogram[f"{EXCHANGE}_count"] += 1
+        histogram[f"{EXCHANGE}_sum"] += took
+        for bound in EXCHANGE_BOUNDS:
+            histogram[f'{EXCHANGE}_bucket{{le="{bound}"}}'] += took <= bound
+        time.sleep(0.05)
+
+
 def record(options: argparse.Namespace) -> None:
+    exchanges: Sample = collections.defaultdict(float)
+    if options.peer:
+        listener = socket.create_server(("", EXCHANGE_PORT))
+        threading.Thread(target=answer_exchanges, args=[listener], daemon=True).start()
+        threading.Thread(target=time_exchanges, args=[options.peer, options.start_at, exchanges], daemon=True).start()
     print(json.dumps({"role": options.role, "name": os.uname().nodename, "cores": os.cpu_count()}))
     for second in range(options.seconds + 1):
         time.sleep(max(0, options.start_at + second - time.time()))
-        sample = {"at": time.time() - options.start_at, **dict(kernel_counters()), **dict(process_counters())}
+        sample = {"at": time.time() - options.start_at, **dict(kernel_counters()), **dict(process_counters()), **exchanges}
         if options.port and second % 5 == 0:
             sample.update(node_counters(options.port, options.credentials))
         print(json.dumps({key: value for key, value in sample.items() if value}), flush=True)
@@ -88,19 +123,21 @@ def growth(samples: list[Sample]) -> Sample:
     return grown
 
 
-def latency_bound_ms(grown: Sample, share: float) -> float:
-    """The upper edge of the bucket that holds this quantile of a primary's latencies."""
-    count = grown[f"{LATENCY}_count"]
-    edges = [float(key.split('"')[1]) for key in grown if key.startswith(f"{LATENCY}_bucket") and grown[key] >= share * count]
-    return 1e3 * min(edges) if count and edges else math.nan
+def latencies(grown: Sample, histogram: str, of: str) -> Sample:
+    """A histogram's mean, and the upper edge of the bucket that holds its p99."""
+    count = grown[f"{histogram}_count"]
+    edges = [float(key.split('"')[1]) for key in grown if key.startswith(f"{histogram}_bucket") and grown[key] >= 0.99 * count]
+    if not (count and edges):
+        return {}
+    return {f"{of}: mean, ms": 1e3 * grown[f"{histogram}_sum"] / count, f"{of}: p99 within, ms": 1e3 * min(edges)}
 
 
-def figures(samples: list[Sample]) -> Sample:
+def figures(samples: list[Sample], interface: str) -> Sample:
     grown = growth(samples)
     seconds, ticks = grown["at"], sum(grown[state] for state in CPU_STATES)
 
     def matching(prefix: str) -> list[float]:
-        return [value for key, value in grown.items() if key.startswith(prefix) and not key.endswith(" lo")] or [0]
+        return [value for key, value in grown.items() if key.startswith(prefix)] or [0]
 
     ours = sum(matching("process "))
     busy = ticks - grown["idle"] - grown["iowait"] - grown["steal"]
@@ -112,16 +149,17 @@ def figures(samples: list[Sample]) -> Sample:
         "% of CPU idle otherwise": 100 * grown["idle"] / ticks,
         "% of the time that the disk was busy": max(matching("busy_ms ")) / seconds / 10,
         "MB/s written": max(matching("sectors ")) * SECTOR_BYTES / seconds / 1e6,
-        "MB/s received": max(matching("received ")) / seconds / 1e6,
-        "MB/s sent": max(matching("sent ")) / seconds / 1e6,
+        "MB/s received": grown[f"received {interface}"] / seconds / 1e6,
+        "MB/s sent": grown[f"sent {interface}"] / seconds / 1e6,
+        "Packets received a second": grown[f"packets {interface}"] / seconds,
         "Connections accepted a second": grown["PassiveOpens"] / seconds,
         "Connections opened a second": grown["ActiveOpens"] / seconds,
         "Segments sent again a second": grown["RetransSegs"] / seconds,
         "Most descriptors": max(sample.get("process_open_fds", 0) for sample in samples),
         "Leases ended a second": grown["tallyfs_lease_moves_total"] / seconds,
         "Of those, failovers": grown["tallyfs_failovers_total"] / seconds,
-        "A primary's mean latency, ms": 1e3 * grown[f"{LATENCY}_sum"] / (grown[f"{LATENCY}_count"] or math.nan),
-        "A primary's p99 is within, ms": latency_bound_ms(grown, 0.99),
+        **latencies(grown, LATENCY, "From a record's arrival at its primary to its acknowledgement"),
+        **latencies(grown, EXCHANGE, "A plain exchange of 46 KiB"),
     }
 
 
@@ -134,12 +172,12 @@ def summarize(options: argparse.Namespace) -> None:
             for head, *samples in machines:
                 inside = [sample for sample in samples if start <= round(sample["at"]) <= end]
                 if head["role"] == role and len(inside) > 1:
-                    for name, value in figures(inside).items():
-                        columns[name] += [] if math.isnan(value) else [(value, head["name"])]
+                    for name, value in figures(inside, options.interface).items():
+                        columns[name].append((value, head["name"]))
             print(f"\n| {role}, {window} s | Half | 90% | The highest | Which is |\n|---|---|---|---|---|")
             for name, values in columns.items():
                 values.sort()
-                if values and values[-1][0]:
+                if values[-1][0]:
                     spread = (f"{values[math.ceil(share * len(values)) - 1][0]:.1f}" for share in (0.5, 0.9, 1))
                     print(f"| {name} | {' | '.join(spread)} | {values[-1][1]} |")
 
@@ -153,10 +191,12 @@ def main() -> None:
     recorder.add_argument("--seconds", type=int, required=True)
     recorder.add_argument("--port", type=int, help="also scrape the secured node at this port")
     recorder.add_argument("--credentials", default="monitor.pem")
+    recorder.add_argument("--peer", help="time plain exchanges with this host, which must be the peer of no other")
     recorder.set_defaults(run=record)
     summary = commands.add_parser("summarize", help="print tables of what `record` printed")
     summary.add_argument("files", nargs="+", type=Path)
     summary.add_argument("--window", action="append", required=True, metavar="FROM-TO", help="in seconds")
+    summary.add_argument("--interface", default="eth0")
     summary.set_defaults(run=summarize)
     options = parser.parse_args()
     options.run(options)
