@@ -42,8 +42,8 @@ def kernel_counters() -> Iterator[tuple[str, float]]:
         for key, column in ("sectors", 9), ("busy_ms", 12):
             yield f"{key} {words[2]}", float(words[column])
     tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")]
-    counts = dict(zip(*tcp, strict=True))
-    yield from ((key, float(counts[key])) for key in ("ActiveOpens", "PassiveOpens", "RetransSegs"))
+    segments = dict(zip(*tcp, strict=True))
+    yield from ((key, float(segments[key])) for key in ("ActiveOpens", "PassiveOpens", "RetransSegs"))
 
 
 def process_counters() -> Iterator[tuple[str, float]]:
