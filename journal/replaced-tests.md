@@ -2758,3 +2758,7 @@ It found five tests looser than before. The others follow the design or are as s
 | `nothing_is_copied_while_servers_boot_one_after_another…` | It set `--third-disk-timeout`, so no story showed last copies repaired on the defaults with no operator | A twin boots ten of twelve servers in four racks, with no such timeout. Nine servers of which two stay away still need the timeout or an operator |
 | `the_records_that_copies_of_all_three_lack…` | It asked only that the late records include "c" | It calls `expect_late_records`, which demands exactly "c", and a healthy cluster afterwards |
 | `test_every_reader.py` | It repeated its crash until no resend straddled the trim | It has its old faults back, and forces a trim that stops at a resend |
+
+## Tests that ran 0.2.0
+
+Eight tests now start from directories that 0.2.0 stored, in place of running it. [The suite's entry](test-suite.md#why-every-test-is-as-strict) says why they are as strict.

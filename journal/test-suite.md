@@ -92,3 +92,38 @@ modules was run before and after with `SIM_LOG=debug`, and the logs were identic
 Stories that drive the cluster from outside any machine still call `sim_runtime::run`.
 
 The nine stories in `packs.rs` were in no module, and had never been compiled. Eight passed, and the ninth had miscounted its own records.
+
+## The Python tests became the critical path
+
+A run from a fresh clone took 46 minutes. `interop` began after 12 minutes of builds, and ran for 33 on four cores. `e2e` took about 22
+on its twelve, and the computing stages ended sooner. The gains below are estimates from that run and from timing pieces.
+
+| Change | Gains |
+|---|---|
+| The lanes have 12, 12 and 8 of 32 cores, in place of 16, 12 and 4. There is still one pytest worker for each core | It halves `interop` |
+| As root, each test of `test_released_data.py` has a network namespace of its own. They had queued for one lock for 12 minutes, with the other three workers waiting | About 2,100 of the stage's 8,000 worker-seconds |
+| Long Python tests start one by one through the first 40% of the order, and the tests of a second come last | The longest take over three minutes, and `test_spark.py` had been near the end |
+| `dist` is a stage of its own, after `interop`, which no longer waits for that build | An optimised build leaves `interop`'s critical path |
+| 0.2.0 isn't built. The eight tests that ran it start from four stored directories, of 27 kB in all | One build of the workspace, which `e2e` and `interop` both waited for |
+| The stories have a thread for every core of the machine | They can use the cores of a lane that has ended |
+| In `e2e`, the long scenarios start first, and the trials follow one another | Probably under a minute |
+
+**This should give about 30 minutes, and not the 22 that were asked for.** `e2e` alone takes 22 after its build, and the whole suite needs
+about 60,000 core-seconds, counting reserved cores, where 22 minutes have 42,000. Each job's line now gives its CPU time, to guide the next cut.
+
+### Why every test is as strict
+
+- No limit, workload or seed changed. Each `e2e` test has the slots and cores that it had, and each pytest worker still has a core.
+- The stored directories were made by the released code, with the steps that the tests used to take, and stopped with their leases
+  open. The upgrade and every assertion still run each time. The faulty pack of `coding.rs` is now the one that the Python tests
+  send, which is equally undecodable. That test is no longer skipped where the old binary is missing.
+- Tests of released clusters are spread over 80% of the order, so that one or two run at once on eight cores, where one ran on four.
+
+### What lost
+
+- **More workers than cores.** Ten workers on four cores ran 688 tests in 584 s, with an optimised binary and a compiler beside them.
+  They used 1,320 CPU-seconds in 4,700 worker-seconds, so the tests do mostly wait. But Spark's Python worker then failed to connect back in time.
+- **Strictly the longest first.** Those are the tests that keep a core busy, and they would all have started together.
+- **Namespaces for the stored directories too.** A namespace is entered by one thread. The Python package's threads stay in
+  whichever they began in, so a test reached another network's port. Those tests take turns, for a few seconds each.
+- **User namespaces, for runs without root.** A process with several threads can't enter one, and many machines forbid them. Such runs keep the lock.

@@ -1,6 +1,7 @@
 import itertools
 
 import pytest
+import running_order
 from harness import Cluster
 
 _numbers = itertools.count()
@@ -38,3 +39,25 @@ def pytest_runtest_makereport(item, call):
         elif report.failed and words in str(call.excinfo.value):
             report.outcome, report.wasxfail = "skipped", f"known bug {bug}"
     return report
+
+
+def pytest_collection_modifyitems(items):
+    places = running_order.places([item.nodeid for item in items])
+    items.sort(key=lambda item: places[item.nodeid])
+
+
+def pytest_configure(config):
+    if not hasattr(config, "workerinput"):
+        config.pluginmanager.register(PromptFailures(config))
+
+
+class PromptFailures:
+    """Names each failure as it happens. pytest itself names them only at the end."""
+
+    def __init__(self, config):
+        self.config = config
+
+    def pytest_runtest_logreport(self, report):
+        if report.failed:
+            terminal = self.config.pluginmanager.get_plugin("terminalreporter")
+            terminal.write(f"\nFAILED in {report.when}: {report.nodeid}\n", flush=True)

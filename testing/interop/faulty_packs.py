@@ -1,16 +1,13 @@
 """Packs that can't be decoded. Primaries refuse them, but those of 0.2.0 stored them."""
 
 import contextlib
-import os
 import subprocess
-import tempfile
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
-from unittest import mock
 
+import stored_clusters
 import wire
-from harness import eventually, missing
+from harness import eventually
 
 
 def append_faulty_pack(cluster: Any, token: str | None, path: str) -> None:
@@ -21,25 +18,19 @@ def append_faulty_pack(cluster: Any, token: str | None, path: str) -> None:
 
 
 @contextlib.contextmanager
-def upgraded_with_faulty_pack(kind: Any, path: str) -> Iterator[tuple[Any, str | None]]:
-    """A cluster of this class, and a token if it is secured. Its file has the record "before", and then such a pack."""
-    if "TALLYFS_RELEASES" not in os.environ:
-        missing("TALLYFS_RELEASES isn't set")
-    released = Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0")
-    with tempfile.TemporaryDirectory(prefix="tallyfs-test-") as directory:
-        with kind.start(servers=3, binary=released, directory=directory) as cluster:
-            cluster.client = released
-            token = cluster.token("read,append")["token"] if kind is wire.Secured else None
-            cluster.run("append", path, input=b"before")
-            with mock.patch.object(wire, "LEVEL", 1):
-                append_faulty_pack(cluster, token, path)
-        with kind.start(servers=3, directory=directory) as cluster:
+def upgraded_with_faulty_pack(kind: Any) -> Iterator[tuple[Any, str | None]]:
+    """A cluster of this class, with a file that has the record "before" and then such a pack.
 
-            def finalizes() -> bool:
-                with contextlib.suppress(subprocess.CalledProcessError):
-                    cluster.run("upgrade", "finalize", "--yes")
-                    return True
-                return False
+    In an open cluster the file is /queues/faulty. In a secured one it is /file, and its writer's token is given too.
+    """
+    is_secured = kind is wire.Secured
+    with stored_clusters.started(kind, "faulty-pack-secured" if is_secured else "faulty-pack") as (cluster, directory):
 
-            eventually("the upgrade is finalized", finalizes)
-            yield cluster, token
+        def finalizes() -> bool:
+            with contextlib.suppress(subprocess.CalledProcessError):
+                cluster.run("upgrade", "finalize", "--yes")
+                return True
+            return False
+
+        eventually("the upgrade is finalized", finalizes)
+        yield cluster, (directory / "writers-token").read_text() if is_secured else None

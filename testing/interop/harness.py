@@ -96,7 +96,7 @@ def is_stopped(pid):
 
 
 class Cluster:
-    # The command that `run` runs. This build's can't call a cluster of 0.2.0.
+    # The command that `run` runs. A test of an earlier release gives that release's.
     client = BINARY
 
     def __init__(self, manifest):

@@ -7,40 +7,24 @@ import contextlib
 import http.client
 import json
 import signal
-import socket
 import ssl
 import subprocess
-import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from fixed_addresses import own_network_if_root, sole_use_of
 from harness import TIMEOUT, eventually, running
 
 # The nodes' addresses are part of what they store. No other test uses this loopback address.
 HOST = "127.84.70.1"
-COORDINATORS = [f"{HOST}:{port}" for port in range(7400, 7403)]
+FIRST_PORT = 7400
+COORDINATORS = [f"{HOST}:{port}" for port in range(FIRST_PORT, FIRST_PORT + 3)]
 # Erasure coding needs twelve. The cluster of 0.1.0 has only the first five.
 SERVERS = [f"{HOST}:{port}" for port in range(7410, 7422)]
 SERVERS_WITH_A_SEPARATE_LOG = SERVERS[6:]
 GATEWAY = f"{HOST}:7480"
 KAFKA = f"{HOST}:7492"
-LOCK_PORT = 7399
-
-
-@contextlib.contextmanager
-def sole_use_of_the_addresses() -> Iterator[None]:
-    """Clusters take turns, even across checkouts. A port is the lock, since it is shared exactly as the addresses are."""
-    deadline = time.monotonic() + 10 * TIMEOUT
-    with socket.socket() as lock:
-        while True:
-            try:
-                lock.bind((HOST, LOCK_PORT))
-                break
-            except OSError:
-                assert time.monotonic() < deadline, f"something else keeps {HOST}:{LOCK_PORT}"
-                time.sleep(0.1)
-        yield
 
 
 class ReleasedCluster:
@@ -56,7 +40,7 @@ class ReleasedCluster:
     @contextlib.contextmanager
     def open(cls, binary: str, directory: Path) -> Iterator["ReleasedCluster"]:
         """Starts nothing, but kills whatever is running when the block ends."""
-        with sole_use_of_the_addresses(), contextlib.ExitStack() as stack:
+        with own_network_if_root(), sole_use_of(HOST, FIRST_PORT), contextlib.ExitStack() as stack:
             (directory / "logs").mkdir()
             yield cls(binary, directory, stack)
 

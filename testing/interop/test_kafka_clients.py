@@ -147,7 +147,7 @@ def test_sparks_kafka_source_reads_a_native_file_to_its_end(cluster, tmp_path, m
 
 @pytest.fixture
 def with_faulty_pack():
-    with upgraded_with_faulty_pack(Cluster, "/queues/faulty") as (cluster, _):
+    with upgraded_with_faulty_pack(Cluster) as (cluster, _):
         cluster.settings = {"bootstrap.servers": cluster.kafka}
         yield cluster
 

@@ -210,10 +210,10 @@ def test_logs_in_json_give_the_same_records(cluster, path):
     assert list(map(json.loads, cluster.lines(path))) == [EXPORTED]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def with_faulty_pack():
     """A cluster and a token. Its `/file` has a pack that can't be decoded, between two records."""
-    with upgraded_with_faulty_pack(wire.Secured, "/file") as (cluster, token):
+    with upgraded_with_faulty_pack(wire.Secured) as (cluster, token):
         cluster.run("append", "/file", input=b"after")
         yield cluster, token
 

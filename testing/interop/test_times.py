@@ -1,19 +1,18 @@
 """Reads by time, through the command line, Python and the gateway."""
 
 import json
-import os
 import pickle
 import re
 import subprocess
 import time
 from datetime import date, datetime, timedelta, timezone
-from pathlib import Path
 from urllib.parse import quote
 
 import pyarrow
 import pytest
+import stored_clusters
 import tallyfs
-from harness import BINARY, ROOT, TIMEOUT, Cluster, eventually, missing
+from harness import BINARY, ROOT, TIMEOUT, Cluster, eventually
 
 PATH = "/times/clicks"
 
@@ -103,15 +102,9 @@ def test_the_guides_nightly_job_counts_each_click_once(fs, periods):
     assert counts == [[("a", 1500)], [("b", 1500)], [("c", 1500)]]
 
 
-def test_a_trim_by_age_of_records_from_0_2_0_stops_no_later_window(tmp_path):
-    if "TALLYFS_RELEASES" not in os.environ:
-        missing("TALLYFS_RELEASES isn't set")
+def test_a_trim_by_age_of_records_from_0_2_0_stops_no_later_window():
     age_s = 4
-    released = Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.2.0")
-    with Cluster.start(servers=3, binary=released, directory=tmp_path) as cluster:
-        cluster.client = released
-        cluster.run("append", PATH, input=b"old")
-    with Cluster.start(servers=3, directory=tmp_path) as cluster:
+    with stored_clusters.started(Cluster, "record-with-no-time") as (cluster, _):
         fs = tallyfs.connect(cluster.addrs, timeout=TIMEOUT)
         eventually("the old lease has ended", lambda: fs.stat(PATH).width == 0)
         time.sleep(age_s + 2)

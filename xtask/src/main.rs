@@ -39,7 +39,7 @@ enum Task {
         #[arg(long)]
         interop: bool,
     },
-    /// Build the binary of each earlier release, and print its path
+    /// Build the binary of the previous release, and print its path
     Releases,
     /// Build a manylinux wheel, a tarball and a Debian package in target/dist
     Dist,

@@ -57,6 +57,8 @@ enum Stage {
     Scale,
     /// Other people's programs, the Python package, and the black-box checker
     Interop,
+    /// The wheel, the tarball and the Debian package are built and installed, and each runs the demo
+    Dist,
 }
 
 /// The stages that watch no clock, other than the seeds.
@@ -71,6 +73,7 @@ const LARGE_MACHINE_CORES: usize = 16;
 /// What most stages run. Cargo would build another selection of packages again, with other features.
 const WORKSPACE: &[&str] = &["--locked", "--workspace", "--tests"];
 const OPTIMISED_SEEDS: &[&str] = &["--locked", "--release", "--package", "tallyfs-sim", "--test", "slow_*"];
+const DIST_TESTS: &str = "testing/interop/test_dist.py";
 /// Without the feature, the Python package's crate is empty.
 const CLIPPY: &str =
     "clippy --workspace --all-targets --features tallyfs-python/extension --locked -- --deny warnings";
@@ -133,7 +136,7 @@ impl Suite<'_> {
         }
         let has_computing =
             self.includes_any(&COMPUTING_STAGES) || self.includes_any(&[Lints, Dependencies, Seeds, Marks]);
-        Lanes::divide(all, has_computing, self.includes(E2e), self.includes_any(&[Interop, Scale]))
+        Lanes::divide(all, has_computing, self.includes(E2e), self.includes_any(&[Interop, Scale, Dist]))
     }
 
     /// The builds, lints and installations. Cargo locks its directory, so each build has one of its own.
@@ -153,7 +156,7 @@ impl Suite<'_> {
             let cargo = cmd!(sh, "cargo test {OPTIMISED_SEEDS...} --no-run --quiet");
             schedule.seeds_build = build("build-seeds", cargo);
         }
-        if self.includes_any(&[Quick, Stories, Doctests, Slow, E2e, Scale, Interop])
+        if self.includes_any(&[Quick, Stories, Doctests, Slow, E2e, Scale, Interop, Dist])
             || (self.includes(Seeds) && !are_seeds_optimised)
         {
             schedule
@@ -184,18 +187,22 @@ impl Suite<'_> {
             let more = self.includes(Interop).then_some("--interop");
             schedule.first_builds.push(sequence(vec![job("install", cmd!(sh, "{xtask} install {more...}"))]));
         }
+        // Both builds run pip, so they wait for this.
+        let pip = job("install-python", install::pip(workspace, install::INTEROP_REQUIREMENTS)).builds();
+        let installed = Arc::new(LazyLock::new(|| pip.run(tally)));
+        let build_after_pip = |name, command| {
+            let (mut jobs, installed) = (build(name, command), installed.clone());
+            jobs.insert(0, Box::new(move || *LazyLock::force(&installed)));
+            jobs
+        };
         if self.includes(Interop) {
-            // Both builds run pip, so they wait for this.
-            let pip = job("install-python", install::pip(workspace, install::INTEROP_REQUIREMENTS)).builds();
-            let installed = Arc::new(LazyLock::new(|| pip.run(tally)));
             let wheel =
                 install::wheel(workspace, "dev").env("CARGO_TARGET_DIR", workspace.target.join("wheel"));
-            let wheel = wheel.env("CARGO_PROFILE_DEV_DEBUG", "false");
-            for mut jobs in [build("build-wheel", wheel), build("build-dist", cmd!(sh, "{xtask} dist"))] {
-                let installed = installed.clone();
-                jobs.insert(0, Box::new(move || *LazyLock::force(&installed)));
-                schedule.interop_builds.push(jobs);
-            }
+            schedule.wheel_build =
+                build_after_pip("build-wheel", wheel.env("CARGO_PROFILE_DEV_DEBUG", "false"));
+        }
+        if self.includes(Dist) {
+            schedule.dist_build = build_after_pip("build-dist", cmd!(sh, "{xtask} dist"));
         }
         Ok(schedule)
     }
@@ -209,6 +216,7 @@ impl Suite<'_> {
             schedule.e2e.insert(0, Box::new(|| sync.run(tally)));
         }
         schedule.interop = self.tests(&[Stage::Interop, Stage::Scale], lanes.interop)?;
+        schedule.dist = self.tests(&[Stage::Dist], lanes.interop)?;
         schedule.computing = self.tests(&COMPUTING_STAGES, lanes.computing)?;
         schedule.seeds = self.tests(&[Stage::Seeds], lanes.computing)?;
         if self.is_on_large_machine() {
@@ -253,11 +261,20 @@ impl Suite<'_> {
             job(run.args(arguments))
                 .reports_to(workspace.root.join(format!("target/nextest/{name}/junit.xml")))
         };
+        // With one test handed out at a time, the workers keep to the order that `running_order.py` gives.
+        let pytest = |selection: &[&str]| {
+            let (workers, report) = (cores.to_string(), job::logs(workspace).join(format!("{name}.xml")));
+            let pytest = cmd!(sh, "python -m pytest {selection...} --quiet --junit-xml {report}");
+            job(pytest.args(["--numprocesses", &workers, "--maxschedchunk", "1"]).args(arguments))
+                .reports_to(report)
+        };
         // A cluster keeps less than one core busy on average.
         let clusters_at_once = (cores * 2 / 3).max(2);
         Ok(match stage {
             Stage::Lints | Stage::Dependencies => unreachable!("they run beside the builds"),
-            Stage::Quick | Stage::Stories | Stage::Slow => nextest(cores),
+            Stage::Quick | Stage::Slow => nextest(cores),
+            // The stories run for long enough to be given the cores of a lane that ends.
+            Stage::Stories => nextest(self.cores.all.len()),
             // Each sweep has a thread for every core.
             Stage::Seeds => nextest(2),
             Stage::E2e => nextest(clusters_at_once),
@@ -268,12 +285,8 @@ impl Suite<'_> {
                 let scale = "scale table --chunks 20000 --fake-servers 120 --coordinators 3 leader wipe";
                 job(sh.cmd(programs.join("tallyfs-lab")).args(scale.split(' ')))
             }
-            Stage::Interop => {
-                let (workers, report) = (cores.to_string(), job::logs(workspace).join("interop.xml"));
-                let pytest = cmd!(sh, "python -m pytest testing/interop --quiet --junit-xml {report}");
-                job(pytest.args(["--numprocesses", &workers, "--maxschedchunk", "1"]).args(arguments))
-                    .reports_to(report)
-            }
+            Stage::Interop => pytest(&["testing/interop", "--ignore", DIST_TESTS]),
+            Stage::Dist => pytest(&[DIST_TESTS]),
         })
     }
 }

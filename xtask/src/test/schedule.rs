@@ -9,9 +9,9 @@ use std::thread;
 use super::cores::{Cores, divide};
 
 /// The cores are divided in these proportions while all three lanes run.
-const COMPUTING_SHARE: usize = 4;
+const COMPUTING_SHARE: usize = 3;
 const E2E_SHARE: usize = 3;
-const INTEROP_SHARE: usize = 1;
+const INTEROP_SHARE: usize = 2;
 
 /// Jobs that run one after another.
 pub type Sequence<'a> = Vec<Box<dyn FnOnce() + Send + 'a>>;
@@ -20,14 +20,18 @@ pub type Sequence<'a> = Vec<Box<dyn FnOnce() + Send + 'a>>;
 pub struct Schedule<'a> {
     /// Every lane waits for these.
     pub first_builds: Vec<Sequence<'a>>,
-    /// `interop` and `computing` wait for these too.
-    pub interop_builds: Vec<Sequence<'a>>,
+    /// Only `interop` waits for this.
+    pub wheel_build: Sequence<'a>,
+    /// Only `dist` waits for this.
+    pub dist_build: Sequence<'a>,
     /// Only `computing` waits for these.
     pub other_builds: Vec<Sequence<'a>>,
     /// Only `seeds` waits for this.
     pub seeds_build: Sequence<'a>,
     pub e2e: Sequence<'a>,
     pub interop: Sequence<'a>,
+    /// It follows `interop`, on the same cores.
+    pub dist: Sequence<'a>,
     pub computing: Sequence<'a>,
     pub seeds: Sequence<'a>,
     pub last: Sequence<'a>,
@@ -52,9 +56,10 @@ impl<'a> Lanes<'a> {
 impl Schedule<'_> {
     /// For a small machine: builds everything, and then runs one job at a time.
     pub fn run_in_turn(self) {
-        let builds = [self.first_builds, self.interop_builds, self.other_builds, vec![self.seeds_build]];
-        thread::scope(|scope| builds.into_iter().flatten().for_each(|jobs| drop(scope.spawn(|| run(jobs)))));
-        [self.computing, self.seeds, self.e2e, self.interop, self.last].into_iter().for_each(run);
+        let builds = self.first_builds.into_iter().chain(self.other_builds);
+        let builds = builds.chain([self.wheel_build, self.dist_build, self.seeds_build]);
+        thread::scope(|scope| builds.for_each(|jobs| drop(scope.spawn(|| run(jobs)))));
+        [self.computing, self.seeds, self.e2e, self.interop, self.dist, self.last].into_iter().for_each(run);
     }
 
     pub fn run_side_by_side(self, cores: &Cores, lanes: &Lanes) {
@@ -73,10 +78,11 @@ impl Schedule<'_> {
                 cores.reserve(lane, || run(jobs));
             }
         };
-        let [first_built, interop_built, others_built] = [const { OnceLock::new() }; 3];
+        let [first_built, wheel_built, dist_built, others_built] = [const { OnceLock::new() }; 4];
         thread::scope(|scope| {
             scope.spawn(|| build(0, self.first_builds, &first_built));
-            scope.spawn(|| build(5, self.interop_builds, &interop_built));
+            scope.spawn(|| build(4, vec![self.wheel_build], &wheel_built));
+            scope.spawn(|| build(7, vec![self.dist_build], &dist_built));
             scope.spawn(|| build(10, self.other_builds, &others_built));
             scope.spawn(|| {
                 first_built.wait();
@@ -84,12 +90,13 @@ impl Schedule<'_> {
             });
             scope.spawn(|| {
                 first_built.wait();
-                interop_built.wait();
+                wheel_built.wait();
                 reserve(lanes.interop, self.interop);
+                dist_built.wait();
+                reserve(lanes.interop, self.dist);
             });
             scope.spawn(|| {
                 first_built.wait();
-                interop_built.wait();
                 others_built.wait();
                 share(0, self.computing);
             });
@@ -133,11 +140,13 @@ mod tests {
         let schedule = Schedule {
             first_builds: vec![ended.job("build", None)],
             e2e: ended.job("e2e", None),
-            interop_builds: vec![ended.job("wheel", Some("e2e")), ended.job("dist", Some("wheel"))],
+            wheel_build: ended.job("wheel", Some("e2e")),
             interop: ended.job("interop", None),
             other_builds: vec![ended.job("lints", Some("interop"))],
             computing: ended.job("quick", None),
-            seeds_build: ended.job("simulator", Some("quick")),
+            dist_build: ended.job("packages", Some("quick")),
+            dist: ended.job("dist", None),
+            seeds_build: ended.job("simulator", Some("dist")),
             seeds: ended.job("seeds", None),
             last: ended.job("marks", None),
         };
@@ -145,7 +154,7 @@ mod tests {
         schedule.run_side_by_side(&cores, &Lanes { computing: lane, e2e: lane, interop: lane });
         assert_eq!(
             ended.0.lock().unwrap().join(" "),
-            "build e2e wheel dist interop lints quick simulator seeds marks"
+            "build e2e wheel interop lints quick packages dist simulator seeds marks"
         );
     }
 

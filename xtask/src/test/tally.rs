@@ -58,6 +58,7 @@ pub struct Tally {
 struct Totals {
     outcome: Outcome,
     has_failed_build: bool,
+    timeline: Vec<String>,
 }
 
 impl Tally {
@@ -65,7 +66,15 @@ impl Tally {
         Self { began: Instant::now(), totals: Mutex::default() }
     }
 
-    pub fn add(&self, job: &str, took: Duration, outcome: Outcome, log: &str, is_build: bool) {
+    pub fn add(
+        &self,
+        job: &str,
+        took: Duration,
+        cpu_time: Duration,
+        outcome: Outcome,
+        log: &str,
+        is_build: bool,
+    ) {
         let totals = &mut *self.totals.lock().expect("nothing panics under the lock");
         let has_failed = !outcome.failed.is_empty();
         if has_failed {
@@ -73,7 +82,10 @@ impl Tally {
         }
         let (now, verdict) = (self.began.elapsed().as_secs(), if has_failed { "FAILED" } else { "ok" });
         let counts = if is_build { String::new() } else { format!("  ({})", outcome.summary()) };
-        println!("[{:2}:{:02}] {job:14} {verdict:6} {:4} s{counts}", now / 60, now % 60, took.as_secs());
+        let times = format!("{:4} s, {:5} s of CPU", took.as_secs(), cpu_time.as_secs());
+        let line = format!("[{:2}:{:02}] {job:14} {verdict:6} {times}{counts}", now / 60, now % 60);
+        println!("{line}");
+        totals.timeline.push(line);
         totals.has_failed_build |= is_build && has_failed;
         totals.outcome.passed += outcome.passed;
         totals.outcome.failed.extend(outcome.failed.iter().map(|what| format!("{job}: {what}")));
@@ -90,8 +102,12 @@ impl Tally {
 
     /// Lists what was skipped and what failed, and ends the process if anything failed, so that the totals come last.
     pub fn finish(self) -> Result<()> {
-        let Totals { outcome, has_failed_build } =
+        let Totals { outcome, has_failed_build, timeline } =
             self.totals.into_inner().expect("nothing panics under the lock");
+        if !outcome.failed.is_empty() {
+            // The failed jobs' output has scattered these lines.
+            println!("\n{}", timeline.join("\n"));
+        }
         println!();
         outcome.skipped.iter().for_each(|what| println!("SKIPPED {what}"));
         outcome.failed.iter().for_each(|what| println!("FAILED {what}"));

@@ -1,20 +1,12 @@
 //! Erasure coding as an operator sees it, and what `fsck` reads besides the replicas of files.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
-use bytes::BytesMut;
 use local::Shape;
-use protocol::frame::{Codec, Header, Pack};
-use protocol::level::Level;
-use protocol::messages::data::Append;
-use protocol::messages::layout::AwaitLease;
-use protocol::wire::{Envelope, Hello, decode_at};
-use protocol::{FileId, Refusal, Request, Sequence, Version, WriterId};
 
-use crate::harness::{Cluster, eventually, program, released_binary, tallyfs, uncompressed};
+use crate::harness::{Cluster, eventually, program, tallyfs, uncompressed};
 use crate::recovery::{back_up, lose_coordinators_and_restore};
 use crate::replicas::flip_in;
 
@@ -22,49 +14,19 @@ fn lines() -> Vec<String> {
     (0..25).map(|nth| format!("{nth:04} ").repeat(20_000)).collect()
 }
 
-/// This build's own connections hang up on a cluster of 0.2.0.
-fn call_at_level_1<R: Request>(addr: &str, request: &R, payload: &[u8]) -> R::Reply {
-    let mut stream = TcpStream::connect(addr).unwrap();
-    let mut sent = BytesMut::from(&Hello { cluster: None }.encode()[..]);
-    Envelope::write_at(Level(1), &mut sent, 1, R::METHOD, request, payload.len()).unwrap();
-    stream.write_all(&[&sent, payload].concat()).unwrap();
-    stream.read_exact(&mut [0; Hello::BYTES]).unwrap();
-    loop {
-        let mut envelope = [0; Envelope::BYTES];
-        stream.read_exact(&mut envelope).unwrap();
-        let envelope = Envelope::decode(&envelope).unwrap();
-        let mut message = vec![0; envelope.message_bytes];
-        stream.read_exact(&mut message).unwrap();
-        if envelope.call != Envelope::NO_CALL {
-            return decode_at::<Result<_, Refusal>>(Level(1), &message).unwrap().unwrap();
-        }
-    }
-}
-
-/// A filled and upgraded cluster, whose `/q/bad` begins with a pack that isn't one. Only the primaries of 0.2.0 take such a pack.
-fn with_a_faulty_pack(shape: Shape) -> Option<Cluster> {
+/// A filled and upgraded cluster, whose `/q/bad` begins with a pack that isn't one. Only the primaries of 0.2.0 took such a pack.
+fn with_a_faulty_pack(shape: Shape) -> Cluster {
     let mut cluster = Cluster::unstarted();
-    let old = released_binary("0.2.0")?;
-    cluster.start_binary(&old, shape);
-    let run_old = |arguments| program(&old, arguments).env("TALLYFS_CLUSTER", &cluster.addrs());
-    run_old("append /q/bad").feed("").ok();
-    let file = FileId(run_old("stat /q/bad --json").run().json()["id"].as_u64().unwrap());
-    let lease = eventually("a lease is offered", || {
-        call_at_level_1(&cluster.addrs(), &AwaitLease { file, past: Version(0) }, &[]).pop()
-    })
-    .lease;
-    let pack = Some(Pack { codec: Codec::Zstd, records: 2, appended_bytes: 9, is_kafka: false });
-    let header = Header { pack, ..Header::record(WriterId(1), Sequence(0), b"no pack") };
-    let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
-    call_at_level_1(&lease.primary().addr, &append, &[&header.encode()[..], b"no pack"].concat());
-    run_old("append /q/bad").feed(lines().join("\n")).ok();
-    cluster.stop();
+    let archive = "../../testing/interop/stored/faulty-pack-12-servers.tar.xz";
+    program("tar", &format!("--extract --file {archive} --directory {}", cluster.dir.path().display()))
+        .run()
+        .ok();
     cluster.start(shape);
     eventually("the upgrade is finalized", || {
         cluster.tallyfs("upgrade finalize --yes").run().code.filter(|code| *code == 0)
     });
     fill(&cluster, "/q/good");
-    Some(cluster)
+    cluster
 }
 
 /// Gives a file two chunks and a half.
@@ -109,7 +71,9 @@ fn damage_a_piece_and_await_its_repair(cluster: &Cluster, piece: &Path) {
 #[test]
 fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
     let shape = Shape { servers: 12, racks: 4, coordinators: 1, chunk_bytes: 1 << 20, ..Shape::default() };
-    let Some(mut cluster) = with_a_faulty_pack(shape) else { return };
+    // A stored cluster's ports are fixed, so checkouts take turns.
+    let _lock = eventually("no other checkout runs this test", || TcpListener::bind("127.0.0.1:8539").ok());
+    let mut cluster = with_a_faulty_pack(shape);
     let json = |cluster: &Cluster, command: &str| cluster.tallyfs(&format!("{command} --json")).run().json();
     let assert_readable =
         |cluster: &Cluster| assert!(cluster.tallyfs("cat /q/good").run().ok().lines().eq(lines()));
