@@ -14,7 +14,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Waiting for every disk](waiting-for-every-disk.md): why no timer ends a seal by default, and how a kill is told from a clone.
 - [Sealing without the third disk](sealing-without-the-third-disk.md): what a site's power cut needs, and what the model said about that disk's return.
 - [Reopening a seal](reopening-a-seal.md): a late disk's frames go back in place, whether or not they prove a commit, and readers catch up.
-- [Seals that never change](seals-that-never-change.md): late frames go to a new file, a small cluster raises its marks, and a loss is one range.
+- [Seals that never change](seals-that-never-change.md): late frames go to a new file, a mark is raised only where two losses can't undo that, and a loss is one range.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
 - [The failure detector](failure-detector.md): one adaptive timeout for all silence, a second witness for a brief one, and what became of the rules before it.
 - [Suspicion time](suspicion-time.md): 250 ms of silence, or half that under load, with keepalives that outrun TCP's timer.

@@ -12,7 +12,7 @@ Up to 0.3.0 each reader decided for itself which resends were duplicates. It kep
 |---|---|
 | Raise the limits, and mend each case | It lost. That was the work of two releases, and each fix had a twin |
 | Deliver provisional frames, and have verdicts say which ones a reader may have had | It lost. The answer depends on the reader, so cursors would still need lists |
-| Wait at the commit mark until the seal is final | Chosen. A follower waits for a third copy of the chunk's end. With no third disk the leader raises the mark (S13) |
+| Wait at the commit mark until the seal is final | Chosen. A follower waits for a third copy of the chunk's end. With no third disk the leader [brings the end and the mark together](seals-that-never-change.md#raised-marks) where that is safe |
 | Below level 3, keep the old filter | It lost. The client runs the leader's own search over ordinary reads, so there is one definition of a duplicate |
 
 The change took 2,956 lines out of the client's source.

@@ -1,6 +1,6 @@
 # Seals that never change
 
-From level 3 no seal is lengthened, a small cluster raises a provisional seal's mark, and a loss is one range (S11, S13, S16, T5).
+From level 3 no seal is lengthened, a small cluster brings a provisional seal's end and mark together where that is safe, and a loss is one range (S11, S13, S16, T5).
 
 ## The problem
 
@@ -39,6 +39,25 @@ Such a loss stops every later reader, though no acknowledged record is gone. So 
 At first one copy sufficed. `readers_that_wait_through_a_second_seal…` showed that a single wiped disk then stopped every later reader, for frames that its primary knew to be unacknowledged.
 So one copy now suffices only if the primary gave no last mark. Otherwise a reader gets every acknowledged record, and then waits for a second server.
 
+**That was still wrong.** The black box failed in CI on seed 1, whose faults are a short pause, a cascade, a kill, `lose_witness` and damage to two coordinators.
+`lose_witness` pauses every server but one, and then wipes that one. With all the others silent, no disk could take a copy, even in a large cluster. A tail was waiting, so the mark was raised over what one secondary had.
+The wipe cut those frames, and one harmed disk had stopped every reader for good. The simulator had found the same thing earlier, and we had taught its checker to excuse it. That excuse is gone.
+
+The rule is now that with at most two disks harmed, no loss is recorded and no delivered record is withdrawn.
+
+| Option | Outcome |
+|---|---|
+| Raise only over two copies | Rejected. Both may be wiped, and a primary sends a batch before its own write, so its disk may lack what both secondaries have |
+| Raise, but record no loss at a cut | Rejected. A reader would have had a record that the file lacks, and then its resend. 0.3.0 hid that with a table of writers in each cursor |
+| Raise only once the silent servers have been down for long | Rejected. That makes the loss rarer, and no less false |
+| If the commit mark is final, cut the seal down to it | Chosen. Nothing beyond it was acknowledged or delivered. It is the second seal that a lost end already had, so it needs no new entry |
+| Raise if each of the lease's disks holds the frames or is destroyed | Chosen. A cut then takes three losses, and may really have taken acknowledged records. It makes `server forget` the way out |
+| Otherwise wait | Chosen. Take a dead primary and two secondaries with frames beyond any mark that they know. If the primary has those frames, they may be acknowledged and can't be cut. If it lacks them, they can't be delivered. Nothing that is up tells the two apart |
+| Have an idle primary tell its secondaries the last mark | Not built. It would shorten the wait's reach from a heartbeat's worth of an idle file to a batch in flight, at two more messages for each lone append |
+
+The price is in a cluster of three whose primary dies. Its last unreported batch needs `--allow-repeats` until a server returns, is added or is forgotten. Such a cluster takes no appends either.
+A seal with a final mark isn't cut if a holder is silent or is a copy on another disk, since the cut would leave the chunk fewer holders. Its readers get every acknowledged record, and then wait.
+
 **Numbers don't go up to the raised mark, so BH9 stays.** Numbering the chunks would be easy, but a bounded read and a snapshot wait for the lease to *settle*, and a settled lease can't have its numbers withdrawn.
 
 ## Awaited seals
@@ -73,10 +92,12 @@ A seal that proves short after it was numbered leaps at the file's end. A read o
 | W440's marked story | `a_read_from_any_number_before_a_loss_stops_just_there` | It tries every number, at level 3 |
 | `every_reader_is_told_of_what_was_given_up_on_after_an_old_image` | The same, with the lease's limit as the end of the loss | `Lost` gives the true end |
 | The simulator's liveness phase, and the black box's recovery | An operator now takes late replicas away, but only if a disk was harmed or changed, or under `--third-disk-timeout` | The alarm needs an operator. The checkers still require every acknowledged record |
-| The simulator's check of `Lost` | It also accepts a loss between a seal's commit mark and its raised mark, if no acknowledged record of that lease follows | A cut below a raised mark. A review found the first version too loose, since it took any loss in a chunk that had been provisional |
+| `a_seal_that_can_get_no_third_copy_is_read_to_its_end…` | `…ends_at_its_primarys_last_mark…`, with one holder or two. The read succeeds without the unacknowledged record | Two wipes could withdraw that record |
+| `one_secondary_of_three_servers_gives_the_records_that_no_heartbeat_reported` | `records_that_no_heartbeat_reported_are_read_once…`. The last record needs repeats allowed, or the dead servers back or forgotten | One wipe could withdraw it. This asks for less, since no reader can have both |
+| `a_second_seal_that_cuts_what_a_raised_mark…`, which demanded a loss after two wipes | Two stories that demand no loss after one wipe or two. It keeps its name for three losses | It demanded the bug |
 | The simulator's check of the end of `Lost` | The end may lie beyond the void's chunk, if no record is in the range | The same |
 | `test_consumers_are_told_of_records_that_were_put_back…`, and the probe `expect_late_records` | Tests that run the alarm's command on real processes | Promise 137 changed |
 | Each test that passed a loss or a trim with `allow_repeats` | The same with `allow_gaps` | The option was split |
-| `test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank`, whose tail was kept from the record in doubt | The same faults. The tail gets that record, and its resumption must get no record, and from the second seal on 410 with the loss's exact range, even if it allows repeats. Only a read that allows gaps gets the resend | Three servers raise the mark, so the cut is a loss. The stories in `cut_records.rs` cover a cut above the mark |
+| `test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank`, which for a while expected a loss | Its first form again. Its fixture now restarts the primary before the seal | A record beyond a final mark is cut as soon as a reader waits, and so is no longer in doubt |
 
 `copies_of_all_three_seal_a_running_lease_whose_later_records_return_with_the_originals` runs unchanged at level 2. Its twin at level 3 demands the alarm, and that the late record can be copied out.

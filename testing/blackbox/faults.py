@@ -31,9 +31,9 @@ class Faults:
             time.sleep(1.5)
             deck = deck or self.rng.sample(self.menu, len(self.menu))
             fault = deck.pop()
-            holders = self.cluster.holders(self.rng.choice(FILES[:1] + FILES[:2]))
-            leader = self.cluster.leader()
-            self.note("fault", name=fault.__name__, holders=[n.name for n in holders], leader=leader.name)
+            path = self.rng.choice(FILES[:1] + FILES[:2])
+            holders, leader = self.cluster.holders(path), self.cluster.leader()
+            self.note("fault", name=fault.__name__, path=path, holders=[n.name for n in holders], leader=leader.name)
             self.damaged = False
             fault(holders, leader)
             self.cluster.block([])

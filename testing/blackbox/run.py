@@ -7,6 +7,7 @@ Exits 0 if every promise held. The seed fixes the draws, but not the timing of r
 import argparse
 import json
 import os
+import re
 import shutil
 import sys
 import tempfile
@@ -34,13 +35,32 @@ def record(args, root):
     return history
 
 
-def report(history):
+def describe_faults(history):
+    """A line for each fault and each harmed disk, in order, on the clock that violations give."""
+    for event in history:
+        if event["type"] == "fault":
+            yield (f"FAULT at {event['time']:.2f}: {event['name']}, on {event['path']} with holders "
+                   f"{' '.join(event['holders'])} (primary first) and leader {event['leader']}")
+        elif event["type"] == "damage":
+            yield f"  DAMAGE at {event['time']:.2f}: {event['how']} of {event['node']}"
+
+
+def describe_repairs(logs):
+    """What the leaders said of second seals and raised marks, where a false stop usually begins, and any panic."""
+    lines = [f"{line} ({log.stem})" for log in logs.glob("*.log") for line in log.read_text(errors="replace").splitlines()
+             if re.search("sealed again|was reopened|mark is raised|panicked", line)]
+    return [f"LOG {line}" for line in sorted(lines)[:40]]
+
+
+def report(history, repairs=()):
     events, violations = by_type(history), list(judge(history))
     shown = Counter()
     for rule, details in violations:
         shown[rule] += 1
         if shown[rule] <= 5:
             print(f"VIOLATION {rule}: {details}")
+    if violations:
+        print(*describe_faults(history), *repairs, sep="\n")
     print(json.dumps({
         "passed": not violations, "violations": shown, "sent": len(events["send"]), "acked": len(events["ack"]),
         "reads": len(events["read"]), "records_read": sum(len(e["records"]) for e in events["read"] + events["tail"]),
@@ -66,10 +86,11 @@ def main():
         enter_own_network()
     with tempfile.TemporaryDirectory(prefix="tallyfs-blackbox-") as root:
         history = record(args, Path(root))
+        repairs = describe_repairs(Path(root, "logs"))
         if args.out:
             shutil.copytree(Path(root, "logs"), args.out / "logs", dirs_exist_ok=True)
             (args.out / "history.json").write_text(json.dumps(history))
-    return 0 if report(history) else 1
+    return 0 if report(history, repairs) else 1
 
 
 if __name__ == "__main__":

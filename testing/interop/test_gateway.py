@@ -500,18 +500,29 @@ def test_a_read_resumes_from_its_last_cursor(cluster, path):
     assert cluster.gateway.get(f"{path}?cursor={place['cursor']}0").status == 400
 
 
+def has_logged(server, data):
+    return any(data in segment.read_bytes() for segment in Path(server["dir"]).glob("log/*"))
+
+
 @contextlib.contextmanager
 def record_in_doubt(path):
-    """A file of three servers, of which one has died, and the other two have stored b"in doubt". Its writer is paused until the block resumes it."""
+    """A file of three servers, of which one has died, and the other two have stored b"in doubt". Its writer is paused until the block resumes it.
+
+    The primary restarts before the seal, so nobody knows that the record was never acknowledged.
+    """
     with Operator.of_new_cluster(servers=3) as operator, operator.cluster.another_gateway("--timeout", "5m") as writer, ThreadPoolExecutor() as pool:
         assert writer.post(path, b"first").status == 200
         *holders, third = operator.cluster.replicas(path)
-        operator.cluster.signal(signal.SIGSTOP, third)
-        eventually("it has stopped", lambda: is_stopped(operator.node(third)["pid"]))
-        posting = pool.submit(writer.post, path, b"in doubt")
-        eventually("the lease is sealed with it", lambda: b"in doubt" in operator.attempt("cat", path, "--timeout", "1s").stdout)
-        writer.process.send_signal(signal.SIGSTOP)
-        operator.stop(third)
+        assert operator.cluster.lines(path) == [b"first"]
+        with operator.cluster.paused(*operator.coordinators):
+            operator.cluster.signal(signal.SIGSTOP, third)
+            eventually("it has stopped", lambda: is_stopped(operator.node(third)["pid"]))
+            posting = pool.submit(writer.post, path, b"in doubt")
+            eventually("two have stored it", lambda: all(has_logged(operator.node(addr), b"in doubt") for addr in holders))
+            writer.process.send_signal(signal.SIGSTOP)
+            operator.stop(holders[0], third)
+        operator.start(holders[0])
+        eventually("the lease is sealed with it", lambda: b"in doubt" in operator.attempt("cat", path, "--allow-repeats", "--timeout", "1s").stdout)
 
         def resume_writer():
             writer.process.send_signal(signal.SIGCONT)
@@ -534,28 +545,19 @@ def follow(gateway, target, quiet_seconds):
 
 
 def test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank(path):
-    """With no third disk, the seal's mark is raised, so the cut is a loss. The read that allows gaps is the control."""
+    """The tail that allows repeats is the control. The other waits for longer than any timeout."""
     with record_in_doubt(path) as (operator, holders, third, resume_writer):
         gateway = operator.cluster.gateway
-        (_, first), (cut, in_doubt) = follow(gateway, f"{path}?from=0", 13)
-        assert (first, in_doubt) == (b"first", b"in doubt")
+        tails = {"": follow(gateway, f"{path}?from=0", 13)}
+        tails["&allow_repeats=true"] = follow(gateway, f"{path}?from=0&allow_repeats=true", 5)
         operator.destroy(*holders)
         operator.start(*holders, third)
-        resent = resume_writer()
+        resume_writer()
         assert gateway.post(path, b"last").status == 200
-        resume, loss = f"{path}?from={cut + 1}&format=json", f"offsets {cut} (and|to) {resent},"
-        # A tail that begins before the second seal has had its status, and so is cut off instead.
-        if (early := gateway.get(f"{resume}&follow=true")).status != 410:
-            with pytest.raises(http.client.IncompleteRead) as cut_off:
-                early.read()
-            assert not cut_off.value.partial.strip()
-        for flags in ["", "&allow_repeats=true"]:
-            refusal = gateway.get(f"{resume}&follow=true{flags}")
-            assert refusal.status == 410
-            assert re.search(loss, json.load(refusal)["error"])
-        gap, *records = map(json.loads, gateway.get(f"{resume}&allow_gaps=true").read().splitlines())
-        assert re.search(loss, gap["gap"])
-        assert [base64.b64decode(record["data"]) for record in records] == [b"in doubt", b"last"]
+        for flags, records in tails.items():
+            lines = gateway.get(f"{path}?from={records[-1][0] + 1 if records else 0}&follow=true{flags}")
+            given = [data for _, data in records] + [line.strip() for line in iter(lines.readline, b"last\n")]
+            assert given == [b"first"] + [b"in doubt"] * (2 if flags else 1)
 
 
 def test_a_tail_that_resumes_from_an_offset_gets_no_late_resend_of_a_trimmed_record(path):

@@ -27,7 +27,7 @@ pub struct Provisional {
     pub is_commit_final: protocol::level::Since<2, bool>,
     /// Each Kafka producer's last batch in those chunks, once a holder has listed them.
     pub kafka_batches: protocol::level::Since<2, Option<crate::LastBatches>>,
-    /// Readers may have had the frames below this, though they weren't committed. A second seal that cuts one records a loss.
+    /// Readers may have had the frames below this. A second seal cuts one only after three losses, and then records a loss.
     pub raised_mark: protocol::level::Since<3, Offset>,
 }
 

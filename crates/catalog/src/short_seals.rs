@@ -54,10 +54,10 @@ impl Catalog {
         *self.head.short_seals = self.short_seals().map(|(lease, missing)| (lease, missing.end)).collect();
         if self.head.short_seals.insert(lease, mark).is_none() {
             self.note_loss(lease.file);
-            match self.provisional(lease).map(|seal| seal.version) {
+            match self.provisional(lease) {
                 None => self.leap_if_short(lease),
                 // All of the seal was committed, so a second seal that cuts any of it must record that loss too.
-                Some(version) if self.has(Feature::FinalSeals) => _ = self.raise_mark(lease, version),
+                Some(_) if self.has(Feature::FinalSeals) => self.set_mark_to_end(lease),
                 Some(_) => {}
             }
         }

@@ -256,7 +256,8 @@ pub enum Error {
     /// A lease has ended and isn't sealed yet, so the file may go on past `offset` and nobody can say how far (S10).
     #[error(
         "the file can't be read past offset {offset} yet: the servers that were writing there have failed; \
-         bring them back, or see `tallyfs status` for how to go on without them"
+         bring them back, or see `tallyfs status` for how to go on without them; `--allow-repeats` reads on as far as \
+         any restarted server has verified (`allow_repeats` over HTTP and in a library)"
     )]
     Unsealed {
         /// How far the file can be read.

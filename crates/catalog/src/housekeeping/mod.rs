@@ -118,7 +118,7 @@ pub enum Housekeeping {
 
     /// Takes the place of `Trim` and `Expire`, whose files keep no stamps.
     PlannedTrims(Added<3>, Vec<PlannedTrim>),
-    /// Lets readers have all of the provisional seal with this version, since no disk can take its third copy (S13).
+    /// Lets readers have all of the provisional seal with this version, since each of the lease's disks has it or is destroyed (S13).
     RaiseMark(Added<3>, LeaseId, protocol::Version),
     /// A disk has come back with the frames that a seal lacks, up to this offset (S11).
     NoteLateFrames(Added<3>, LeaseId, protocol::Offset),

@@ -9,7 +9,7 @@ use super::stale_command;
 use crate::denials;
 use crate::{Catalog, Change, DiskNumber, DiskState, Provisional, Row};
 
-/// Seals a chunk again, after all its holders were lost, or have lost its end.
+/// Seals a chunk again, after all its holders were lost, or have lost its end, or to drop an end that was never acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reseal {
     pub handle: Handle,
@@ -55,7 +55,7 @@ impl Catalog {
     }
 
     /// Whether a provisional seal has frames that readers may not have yet.
-    pub fn ends_beyond_mark(&self, lease: LeaseId) -> bool {
+    fn ends_beyond_mark(&self, lease: LeaseId) -> bool {
         self.readable_mark(lease) < self.provisional_end(lease)
     }
 
@@ -68,12 +68,35 @@ impl Catalog {
         self.provisional(lease).is_some_and(|seal| seal.commit < *seal.raised_mark)
     }
 
-    pub(crate) fn raise_mark(&mut self, lease: LeaseId, version: Version) -> Result<(), Refusal> {
-        let seal = self.provisional(lease).filter(|seal| seal.version == version).cloned();
-        let seal = seal.ok_or_else(|| stale_command("the seal has changed"))?;
-        let raised_mark = self.provisional_end(lease).unwrap_or_default().into();
-        self.provisional.insert(lease, Provisional { raised_mark, ..seal });
+    /// Whether readers may have all of a provisional seal. Each of the lease's disks must hold what lies beyond the commit mark,
+    /// or be destroyed already, so that only the loss of all three can cut it.
+    pub fn can_raise_mark(&self, lease: LeaseId) -> bool {
+        let Some(seal) = self.provisional(lease).filter(|_| self.ends_beyond_mark(lease)) else {
+            return false;
+        };
+        self.uncommitted_rows(lease)
+            .all(|row| seal.disks.iter().all(|disk| row.holders.contains(*disk) || self.is_destroyed(*disk)))
+    }
+
+    /// The lease's provisional chunks that end beyond its commit mark.
+    pub fn uncommitted_rows(&self, lease: LeaseId) -> impl Iterator<Item = Row> {
+        let rows = self.provisional_rows(lease).into_iter();
+        rows.filter(move |row| self.committed_bytes(lease.handle(row.index)) < row.digest().length)
+    }
+
+    pub(super) fn raise_mark(&mut self, lease: LeaseId, version: Version) -> Result<(), Refusal> {
+        if !self.can_raise_mark(lease) || self.provisional(lease).is_none_or(|seal| seal.version != version) {
+            return Err(stale_command("the seal has changed"));
+        }
+        self.set_mark_to_end(lease);
         Ok(())
+    }
+
+    pub(crate) fn set_mark_to_end(&mut self, lease: LeaseId) {
+        if let Some(seal) = self.provisional(lease).cloned() {
+            let raised_mark = self.provisional_end(lease).unwrap_or_default().into();
+            self.provisional.insert(lease, Provisional { raised_mark, ..seal });
+        }
     }
 
     /// A second seal is ending this chunk after `kept`. Readers that had more of it must not take its resends for new records.

@@ -27,7 +27,7 @@ use super::priority::{ChunkHealth, Redundancy};
 use super::propose;
 use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Row};
 use crate::service::Leader;
-use crate::service::recovery::{Resealing, cut_lost_end, follow_good_frames, reseal};
+use crate::service::recovery::{Resealing, cut_end, examine_replica, follow_good_frames, reseal};
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
 /// So many seals begin to be finalized at once. Thousands would leave the leader and the disks no time for the appends.
@@ -172,8 +172,7 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
         let is_current = leader.read(|it| chunks.values().all(|chunk| it.row_of(chunk.handle).is_some()));
         leader.repair.pending_seals.lock().note_stuck(lease, stuck_reason.filter(|_| is_current));
         if chunks.values().any(|chunk| chunk.lacks_target) {
-            let copies = chunks.values().map(|chunk| chunk.confirmed.len()).min().unwrap_or(0);
-            raise_mark(&leader, lease, version, copies).await;
+            let_readers_pass(&leader, lease, version, &chunks).await;
         }
         join_all(chunks.values_mut().map(|chunk| chunk.look_for_unreadable_frame(&leader))).await;
         runtime::sleep(runtime::jitter(backoff.delay(failures))).await;
@@ -182,18 +181,31 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     leader.repair.pending_seals.lock().end(lease);
 }
 
-/// Keeps a cluster readable while it has no disk for a third copy. Losing the frames that this lets readers have would stop
-/// every later reader, so it is done only for somebody who is waiting, and on one copy only if they may have been acknowledged.
-async fn raise_mark(leader: &Arc<Leader>, lease: LeaseId, version: Version, copies: usize) {
+/// Brings a seal's end and its mark together for a waiting reader, while no disk can take a third copy. Where neither may move,
+/// the reader waits: the frames between them may have been acknowledged, and two losses could still take them.
+async fn let_readers_pass(
+    leader: &Arc<Leader>,
+    lease: LeaseId,
+    version: Version,
+    chunks: &BTreeMap<ChunkIndex, ChunkRecovery>,
+) {
     let is_awaited = leader.repair.pending_seals.lock().is_awaited(lease);
-    let is_worth_it = |catalog: &Catalog| {
-        let copies_min = if catalog.is_commit_final(lease) { 2 } else { 1 };
-        catalog.has(Feature::FinalSeals) && catalog.ends_beyond_mark(lease) && copies >= copies_min
-    };
-    if is_awaited && leader.read(is_worth_it) {
+    if !is_awaited || !leader.read(|catalog| catalog.has(Feature::FinalSeals)) {
+        return;
+    }
+    // After a refusal, the next attempt to finalize the seal tries again.
+    let unacknowledged =
+        leader.read(|it| it.uncommitted_rows(lease).next().filter(|_| it.is_commit_final(lease)));
+    if let Some(row) = unacknowledged
+        && let Some(chunk) = chunks.get(&row.index)
+        && chunk.cut_at_commit_mark(leader, &row).await.is_some()
+    {
+        runtime::cover("a seal ends at its final commit mark for want of a third disk");
+    } else if leader.read(|catalog| catalog.can_raise_mark(lease)) {
         runtime::cover("a seal's mark is raised for want of a third disk");
-        // After a refusal, the next attempt to finalize the seal tries again.
-        let _ = propose(leader, Housekeeping::RaiseMark(Added, lease, version)).await;
+        if propose(leader, Housekeeping::RaiseMark(Added, lease, version)).await.is_ok() {
+            tracing::warn!(%lease, "a seal can get no third copy, so its mark is raised");
+        }
     }
 }
 
@@ -584,6 +596,16 @@ impl ChunkRecovery {
         }
     }
 
+    /// Seals the chunk again at its final commit mark, if it keeps all its holders.
+    async fn cut_at_commit_mark(&self, leader: &Arc<Leader>, row: &Row) -> Option<()> {
+        let (holders, committed) =
+            leader.read(|it| (Vec::from_iter(it.surviving_holders(row)), it.committed_bytes(self.handle)));
+        let would_stay = |disk| self.confirmed.contains(disk) && self.lease_disks.contains(disk);
+        let first = holders.first().filter(|_| holders.iter().all(would_stay))?;
+        let kept = examine_replica(leader, *first, self.handle, committed).await?;
+        cut_end(leader, self.handle, row, self.lease_disks, &holders, kept).await.ok()
+    }
+
     /// A holder that can't read a frame neither confirms its chunk nor is removed. If every disk is up and still none
     /// has confirmed, this finds the frame that is missing, for the alarm (S10). A frame beyond a final commit mark was never
     /// acknowledged, so the chunk is ended before it, even while other disks are down (S13).
@@ -617,7 +639,7 @@ impl ChunkRecovery {
             let since = *self.stopped_since.insert(stopped_since.unwrap_or_else(runtime::now));
             if stop.is_for_good || since.elapsed() >= LONE_HOLDER_TIMEOUT {
                 // After a refusal the alarm stands, and the next search tries again.
-                let _ = cut_lost_end(leader, self.handle, &row, self.lease_disks, &disks, stop.prefix).await;
+                let _ = cut_end(leader, self.handle, &row, self.lease_disks, &disks, stop.prefix).await;
             }
         }
     }

@@ -37,7 +37,6 @@ pub(crate) mod old_formats;
 pub(crate) mod one_history;
 pub(crate) mod one_number;
 mod one_primary;
-mod raised_marks;
 pub(crate) mod read_once;
 pub(crate) mod readers_agree;
 mod same_bytes;
@@ -50,12 +49,11 @@ use std::collections::BTreeMap;
 
 use protocol::frame::Header;
 use protocol::messages::amendments::ListAmendments;
-use protocol::messages::chunkserver_control::{Adopt, Discard, Examine};
+use protocol::messages::chunkserver_control::{Adopt, Discard};
 use protocol::messages::consumers::{ClaimRange, Claimed, CommitRange};
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;
-use protocol::messages::numbers::{AwaitRuns, ListRuns};
 use protocol::messages::relay::Relayed;
 use protocol::messages::replication::Replicate;
 use protocol::messages::verdicts::FindRecords;
@@ -112,10 +110,6 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
         same_bytes::on_layout(cluster, exchange, &relayed.request, &layout);
     } else if let Some((request, amendments)) = exchange.granted::<ListAmendments>() {
         read_once::on_amendments(cluster, request.file, amendments);
-    } else if let Some((examine, _)) = exchange.granted::<Examine>() {
-        raised_marks::on_examination(cluster, examine.handle.lease);
-    } else if let Some(file) = file_with_leaps(exchange) {
-        raised_marks::note_losses(cluster, file);
     } else if let Some((relayed, amendments)) = exchange.granted::<Relayed<ListAmendments>>() {
         read_once::on_amendments(cluster, relayed.request.file, amendments);
     } else if let Some((request, Claimed::Range(numbers))) = exchange.granted::<ClaimRange>() {
@@ -137,14 +131,6 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     {
         one_history::on_refusal(cluster, &refusal);
     }
-}
-
-fn file_with_leaps(exchange: &Exchange) -> Option<protocol::FileId> {
-    let (request, page) = (exchange.granted::<ListRuns>())
-        .or_else(|| exchange.granted::<AwaitRuns>().map(|(request, page)| (request.0, page)))
-        .or_else(|| exchange.granted::<Relayed<ListRuns>>().map(|(it, page)| (it.request, page)))
-        .or_else(|| exchange.granted::<Relayed<AwaitRuns>>().map(|(it, page)| (it.request.0, page)))?;
-    (!page.leaps.is_empty()).then_some(request.file)
 }
 
 /// Each header with its payload, as far as `bytes` make sense.

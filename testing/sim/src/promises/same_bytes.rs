@@ -97,9 +97,6 @@ pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt)
 
 /// The coordinator never gives an old version of a chunk, nor an old end of a file.
 pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate, layout: &Layout) {
-    if layout.amended.0.0 > 0 {
-        super::raised_marks::note_losses(cluster, locate.file);
-    }
     let mut wire_state = cluster.wire_state.borrow_mut();
     let (file, now) = (wire_state.file(locate.file), cluster.world.now());
     file.starts.entry(layout.start).or_insert(now);

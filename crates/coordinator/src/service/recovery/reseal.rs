@@ -55,8 +55,8 @@ pub async fn reseal(
     }
 }
 
-/// Ends a chunk after `merged`, which reaches its final commit mark, since its holders can't give the next frame.
-pub async fn cut_lost_end(
+/// Ends a chunk after `merged`, which reaches its final commit mark, so that nothing acknowledged is cut.
+pub async fn cut_end(
     leader: &Arc<Leader>,
     handle: Handle,
     row: &Row,
@@ -84,7 +84,7 @@ async fn examine_own(
 async fn propose_reseal(leader: &Arc<Leader>, reseal: Reseal) -> Result<(), String> {
     leader.read(|catalog| catalog.choose_new_end(&reseal)).map_err(|it| it.to_string())?;
     runtime::cover("a chunk is sealed again");
-    tracing::warn!(handle = %reseal.handle, "a chunk lost all its holders, and is sealed again");
+    tracing::warn!(handle = %reseal.handle, "a chunk that has yet to get three copies is sealed again");
     propose(leader, Housekeeping::Reseal(reseal)).await.map_err(|it| it.to_string())?;
     Ok(())
 }

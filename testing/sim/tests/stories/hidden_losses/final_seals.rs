@@ -1,21 +1,18 @@
-//! What has been read never changes: late records stay out of their file, and a small cluster stays readable (S11, S13).
+//! What has been read never changes: late records stay out of their file (S11).
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::rc::Rc;
 
 use client::{AppendOptions, Client, Error, Gap, OnGap, ReadOptions, Record, Start};
-use protocol::frame::HEADER_BYTES;
 use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::amendments::{AmendmentKind, ListAmendments};
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
-use protocol::messages::layout::Locate;
 use protocol::messages::namespace::ListFiles;
 use protocol::messages::width::{Bucket, WidthLimits};
-use protocol::{ChunkIndex, Lease, Offset, RecordNumber};
+use protocol::{Offset, RecordNumber};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
+use tallyfs_sim::Cluster;
 
 use super::reopened_seals::{drain, following, lose_acknowledged};
 use super::story::*;
@@ -195,86 +192,5 @@ fn a_read_of_a_wide_files_last_records_is_told_of_a_loss_at_a_lower_offset() {
         let last = ReadOptions { from: Start::Last(1), number_order: true, ..Default::default() };
         let outcome = client.reader(PATH, last).await.map(drop);
         assert!(matches!(outcome, Err(Error::Lost { from: Offset(0), .. })), "{outcome:?}");
-    });
-}
-
-fn with_three_servers() -> Story {
-    Story::on(Settings { disks_by_server: vec![1; 3], ..Settings::plain(CHUNK_BYTES) }).damaging_disks()
-}
-
-/// After "ab", the last secondary stops, and the other two store "c", whose writer gives up.
-async fn seal_with_no_third_disk(cluster: &Cluster, client: &Client) -> (Lease, [Rc<Node>; 3]) {
-    let (lease, servers) = append(cluster, client, "ab").await;
-    let options = AppendOptions { give_up_after: SECOND, ..Default::default() };
-    let appender = client.appender_with(PATH, options).await.unwrap();
-    servers[2].machine.pause();
-    let sent = appender.append(vec![b'c'; FRAME_BYTES - HEADER_BYTES]).await.unwrap();
-    sleep(SECOND / 20).await;
-    servers[2].stop(Stop::PowerCut);
-    sent.await.unwrap_err();
-    sleep(30 * SECOND).await;
-    (lease, servers)
-}
-
-async fn mark_of(client: &Client, lease: &Lease) -> Option<Offset> {
-    let locate = Locate { file: lease.id.file, from: ChunkIndex(0), limit: 9 };
-    client.call(&locate).await.unwrap().mark_of(lease.id.version)
-}
-
-#[test]
-fn a_seal_that_can_get_no_third_copy_is_read_to_its_end_once_somebody_asks() {
-    with_three_servers().tell(async |cluster, client| {
-        let (lease, servers) = seal_with_no_third_disk(cluster, &client).await;
-        assert_eq!(mark_of(&client, &lease).await, Some(Offset(2000)));
-        sleep(2 * SECOND).await;
-        assert_eq!(mark_of(&client, &lease).await, Some(Offset(3000)));
-        assert_eq!(read(&client).await, ("abc".to_owned(), None));
-        assert!(cluster.leaders_catalog().provisional(lease.id).is_some());
-        servers[2].restart();
-        expect_a_healthy_file(&client, "abc").await;
-    });
-}
-
-#[test]
-fn one_secondary_of_three_servers_gives_the_records_that_no_heartbeat_reported() {
-    with_three_servers().tell(async |cluster, client| {
-        let (_, servers) = append_unreported(cluster, &client).await;
-        servers[..2].iter().for_each(|server| server.stop(Stop::PowerCut));
-        heal_and_lose_heartbeats(cluster);
-        assert_eq!(read(&client).await, (ALPHABET.to_owned(), None));
-    });
-}
-
-#[test]
-fn a_second_seal_that_cuts_what_a_raised_mark_let_readers_have_records_a_loss() {
-    for is_read in [true, false] {
-        with_three_servers().trusting_restarts().tell(async move |cluster, client| {
-            let (lease, servers) = seal_with_no_third_disk(cluster, &client).await;
-            while is_read && mark_of(&client, &lease).await != Some(Offset(3000)) {
-                sleep(SECOND).await;
-            }
-            while_down(&servers[..2], || servers[..2].iter().for_each(|server| server.disks[0].1.wipe()));
-            servers[2].restart();
-            sleep(60 * SECOND).await;
-            let (letters, error) = read(&client).await;
-            assert_eq!((letters.as_str(), error.is_some()), ("ab", is_read), "{error:?}");
-            assert_eq!(cluster.given_up(lease.id.file), Vec::from_iter(is_read.then_some(Offset(2000))));
-            expect_a_healthy_file_past_losses(&client, "ab").await;
-        });
-    }
-}
-
-#[test]
-fn a_seal_that_a_reader_awaits_is_finalized_with_no_delay() {
-    let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.coordinator.repair.finalize_delay = 600 * SECOND;
-    Story::on(settings).tell(async |cluster, client| {
-        let (lease, servers) = append(cluster, &client, "ab").await;
-        servers[0].stop(Stop::Crash);
-        sleep(30 * SECOND).await;
-        assert!(cluster.leaders_catalog().provisional(lease.id).is_some());
-        mark_of(&client, &lease).await;
-        sleep(SECOND).await;
-        assert!(cluster.leaders_catalog().provisional(lease.id).is_none());
     });
 }

@@ -1,5 +1,6 @@
 //! Acknowledged records are either read, or their loss is reported. And while some disk has each frame, they are read.
 
+mod awaited_seals;
 mod cut_files;
 mod dead_servers;
 pub mod final_seals;
