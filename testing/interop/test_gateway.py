@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, TIMEOUT, ROOT, Cluster, Gateway, eventually, is_stopped
+from harness import BINARY, TIMEOUT, ROOT, Cluster, Gateway, eventually, is_stopped, running
 from operating import Operator
 
 LIMIT = 256 << 10
@@ -510,28 +510,31 @@ def record_in_doubt(path):
 
     The primary restarts before the seal, so nobody knows that the record was never acknowledged.
     """
-    with Operator.of_new_cluster(servers=3) as operator, operator.cluster.another_gateway("--timeout", "5m") as writer, ThreadPoolExecutor() as pool:
-        assert writer.post(path, b"first").status == 200
+    with Operator.of_new_cluster(servers=3) as operator:
+        argv = [BINARY, "--cluster", operator.cluster.addrs, "append", path, "--acks", "--timeout", "5m"]
+        writer = operator.stack.enter_context(running(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+        writer.stdin.write(b"first\n")
+        assert writer.stdout.readline()
         *holders, third = operator.cluster.replicas(path)
         assert operator.cluster.lines(path) == [b"first"]
         with operator.cluster.paused(*operator.coordinators):
             operator.cluster.signal(signal.SIGSTOP, third)
             eventually("it has stopped", lambda: is_stopped(operator.node(third)["pid"]))
-            posting = pool.submit(writer.post, path, b"in doubt")
+            writer.stdin.write(b"in doubt\n")
             eventually("two have stored it", lambda: all(has_logged(operator.node(addr), b"in doubt") for addr in holders))
-            writer.process.send_signal(signal.SIGSTOP)
+            writer.send_signal(signal.SIGSTOP)
             operator.stop(holders[0], third)
         operator.start(holders[0])
         eventually("the lease is sealed with it", lambda: b"in doubt" in operator.attempt("cat", path, "--allow-repeats", "--timeout", "1s").stdout)
 
         def resume_writer():
-            writer.process.send_signal(signal.SIGCONT)
-            return posting.result().json["offsets"][0]
+            writer.send_signal(signal.SIGCONT)
+            assert writer.stdout.readline()
 
         try:
             yield operator, holders, third, resume_writer
         finally:
-            writer.process.kill()
+            writer.kill()
 
 
 def follow(gateway, target, quiet_seconds):
