@@ -253,3 +253,25 @@ fn a_freeze_during_a_drain_that_fails_does_not_put_off_the_next_try() {
         until("the replica is drained", || disk.files().iter().any(|(path, _)| *path == whole)).await;
     });
 }
+
+/// A segment rests for at least ten checks after a drain that failed.
+#[test]
+fn a_segment_rests_no_longer_once_its_unreadable_replica_has_been_verified() {
+    with_a_machine(async |machine| {
+        let disk = machine.disk();
+        let story = async move {
+            let config = Config { cache_bytes: 0, run_bytes: 0, ..Config::default() };
+            let (short_of_a_rest, sample) = (5 * config.check_interval, Sample::new(0, [500_000]));
+            let store = open_with(config).await;
+            sample.write(&store, 1).await;
+            assert!(disk.make_bad_sector(only_segment(&disk), 490_000));
+            until("a drain has failed", || store.damaged() == [sample.handle]).await;
+            runtime::sleep(short_of_a_rest / 5).await;
+            disk.clear_bad_sectors();
+            assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+            runtime::sleep(short_of_a_rest).await;
+            assert!(file_is_durable(&disk, &sample));
+        };
+        machine.run(story).await;
+    });
+}
