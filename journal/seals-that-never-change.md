@@ -94,6 +94,7 @@ A seal that proves short after it was numbered leaps at the file's end. A read o
 | The simulator's liveness phase, and the black box's recovery | An operator now takes late replicas away, but only if a disk was harmed or changed, or under `--third-disk-timeout` | The alarm needs an operator. The checkers still require every acknowledged record |
 | `a_seal_that_can_get_no_third_copy_is_read_to_its_end…` | `…ends_at_its_primarys_last_mark…`, with one holder or two. The read succeeds without the unacknowledged record | Two wipes could withdraw that record |
 | `one_secondary_of_three_servers_gives_the_records_that_no_heartbeat_reported` | `records_that_no_heartbeat_reported_are_read_once…`. The last record needs repeats allowed, or the dead servers back or forgotten | One wipe could withdraw it. This asks for less, since no reader can have both |
+| BH9's marked story, whose control was a plain read | The control allows repeats | The same |
 | `a_second_seal_that_cuts_what_a_raised_mark…`, which demanded a loss after two wipes | Two stories that demand no loss after one wipe or two. It keeps its name for three losses | It demanded the bug |
 | The simulator's check of the end of `Lost` | The end may lie beyond the void's chunk, if no record is in the range | The same |
 | `test_consumers_are_told_of_records_that_were_put_back…`, and the probe `expect_late_records` | Tests that run the alarm's command on real processes | Promise 137 changed |

@@ -181,7 +181,8 @@ fn records_are_read_by_number_though_one_of_only_three_servers_is_dead() {
         replicas[0].stop(tallyfs_sim::Stop::PowerCut);
         sleep(20 * SECOND).await;
         let whole = ("ab".to_owned(), None);
-        assert_eq!(read_numbered(&client, ReadOptions::default()).await, whole);
+        let by_offset = ReadOptions { allow_repeats: true, ..ReadOptions::default() };
+        assert_eq!(read_numbered(&client, by_offset).await, whole);
         assert_eq!(read_numbered(&client, numbered()).await, whole, "numbers wait for the dead server");
     });
 }
