@@ -21,8 +21,10 @@ It also searched the last 64 files that had had the topic's name, and asked each
 An id is a log index and a 20-bit counter. A restore skips past every index that a chunkserver has seen, so the leader has a block witnessed before it uses it. The counter begins at a random place, for producers that outlive a test cluster.
 An open cluster has no tokens, and keeps its random ids. An old random id falls into one of 100,000 blocks about once in 10⁸.
 
-**What is left.** An id from no known block counts as the caller's. That is an id from before level 3, from a lost history, or from a block that a full table has forgotten. If such a producer's token is replaced, a batch that it retries just then is stored twice.
-Refusing those ids instead would have killed every running producer at the upgrade and at each restore.
+**An id from no known block** is from before level 3, from a lost history, from another cluster, or from a block that a full table has forgotten. Refusing all those would have killed every running producer at the upgrade and at each restore.
+But no token can have been given an id before it was made. So the catalog keeps the entry that made each token, and refuses such an id under any token that is younger. That covers every token that is made to replace another.
+
+**What is left** is a swap between two tokens that are both older than the id. Its requests are those of a stranger that has read the id in a log. If the first to use the id owned it, that stranger could stop the producer, and only the search of other tokens' records could tell more.
 
 ## Renewing a token
 

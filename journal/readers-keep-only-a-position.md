@@ -23,7 +23,7 @@ The change took 2,956 lines out of the client's source.
 - **`OutOfOrder` needs a reader that began in an earlier lease.** A primary takes a writer's records in order, so no other reader can have had the later one.
 - **A reader that allows repeats still goes back for a reopened range.** Everyone else is told `Missed`, once. A leader at level 2 can still reopen a seal, and passing the range would have lost records in silence.
 - **A reader that allows repeats runs the search itself if the leader is slow,** and reads provisional chunks. That is the way through when an operator can't end a seal.
-- **A Kafka consumer stops at a doubtful frame.** We thought of delivering it, since the protocol has no way to allow repeats. But that is the silent repeat of W830. The gateway logs the offset to move the group to. At first that stopped new groups too, which the archive of 0.3.0 showed, so a fetch at the log's start now counts as a new reader.
+- **A Kafka consumer stops at a doubtful frame.** We thought of delivering it, since the protocol has no way to allow repeats. But that is the silent repeat of W830. The gateway logs the offset to move the group to. At first that stopped new groups too, which the archive of 0.3.0 showed, so a fetch at the log's start counted as a new reader. That left [a repeat](bugs/W830-a-kafka-consumer-repeats-after-a-trim.md#outcome), and was undone.
 - **Below level 3 a commit sends an empty list, marked as incomplete.** The catalog's old rule then holds trims back for the consumer, which is all that protects it there.
 
 ## The price
@@ -37,7 +37,7 @@ The change took 2,956 lines out of the client's source.
 ## The simulator
 
 No checker excuses anything for a provisional seal or its cut any more, at any level. In a cluster that began at level 3, a trim excuses no stop, repeat or disagreement, unless a story forced it or the coordinators lost their history.
-Two excuses are wider than they were. `Missed` is accepted after any reopening. A Kafka consumer may stop at a resend whose bound lies before a loss, or before a trim below level 3.
+Two excuses are wider than they were. `Missed` is accepted after any reopening. A Kafka consumer may stop just at a resend whose bound lies before a loss, or before a trim below level 3.
 
 ## Replaced tests
 

@@ -2762,3 +2762,13 @@ It found five tests looser than before. The others follow the design or are as s
 ## Tests that ran 0.2.0
 
 Eight tests now start from directories that 0.2.0 stored, in place of running it. [The suite's entry](test-suite.md#why-every-test-is-as-strict) says why they are as strict.
+
+## Kafka's last wrong answers
+
+| Test | Why, and what replaces it |
+|---|---|
+| `below_level_3_a_kafka_consumer_is_stopped_at_such_a_resend_unless_it_fetched_from_the_logs_start` | It asserted the repeat of W830. `kafka_doubtful_records.rs` demands the stop at the log's start too, and the record where no client can have had its first copy |
+| The groups' reads of the trimmed first copy in `test_released_data.py` | They took 0.3.0's answer, which repeats a record for one group. Both must now stop at that record, and get all the rest after it |
+| `a_consumer_at_zero_is_told_that_it_is_at_the_end_of_an_empty_remade_topic` | It asserted that the consumer stays at 0. It must now reach the latest offset |
+| Two stories of `kafka_tokens.rs` that make an id up | Their tokens are now made before the finalizing, since a younger one is refused such an id. Their assertions are the same |
+| Two stories of `kafka_ended_topics.rs` in which a member is given the offset that its group left behind | Some clients pass such an offset in silence, so the stories demand `POLICY_VIOLATION` |

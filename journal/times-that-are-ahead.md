@@ -13,4 +13,16 @@ Beside Kafka 4.4, in 19 MB, it passed a record that was stamped 10 s ahead, with
 None of the others was built. A writer learns the leader's time from its permit and follows it with its monotonic clock, since a gateway on the producer's machine has the same fast clock.
 A client whose records are on time makes one call in the background every five minutes, for all its files, and logs nothing.
 
-A record is still passed if it is stamped over a day after its permit was given and is then still ahead, or if the cluster's clock is set back while a permit runs.
+## No period is bounded by a clock
+
+A period first ended a day after its last permit, and was forgotten once the records up to then were trimmed. A record that was stored later still, or under a permit from before the cluster's time went back, was passed.
+
+| Option | Outcome |
+|---|---|
+| A deadline in the writer | A suspended machine's monotonic clock stands still, so it bounds nothing |
+| Refusing times that are far ahead, as Kafka 4 does | It breaks programs that 0.3.0 served, and copies of what they stored |
+| Never forgetting a lead | It is exact, but one record in microseconds slows every later search |
+| **Declaring a long lead for a lease** | Chosen. A gateway's session keeps to one lease, so the lead is forgotten with that lease, whenever the record was stored |
+
+A native writer changes lease by itself, so its leads are never forgotten. Only `append --format json` gives records times.
+Permits now count from the settled time, which only an operator can take the cluster back over. `repair set-time-back` logs its step first, and searches for times up to the old one begin that much earlier in every file. After a step of years that makes them slow, and they may time out.

@@ -29,10 +29,15 @@ A rename of a directory visits its tree or the list of served files, whichever i
 **Wrong guesses.**
 
 - The first design assigned a range only at a look-up. A file could then have the name and lose it again while the consumers were down, and they passed it in silence. This showed while the simulator's checker was being written. A file now gets its range as it comes to a known name.
-  One case is left: a file that comes and goes with a directory above its topic, with no look-up between.
-- The catalog can't tell partitions 0 and 1 of `/queues` from the topics "0" and "1", since a name is only a path. So it marks the directories that gateways have looked up as topics.
+  That still missed a file that came and went with a directory above its topic. Names are hashed, so the catalog can't list those beneath a path, and visiting each moved tree would make every rename cost its size.
+  So the catalog keeps the roots that gateways have served, and a directory that brings one has that root's entries visited. Only gateways can add roots.
+- The catalog can't tell partitions 0 and 1 of `/queues` from the topics "0" and "1", since a name is only a path. It first marked the directories that gateways had looked up as topics. The list of roots has replaced those marks.
 - A file that `mv` replaces goes to the trash, so a later look-up took it for a removed one, and let offset 0 pass. The rename now ends its tenure itself.
+- A group that was left behind was given its old offset, so that its fetch would stop. But Sarama and kafka-go compare it with the earliest offset themselves, and never fetch from it. A member now gets an error in place of the offset.
 - A commit at the old end got an error that clients retry while the old leases were handed over. A story that doesn't retry failed on that, so a commit now waits for up to 2 s.
+
+**A consumer at an old offset of an empty topic** at first got its own offset as the high watermark, and so never reached the latest offset, which undid part of [H305](bugs/H305-five-mismatches-with-kafka.md). Giving 0 as the latest offset would have made Spark's next range 10¹² long, and `OFFSET_OUT_OF_RANGE` lets a client on `latest` skip.
+It now gets a batch of no records, as compaction leaves on Kafka. Unlike the old markers, that is the same for every client, and gives librdkafka no message whose offset it could commit.
 
 ## Keeping a group on its gateway
 

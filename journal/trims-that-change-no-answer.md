@@ -31,6 +31,9 @@ Two things that the design lacked:
 - `consumer seek --to-start` puts a group at the first stored record, which may be below the log's start. That would have been out of range, and on `latest` the group would have skipped everything. `OffsetFetch` gives the log's start for exactly that place.
 - A trim that takes only dead frames above a reader's place mustn't overtake it (W982). The tally is left alone. The leader works out the range of such numbers, and the file keeps it for as long as it ends at the highest trimmed number. So `trimmed_below` means the highest *live* number for native readers too.
 
+**A trim that is forced, or takes a skipped lease,** overrides the rule on numbers, and so hid the records of the leases beside it. The file now keeps the number from which only such trims have left gaps. The log starts there, and each gap stops a consumer as a loss does.
+Passing those gaps in silence would have been W881 again. One stop at the last gap would be less work for an operator, but a job that ends among the gaps would never hear of them.
+
 ## No trim parts a dead frame from its copy (W963)
 
 Readers skip a dead frame, though its writer may have been given that offset. If its earlier copy were trimmed, an acknowledged record above the file's start would be hidden. So a cut is lowered until no dead frame above it has its copy below it, and it waits at the floor of any window that is still unjudged.
@@ -68,7 +71,6 @@ Its cursor is still a bare number, so one that is saved among those runs gives t
 
 ## What is left
 
-- A trim that takes a skipped lease leaps at the file's next number. Kafka's log then starts there, which hides the records of the leases that overlapped it. So may a forced trim.
 - At level 2 a trim waits for no verdict and keeps no stamp, and `--force` is refused.
 
 ## Replaced tests
@@ -76,6 +78,7 @@ Its cursor is still a bare number, so one that is saved among those runs gives t
 | Test | Why, and what took its place |
 |---|---|
 | All six stories of `kafka_wide_trims.rs` | They asserted that the log starts among the gaps. The new ones demand `OFFSET_OUT_OF_RANGE` for every lower offset on any connection, a log with no gap, and that no trim hides what it was to keep. W881's marked story is part of the first |
+| Four of those stories, again | They forced the trim that left the gaps, whose records now stay in the log. They make the shortest ordinary trim that leaves gaps, with the same assertions |
 | `machines_that_all_return_with_slow_clocks_stamp_no_record_early` (W380) | No system can pass it. It now asserts that the records are dated by the slow clocks, and that their windows meet and never change |
 | Three stories of `consumers.rs`, `a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after`, `a_resend_that_no_secondary_answered_for_takes_over_from_its_trimmed_first_copy`, and `a_cursor_is_told_of_an_acknowledged_last_batch_that_was_put_back_and_then_trimmed` | An ordinary trim no longer makes their cuts, so they force them. Their assertions are the same |
 | The trims in two tests of `test_rotated_files.py`, in `store_a_record_twice` of `test_every_reader.py`, and in the probe `late_resend` | Likewise, they give `--force` |

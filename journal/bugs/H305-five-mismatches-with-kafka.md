@@ -12,4 +12,4 @@
 
 **Test.** `a_static_member_that_restarts_with_other_topics_causes_a_rebalance`, `one_tokens_groups_leave_room_for_anothers_and_idle_ones_are_dropped`, `test_a_headers_name_may_be_any_bytes` and `a_consumer_at_zero_is_led_to_the_end_of_an_empty_remade_topic`. The search was checked only on real processes.
 
-**Since 0.4.0** there are no markers. Such a consumer gets its own offset as the high watermark (V6).
+**Since 0.4.0** there are no markers. Such a consumer gets a batch of no records, which moves it up to the range (K5).

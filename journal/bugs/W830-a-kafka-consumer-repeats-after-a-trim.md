@@ -28,4 +28,5 @@ With no consumer to move on, a trim to a given offset after a failover is held f
 
 ## Outcome
 
-Fixed in 0.4.0. The gateway obeys the leader's verdict, which outlives the first copy. If a trim from before level 3 took that copy, the consumer stops at the record. What is left is a fetch at the log's very start, which can't be told from a new group's and so is given the record. See [readers keep only a position](../readers-keep-only-a-position.md).
+Fixed in 0.4.0. The gateway obeys the leader's verdict, which outlives the first copy. If a trim from before level 3 took that copy, the consumer stops at the record. A fetch at the log's very start can't be told from a new group's, and for a time it was given the record. In the archive of 0.3.0, an old group and a new one both stand there, and the old one got its record twice.
+Now both stop, and the log gives the command that prints the record. Only a topic that got its range at level 3, after the trim, is known to have served no first copy, and it gives the record to everyone. One `resume_at` passes up to 64 doubtful frames in a row. See [readers keep only a position](../readers-keep-only-a-position.md).

@@ -11,7 +11,7 @@ import subprocess
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from confluent_kafka import Consumer
+from confluent_kafka import Consumer, TopicPartition
 from harness import TIMEOUT, eventually, running
 from released import SERVERS, ReleasedCluster
 
@@ -130,11 +130,15 @@ def run_read(cluster: ReleasedCluster, read: dict[str, Any]) -> tuple[list[list[
     return printed, ended.stderr if ended.returncode else ""
 
 
-def read_as_group(cluster: ReleasedCluster, token: str, name: str, path: str, count: int) -> list[list[Any]]:
+def read_as_group(cluster: ReleasedCluster, token: str, name: str, path: str, count: int, start: int | None = None) -> list[list[Any]]:
     """The offsets and first words that a Kafka group gets, until it has `count` and has then had nothing more for a while."""
     settings = {"group.id": name, "auto.offset.reset": "earliest", "enable.auto.commit": False}
     group = Consumer(cluster.kafka_settings(token) | settings)
-    group.subscribe([path.removeprefix("/queues/")])
+    topic = path.removeprefix("/queues/")
+    if start is None:
+        group.subscribe([topic])
+    else:
+        group.assign([TopicPartition(topic, 0, start)])
     found: list[Any] = []
 
     def has_joined() -> bool:

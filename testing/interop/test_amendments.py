@@ -1,6 +1,7 @@
 """What the command line, Python and the gateway tell readers of a late disk, an accepted loss and a wait for a seal."""
 
 import contextlib
+import http.client
 import json
 import os
 import re
@@ -93,6 +94,21 @@ def test_consumers_are_told_of_a_late_disks_records_and_the_alarms_command_copie
         assert f"passed offsets {offsets[0]} to " in capfd.readouterr().err
         assert [it.data for batch in fs.consumer("job", PATH, allow_gaps=True) for it in batch] == [b"a", b"z"]
         assert "passed numbers " in caplog.text
+
+
+def test_a_reply_of_lines_names_a_gap_in_its_headers_or_fails_at_it():
+    with Operator.of_new_cluster(servers=3) as operator:
+        operator.run("append", PATH, input=b"a\n")
+        cursor = Consumers(operator, [b"a"]).cursor
+        operator.lose_coordinators_and_restore(operator.back_up())
+        operator.run("append", PATH, "--timeout", "1m", input=b"b\n")
+        eventually("a new reader gets past the loss", lambda: operator.attempt("cat", PATH, "--allow-gaps").stdout == b"a\nb\n")
+        gateway = operator.cluster.gateway
+        named = gateway.get(f"{PATH}?cursor={cursor}&allow_gaps=true")
+        assert "passed offsets" in named.headers["tallyfs-gap"] and named.read() == b"b\n"
+        with pytest.raises(http.client.IncompleteRead) as cut_off:
+            gateway.get(f"{PATH}?order=number&allow_gaps=true").read()
+        assert cut_off.value.partial == b"a\n"
 
 
 def test_consumers_are_told_once_of_an_accepted_loss_even_if_no_record_follows(caplog):

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import make_released_failovers as failovers
@@ -173,7 +174,15 @@ def check_recorded_reads(cluster, expected):
         if not is_right:
             wrong.append(f"{read['argv']} {read.get('cursor')}: {records[-9:]} {error!r}, not {wanted[-9:]} {read['error']!r}")
     for name, path, wanted in expected["group_reads"]:
-        found = failovers.read_as_group(cluster, expected["tokens"]["admin"], name, path, len(wanted))
+        read_as_group = partial(failovers.read_as_group, cluster, expected["tokens"]["admin"], name, path)
+        start = None
+        if path == failovers.TRIMMED_FIRST_COPY:
+            # Both groups stand at the resend, and only one has had its first copy.
+            [resend, _], *wanted = wanted
+            if not all(at == resend and "INVALID_RECORD" in text for at, text in read_as_group(1) or [(None, "")]):
+                wrong.append(f"{name} on {path} isn't stopped at {resend}")
+            start = resend + 1
+        found = read_as_group(len(wanted), start)
         if found != wanted:
             wrong.append(f"{name} on {path}: {found}, not {wanted}")
     assert not wrong, "\n".join(wrong)

@@ -198,10 +198,14 @@ pub enum Command {
     AddProducerIdBlock(Added<3>, TokenId),
     RenewToken(protocol::messages::tokens::RenewToken),
     RetireSecrets(protocol::messages::tokens::RetireSecrets),
-    /// The file may get records whose times are this far ahead of their stamps (K8).
-    NoteTimeLead(Added<3>, FileId, Duration),
+    /// The file's leases up to this one may get records whose times are this far ahead of their stamps (K8).
+    NoteTimeLead(Added<3>, FileId, Duration, Version),
     SetKafkaConfigs(protocol::messages::kafka_configs::SetKafkaConfigs),
     PlaceGroup(Added<3>, super::PlaceGroup),
+    /// A gateway serves this directory's entries as topics (K5).
+    NoteKafkaRoot(Added<3>, FilePath),
+    /// An operator is about to set the cluster's time back by this much (K8).
+    NoteTimeSetBack(Added<3>, Duration),
 }
 
 impl Command {
@@ -425,7 +429,9 @@ impl Catalog {
                 self.note_provisional_batches(lease, version, batches);
             }
             Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
-            Command::NoteTimeLead(_, file, lead) => self.note_time_lead(file, lead)?,
+            Command::NoteTimeLead(_, file, lead, through) => self.note_time_lead(file, lead, through)?,
+            Command::NoteTimeSetBack(_, step) => self.note_time_set_back(step),
+            Command::NoteKafkaRoot(_, path) => self.note_kafka_root(path),
             Command::SetKafkaConfigs(request) => self.set_kafka_configs(request)?,
             Command::AddProducerIdBlock(_, token) => return Ok(self.add_producer_id_block(token)),
             Command::AssignOffsets(_, path) => self.assign_offsets(&path)?,

@@ -7,14 +7,14 @@ use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::level::Feature;
 use protocol::messages::topics::{EarlierOffsets, OffsetRange};
-use protocol::{FileId, FilePath, Fingerprint, LogIndex, RecordNumber, Refusal};
+use protocol::{FileId, FilePath, Fingerprint, LogIndex, Offset, RecordNumber, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
 use super::kafka_departures::{Tenure, tenures_before};
 use super::kafka_ends::Arrival;
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
-use super::snapshot::{FORMER_OFFSETS, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED, TOPIC_DIRECTORY};
+use super::snapshot::{FORMER_OFFSETS, KAFKA_ROOT, OFFSET_FLOOR, OFFSET_RANGE, OFFSETS_USED};
 
 const STRIDE: u64 = OffsetRange::STRIDE;
 /// Kafka's offsets are signed. A name that has got this far, after four million replacements, begins again at 0.
@@ -74,8 +74,8 @@ pub(super) struct KafkaOffsets {
     used: OrdMap<Name, u64>,
     /// No name that `used` has forgotten got past this.
     floor: u64,
-    /// The directories that have been looked up as topics. Any other with files named 0 and 1 may be a gateway's root.
-    directories: OrdMap<FileId, ()>,
+    /// The directories of topics that gateways have served, by their hashes. They outlast what is at those paths.
+    roots: OrdMap<Name, FilePath>,
 }
 
 /// A file that is served under a name.
@@ -89,8 +89,9 @@ struct Partition {
     base_min: u64,
     /// A lost history may have used this many of them beyond those that are known to be used.
     allowance: u64,
-    /// What a new range is marked with.
+    /// These two are what a new range is marked with.
     log_index: LogIndex,
+    first_offset: Offset,
 }
 
 impl KafkaOffsets {
@@ -101,11 +102,19 @@ impl KafkaOffsets {
     }
 
     /// The range that a partition should have.
-    fn due(&self, Partition { name, file, next, base_min, allowance, log_index }: Partition) -> OffsetRange {
+    fn due(
+        &self,
+        Partition { name, file, next, base_min, allowance, log_index, first_offset }: Partition,
+    ) -> OffsetRange {
         let used = self.used.get(&name).copied().unwrap_or(self.floor);
         let base =
             Some(used.saturating_add(allowance).max(base_min)).filter(|it| *it <= BASE_MAX).unwrap_or(0);
-        let new = OffsetRange { base, log_index: log_index.into(), ..OffsetRange::default() };
+        let new = OffsetRange {
+            base,
+            log_index: log_index.into(),
+            first_offset: first_offset.into(),
+            ..OffsetRange::default()
+        };
         let range = self.held(name, file).unwrap_or(new);
         // Gateways look a topic up every second, so half a stride is ample room for what is appended meanwhile.
         OffsetRange {
@@ -131,10 +140,6 @@ impl KafkaOffsets {
 
     pub fn served_files(&self) -> impl ExactSizeIterator<Item = FileId> {
         self.ranges.keys().copied()
-    }
-
-    pub fn is_topic_directory(&self, directory: FileId) -> bool {
-        self.directories.contains_key(&directory)
     }
 
     /// Notes the range that a file has just left. If it has come back to a name, its consumers may still be in its old range there.
@@ -193,7 +198,6 @@ impl KafkaOffsets {
     }
 
     fn forget_file(&mut self, file: FileId) {
-        self.directories.remove(&file);
         self.set_range(file, None);
         self.former.remove(&file);
     }
@@ -204,7 +208,7 @@ impl Table for KafkaOffsets {
         parts.add_map(OFFSET_RANGE, table.of(|it| &it.ranges));
         parts.add_map(FORMER_OFFSETS, table.of(|it| &it.former));
         parts.add_map(OFFSETS_USED, table.of(|it| &it.used));
-        parts.add_map(TOPIC_DIRECTORY, table.of(|it| &it.directories));
+        parts.add_map(KAFKA_ROOT, table.of(|it| &it.roots));
         parts.add_value(OFFSET_FLOOR, table.of(|it| &it.floor));
     }
 
@@ -215,7 +219,7 @@ impl Table for KafkaOffsets {
                 Ok(())
             }
             FORMER_OFFSETS => restore_entry(&mut self.former, id, bytes),
-            TOPIC_DIRECTORY => restore_entry(&mut self.directories, id, bytes),
+            KAFKA_ROOT => restore_entry(&mut self.roots, id, bytes),
             OFFSETS_USED => restore_entry(&mut self.used, id, bytes),
             _ => bytes.decode().map(|floor| self.floor = floor),
         }
@@ -234,14 +238,16 @@ impl Catalog {
             let is_assigned = self.kafka_offsets.ranges.get(&file) == Some(&(name, range));
             is_assigned.then(|| (file, range, self.kafka_ends.earlier_offsets(name)))
         };
-        let partitions = self.named_partitions(path, node).into_iter().map(assigned).collect();
-        if self.is_unmarked_topic_directory(node) { None } else { partitions }
+        self.named_partitions(path, node).into_iter().map(assigned).collect()
     }
 
-    fn is_unmarked_topic_directory(&self, node: FileId) -> bool {
-        self.has(Feature::EndedTopics)
-            && !self.kafka_offsets.is_topic_directory(node)
-            && self.partitions_of(node).len() > 1
+    /// Whether a gateway has served this path's entries as topics, since level 3.
+    pub fn is_kafka_root(&self, path: &FilePath) -> bool {
+        self.kafka_offsets.roots.contains_key(&Name::hashed(path.as_str().as_bytes()))
+    }
+
+    pub(super) fn note_kafka_root(&mut self, path: FilePath) {
+        self.kafka_offsets.roots.insert(Name::hashed(path.as_str().as_bytes()), path);
     }
 
     /// Whether Kafka's clients know the file by the path that it has, or by the one that it had when it was removed.
@@ -262,9 +268,6 @@ impl Catalog {
 
     pub(super) fn assign_offsets(&mut self, path: &FilePath) -> Result<(), Refusal> {
         let node = self.resolve(path)?;
-        if self.is_unmarked_topic_directory(node) {
-            self.kafka_offsets.directories.insert(node, ());
-        }
         self.named_partitions(path, node).into_iter().for_each(|it| self.assign_partition(it, false));
         Ok(())
     }
@@ -275,11 +278,21 @@ impl Catalog {
         if !self.has(Feature::EndedTopics) || self.kafka_offsets.used.is_empty() {
             return;
         }
-        for partition in self.named_partitions(path, node) {
+        let mut partitions = self.named_partitions(path, node);
+        if self.file(node).is_none() {
+            let roots = self.kafka_offsets.roots.values().filter(|root| root.is_within(path));
+            partitions.extend(roots.flat_map(|root| self.partitions_in_root(root)));
+        }
+        for partition in partitions {
             if self.kafka_offsets.used.contains_key(&partition.name) {
                 self.assign_partition(partition, replaced);
             }
         }
+    }
+
+    fn partitions_in_root(&self, root: &FilePath) -> impl Iterator<Item = Partition> {
+        let topics = self.resolve(root).into_iter().flat_map(|root| self.children(root, None));
+        topics.filter_map(|id| Some(self.named_partitions(&self.path_of(id).parse().ok()?, id))).flatten()
     }
 
     fn assign_partition(&mut self, partition @ Partition { name, file, .. }: Partition, replaced: bool) {
@@ -343,11 +356,20 @@ impl Catalog {
     fn named_partition(&self, name: Name, file: FileId) -> Partition {
         let offsets_for = |entries: u64| (entries / LOST_ENTRIES_PER_RANGE).saturating_mul(STRIDE);
         let next = self.file_numbers(file).next;
-        let mut partition = Partition { name, file, next, base_min: 0, allowance: 0, log_index: LogIndex(0) };
+        let mut partition = Partition {
+            name,
+            file,
+            next,
+            base_min: 0,
+            allowance: 0,
+            log_index: LogIndex(0),
+            first_offset: Offset(0),
+        };
         if self.has(Feature::EndedTopics) {
             let lost = self.entries_skipped_before(FileId(u64::MAX));
             partition.allowance = offsets_for(lost.saturating_sub(self.kafka_ends.lost_entries_before(name)));
             partition.log_index = self.head.applied;
+            partition.first_offset = self.file(file).map(|it| it.start).unwrap_or_default();
         } else if self.has(Feature::EarlierOffsets) {
             // A lost history may have served an older file from 0, but only under the name that it had then.
             let has_moved =
@@ -371,6 +393,7 @@ mod tests {
             base_min: 0,
             allowance: 0,
             log_index: LogIndex(1),
+            first_offset: Offset(0),
         };
         offsets.assign(partition, 2);
         offsets.ranges[&FileId(file)].1.base / STRIDE

@@ -78,6 +78,17 @@ impl Catalog {
         Answer::ProducerIds(Added, ids_of(self.head.applied))
     }
 
+    /// An id from no known block may be any token's that is older than the id. One that names no entry of the log was drawn at
+    /// random, before level 3.
+    pub fn may_use_producer_id(&self, token: Option<TokenId>, id: u64) -> bool {
+        let block = LogIndex(id >> COUNTER_BITS);
+        let may_be_older = |made: LogIndex| made < block && block <= self.head.applied;
+        match self.owner_of_producer_id(id) {
+            Some(owner) => Some(owner) == token,
+            None => token.and_then(|it| self.tokens.made(it)).is_none_or(may_be_older),
+        }
+    }
+
     /// `None` if the id is from before level 3, or its block has been forgotten or lost.
     pub fn owner_of_producer_id(&self, id: u64) -> Option<TokenId> {
         self.kafka_producer_ids.owners.get(&LogIndex(id >> COUNTER_BITS)).copied()

@@ -62,9 +62,10 @@ pub const PRODUCER_ID_BLOCK: u8 = 130;
 pub const RETIREMENT: u8 = 131;
 pub const KAFKA_CLAIM: u8 = 78;
 pub const KAFKA_END: u8 = 76;
-pub const TOPIC_DIRECTORY: u8 = 77;
+pub const KAFKA_ROOT: u8 = 77;
 pub const TIME_LEADS: u8 = 132;
 pub const KAFKA_CONFIGS: u8 = 133;
+pub const TIME_SET_BACK: u8 = 139;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
 pub const VERDICT: u8 = 57;
@@ -174,7 +175,7 @@ impl Catalog {
             TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
             VERDICT => self.verdicts.restore(id, bytes)?,
             CONSUMER => self.consumers.restore(id, bytes)?,
-            TIME_LEADS => self.time_leads.restore(id, bytes)?,
+            TIME_LEADS | TIME_SET_BACK => self.time_leads.restore(id, bytes)?,
             KAFKA_CONFIGS => self.kafka_configs.restore(id, bytes)?,
             TOKEN | WRITER_KEY | RETIREMENT => self.tokens.restore(id, bytes)?,
             BYTE_SETTINGS => self.byte_settings = bytes.decode()?,
@@ -187,7 +188,7 @@ impl Catalog {
             TRASH_ORIGIN => self.trash_origins.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
             KAFKA_FILE | KAFKA_WRITER | UNFOLDED_CHUNK => self.kafka_writers.restore(id, bytes)?,
-            OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR | FORMER_OFFSETS | TOPIC_DIRECTORY => {
+            OFFSET_RANGE | OFFSETS_USED | OFFSET_FLOOR | FORMER_OFFSETS | KAFKA_ROOT => {
                 self.kafka_offsets.restore(id, bytes)?
             }
             KAFKA_BEGINNING => self.kafka_beginnings.restore(id, bytes)?,

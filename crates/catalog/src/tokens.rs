@@ -6,11 +6,11 @@ use std::time::{Duration, SystemTime};
 use consensus::{BadPart, PartId};
 use imbl::OrdMap;
 use protocol::frame::FrameKey;
-use protocol::level::{Hint, Since};
+use protocol::level::{Feature, Hint, Since};
 use protocol::messages::tokens::{CreateToken, RenewToken, RetireSecrets, TokenInfo};
 use protocol::{
-    Access, FileId, FilePath, FileToken, FileTokenRules, Fingerprint, Refusal, Rights, Secret, TokenId,
-    TokenKey,
+    Access, FileId, FilePath, FileToken, FileTokenRules, Fingerprint, LogIndex, Refusal, Rights, Secret,
+    TokenId, TokenKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub(super) struct IssuedToken {
     /// The newest.
     pub secret: Fingerprint,
     pub older_secrets: Since<3, Vec<TokenSecret>>,
+    /// The entry that made it, or zero below level 3.
+    pub made: Since<3, LogIndex>,
 }
 
 /// The signing key and the recent revocations, which go into every heartbeat reply.
@@ -62,6 +64,11 @@ impl Tokens {
 
     pub fn is_listed(&self, id: TokenId) -> bool {
         self.issued.contains_key(&id)
+    }
+
+    /// The entry that made a token, if that was at level 3.
+    pub fn made(&self, id: TokenId) -> Option<LogIndex> {
+        self.issued.get(&id).map(|it| *it.made).filter(|made| *made > LogIndex(0))
     }
 
     fn get_mut(&mut self, id: TokenId) -> Result<&mut IssuedToken, Refusal> {
@@ -255,9 +262,11 @@ impl Catalog {
         let (created, expires) = (self.now(), lifetime.map(|lifetime| self.now() + lifetime));
         let info =
             TokenInfo { id, name, rights, scope, created, expires, revoked: None, renewals: Hint::default() };
+        let made =
+            Since::from(if self.has(Feature::ProducerIdBlocks) { self.head.applied } else { LogIndex(0) });
         self.tokens
             .issued
-            .insert(id, Arc::new(IssuedToken { info, secret, older_secrets: Since::default() }));
+            .insert(id, Arc::new(IssuedToken { info, secret, older_secrets: Since::default(), made }));
         Ok(())
     }
 

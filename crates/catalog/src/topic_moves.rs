@@ -13,7 +13,7 @@ use super::kafka_beginnings::OffsetLeft;
 const GROUPS_NAMED_MAX: usize = 5;
 
 impl Catalog {
-    /// `is_topic` may vouch for a directory that no gateway has looked up since level 3.
+    /// `is_topic` may vouch for a directory whose gateway's root the catalog doesn't have, as below level 3.
     pub fn check_rename_ends_no_topic(
         &self,
         rename: &Rename,
@@ -51,7 +51,7 @@ impl Catalog {
         let Some(((topic, _), directory)) = path.split_last().zip(self.ancestors(node).nth(1)) else {
             return Ok(());
         };
-        if !self.kafka_offsets.is_topic_directory(directory) && !is_topic(&topic) {
+        if !topic.split_last().is_some_and(|(root, _)| self.is_kafka_root(&root)) && !is_topic(&topic) {
             return Ok(());
         }
         let partitions = self.partitions_of(directory);

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::FileId;
 use protocol::level::{Added, Feature};
-use protocol::messages::time_leads::{DeclareRecordTime, FREE_LEAD, LeadPermit, lead_of};
+use protocol::messages::time_leads::{ANY_LEASE, DeclareRecordTime, FREE_LEAD, LeadPermit, lead_of};
+use protocol::{FileId, Version};
 use runtime::Instant;
 
 use crate::{Client, Error};
@@ -26,14 +26,10 @@ pub(crate) struct LeadPermits {
 impl LeadPermits {
     /// The age of the newest permit that covers a record. This machine's time of day plays no part, since it may be the very
     /// clock that is fast.
-    fn age_of_cover(&self, file: FileId, time_ms: i64, now: Instant) -> Option<Duration> {
-        let all = self
-            .latest
-            .iter()
-            .chain(self.by_file.get(&file))
-            .map(|(permit, arrived)| (permit, now - *arrived));
-        let covering = all.filter(|(permit, age)| lead_of(time_ms, permit.now + *age) <= permit.lead);
-        covering.map(|(_, age)| age).min().filter(|age| *age < LeadPermit::LIFETIME)
+    fn age_of_cover(&self, file: FileId, time_ms: i64, lease: Version, now: Instant) -> Option<Duration> {
+        let all = self.latest.iter().chain(self.by_file.get(&file)).filter(|(it, _)| lease <= it.through);
+        let covering = all.filter(|(it, arrived)| lead_of(time_ms, it.now + (now - *arrived)) <= it.lead);
+        covering.map(|(_, arrived)| now - *arrived).min().filter(|age| *age < LeadPermit::LIFETIME)
     }
 
     fn begin_renewal(&mut self, now: Instant) -> bool {
@@ -43,7 +39,7 @@ impl LeadPermits {
     }
 
     fn insert(&mut self, file: FileId, permit: LeadPermit, now: Instant) {
-        self.latest = Some((LeadPermit { lead: FREE_LEAD, ..permit }, now));
+        self.latest = Some((LeadPermit { lead: FREE_LEAD, through: ANY_LEASE, ..permit }, now));
         if self.by_file.len() >= FILES_MAX {
             self.by_file.clear();
         }
@@ -52,26 +48,30 @@ impl LeadPermits {
 }
 
 impl Client {
-    /// Returns once a search by time would find a record with this time in the file. It seldom has to ask the leader.
+    /// Whether a search by time would find a record with this time, in a lease up to this one.
     #[doc(hidden)]
-    pub async fn declare_record_time(&self, file: FileId, time_ms: i64) -> Result<(), Error> {
-        if !self.shared.identity.level().has(Feature::TimeLeads) {
-            return Ok(());
-        }
-        let (permits, now) = (&self.shared.lead_permits, runtime::now());
-        let Some(age) = permits.lock().age_of_cover(file, time_ms, now) else {
-            return Box::pin(self.fetch_lead_permit(file, time_ms)).await;
-        };
+    pub fn has_lead_permit(&self, file: FileId, time_ms: i64, lease: Version) -> bool {
+        let (mut permits, now) = (self.shared.lead_permits.lock(), runtime::now());
+        let age = permits.age_of_cover(file, time_ms, lease, now);
         // A busy writer then never waits for the leader, as during an election.
-        if age >= LeadPermit::LIFETIME / 2 && permits.lock().begin_renewal(now) {
+        if age >= Some(LeadPermit::LIFETIME / 2) && permits.begin_renewal(now) {
             let client = self.clone();
-            runtime::spawn(async move { _ = client.fetch_lead_permit(file, time_ms).await });
+            runtime::spawn(async move { _ = client.fetch_lead_permit(file, time_ms, lease).await });
         }
-        Ok(())
+        age.is_some() || !self.shared.identity.level().has(Feature::TimeLeads)
     }
 
-    async fn fetch_lead_permit(&self, file: FileId, time_ms: i64) -> Result<(), Error> {
-        let permit = self.call(&DeclareRecordTime { added: Added, file, time_ms }).await?;
+    /// Returns once that is so. It seldom has to ask the leader.
+    #[doc(hidden)]
+    pub async fn declare_record_time(&self, file: FileId, time_ms: i64, lease: Version) -> Result<(), Error> {
+        if self.has_lead_permit(file, time_ms, lease) {
+            return Ok(());
+        }
+        Box::pin(self.fetch_lead_permit(file, time_ms, lease)).await
+    }
+
+    async fn fetch_lead_permit(&self, file: FileId, time_ms: i64, lease: Version) -> Result<(), Error> {
+        let permit = self.call(&DeclareRecordTime { added: Added, file, time_ms, lease }).await?;
         self.shared.lead_permits.lock().insert(file, permit, runtime::now());
         Ok(())
     }

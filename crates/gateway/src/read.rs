@@ -18,7 +18,7 @@ use serde::Deserialize;
 
 use crate::Shared;
 use crate::failure::Failure;
-use crate::passed_gaps::PassedGaps;
+use crate::passed_gaps::{PassedGaps, json_line};
 use crate::quota::Claim;
 use crate::reply_encoding::Encoding;
 use crate::request::{Parameters, Target};
@@ -210,6 +210,7 @@ pub async fn handle(
         sends_keepalives,
         follow,
         unreported: None,
+        has_sent_headers: false,
         _claims: claims,
     };
     let first = if follow {
@@ -220,6 +221,7 @@ pub async fn handle(
     // A reader that has no records yet still needs a place to come back to.
     let first = first.or_else(|| cursors.then(|| pieces.cursor_line().into_bytes()));
     let gaps = pieces.gaps.take_headers();
+    pieces.has_sent_headers = true;
     let encoding =
         Encoding::accepted_by(&request_headers).filter(|_| first.as_deref().is_none_or(is_worth_compressing));
     let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next_or_keepalive().await {
@@ -280,6 +282,8 @@ struct Pieces {
     /// A pack was skipped at this time, which the reply's format can't show. So the reply fails after its last record,
     /// and a tail fails once it has caught up.
     unreported: Option<(Error, Instant)>,
+    /// From then on only JSON can name a gap, so any other reply fails at one.
+    has_sent_headers: bool,
     _claims: [Claim; 2],
 }
 
@@ -295,13 +299,14 @@ impl Pieces {
         {
             return Err(skipped.into());
         }
+        let fails_at_gaps = self.has_sent_headers && self.format != Format::Json;
         let first = match self.reader.next_ready() {
             Some(record) => Some(record),
             None => loop {
                 tokio::select! {
                     failure = &mut self.token_ended => return Err(failure),
-                    line = self.gaps.next_line(), if self.follow && self.format == Format::Json => {
-                        return Ok(Some(line.into_bytes()));
+                    gap = self.gaps.next(), if fails_at_gaps || (self.follow && self.format == Format::Json) => {
+                        return if fails_at_gaps { Err(Error::from(gap).into()) } else { Ok(Some(json_line(&gap))) };
                     }
                     record = self.reader.next() => match record {
                         Err(skipped @ Error::Undecodable { .. }) => {
@@ -326,6 +331,9 @@ impl Pieces {
                 }
             },
         };
+        if fails_at_gaps {
+            self.gaps.check_none()?;
+        }
         let mut piece = if self.format == Format::Json { self.gaps.take_lines() } else { Vec::new() };
         if first.is_none() && piece.is_empty() {
             return self.unreported.take().map_or(Ok(None), |(skipped, _)| Err(skipped.into()));

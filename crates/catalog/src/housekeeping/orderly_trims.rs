@@ -253,12 +253,30 @@ impl Catalog {
                 {
                     self.note_loss(trim.file);
                 }
+                let kept_from = self.numbers_kept_by(&trim);
                 self.drop_oldest(trim.file, keep, Trimmer::Request, &mut dropped);
                 *self.file_mut(trim.file).trimmed_stamps = Some(trim.stamps.into());
                 *self.file_mut(trim.file).dead_numbers = trim.dead_numbers;
+                self.note_forced_gaps(trim.file, kept_from);
             }
         }
         Ok(self.discard_requests(dropped.replicas, dropped.pieces))
+    }
+
+    /// The number below which only records that were due to go are left after a trim, if that may be below a trimmed one.
+    fn numbers_kept_by(&self, &PlannedTrim { file, cause, until, .. }: &PlannedTrim) -> Option<RecordNumber> {
+        let earlier = self.forced_gaps_from(file);
+        if cause == TrimCause::Force || self.end_of_given_up(file, until) > ChunkIndex(0) {
+            return earlier.or(Some(self.file_numbers(file).trimmed_below));
+        }
+        let mut dropped = self.rows_below(file, until).filter(|row| row.digest().records > 0);
+        dropped.try_fold(earlier?, |from, row| Some(from.max(self.number_after_chunk(file, row)?)))
+    }
+
+    fn note_forced_gaps(&mut self, file: FileId, kept_from: Option<RecordNumber>) {
+        let first = kept_from.and_then(|from| self.first_stored_number(file, from));
+        *self.file_mut(file).forced_gaps_from =
+            first.filter(|it| *it < self.file_numbers(file).trimmed_below);
     }
 
     fn is_still_valid(

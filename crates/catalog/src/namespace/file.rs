@@ -63,6 +63,8 @@ pub struct File {
     pub trimmed_stamps: Since<3, Option<Box<crate::TrimmedStamps>>>,
     /// Its highest trimmed numbers, if they were dead frames'. A reader has missed nothing by passing them (T6).
     pub dead_numbers: Since<3, Option<Range<protocol::RecordNumber>>>,
+    /// From this number on, only trims that overrode the rule on numbers have left gaps. Kafka's log starts here (T6).
+    pub forced_gaps_from: Since<3, Option<protocol::RecordNumber>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -134,6 +134,18 @@ impl Catalog {
         dead.filter(|dead| dead.end == end).unwrap_or(end..end)
     }
 
+    pub(crate) fn forced_gaps_from(&self, file: FileId) -> Option<RecordNumber> {
+        *self.readable_file(file).ok()?.forced_gaps_from
+    }
+
+    pub(crate) fn first_stored_number(&self, file: FileId, from: RecordNumber) -> Option<RecordNumber> {
+        self.tallies
+            .get(file)
+            .runs_from(from, &CatalogFile { catalog: self, file })
+            .next()
+            .map(|run| run.first)
+    }
+
     /// The first chunk that has or would get a number above that of a record from `kept` on, or else that record's chunk.
     pub(crate) fn first_chunk_numbered_after(&self, file: FileId, kept: ChunkOrdinal) -> ChunkIndex {
         let end = kept.chunk;
@@ -183,6 +195,7 @@ impl Catalog {
             until,
             live: self.live_lease(file),
             dead_below: self.dead_numbers(file).end.into(),
+            forced_gaps_from: self.forced_gaps_from(file).into(),
             skipped: skipped
                 .map(|it| it.lease.id.version)
                 .find(|it| tally.unsettled().any(|(lease, _)| lease == *it)),

@@ -1,6 +1,7 @@
 //! Appending a copy of a record with what only a Kafka producer can give it: a time, nulls, or a size that fits a frame only
 //! once it is compressed.
 
+use protocol::messages::time_leads::ANY_LEASE;
 use protocol::pack::{KafkaFields, MAX_UNPACKED_BYTES, NewRecord, PackBuilder};
 
 use super::framing::Frame;
@@ -12,7 +13,7 @@ impl Appender {
     #[doc(hidden)]
     pub async fn append_copy(&self, record: NewRecord<'_>, fields: KafkaFields<'_>) -> Result<Ack, Error> {
         if let Some(time_ms) = fields.time_ms {
-            self.sender.client.declare_record_time(self.opened.file, time_ms).await?;
+            self.sender.client.declare_record_time(self.opened.file, time_ms, ANY_LEASE).await?;
         }
         let limit = self.chunk_size().max_payload_bytes();
         let bytes = 1 + record.packed_bytes_max() + fields.packed_bytes_max();

@@ -106,8 +106,7 @@ pub struct ReadOptions {
     /// In order, the numbers that a follower from a wide file's end passes, since their records are older than its start.
     #[doc(hidden)]
     pub skip_numbers: Vec<std::ops::Range<RecordNumber>>,
-    /// A read from a number may follow others. None of those delivered a record below this offset, which is the
-    /// highest if there were none.
+    /// A read from a number may follow others. None of those delivered a record below this offset.
     #[doc(hidden)]
     pub delivered_from: Offset,
 }

@@ -52,7 +52,7 @@ impl Leader {
         let file = lease.file;
         self.read(|catalog| serving(catalog, lease))?;
         if let Some(KafkaProducer::Idempotent(id)) = *producer
-            && self.read(|catalog| catalog.owner_of_producer_id(id)).is_some_and(|owner| Some(owner) != token)
+            && !self.read(|catalog| catalog.may_use_producer_id(token, id))
         {
             return Ok(Some(FoundBatches { is_foreign: true.into(), ..FoundBatches::default() }));
         }

@@ -151,7 +151,16 @@ impl TimeOfDayClock {
 
     /// Goes back to the clocks, whatever is settled, on the word of an operator whose own clock shows `vouched`.
     pub fn set_back(&mut self, vouched: SystemTime, own: Reading) -> Result<(), Refusal> {
-        self.read(own);
+        if self.step_back_to(vouched, own)?.is_some() {
+            let shown = self.votes.shown(own);
+            self.go_back(shown, own.now);
+        }
+        Ok(())
+    }
+
+    /// How far [`set_back`](Self::set_back) would go back, if at all.
+    pub fn step_back_to(&mut self, vouched: SystemTime, own: Reading) -> Result<Option<Duration>, Refusal> {
+        let time = self.read(own);
         let shown = self.votes.shown(own);
         let apart = shown.duration_since(vouched).unwrap_or_else(|it| it.duration());
         if apart > OPERATOR_TOLERANCE {
@@ -160,9 +169,6 @@ impl TimeOfDayClock {
                 apart.as_secs()
             )));
         }
-        if self.ahead_since.is_some() {
-            self.go_back(shown, own.now);
-        }
-        Ok(())
+        Ok(self.ahead_since.map(|_| time.duration_since(shown).unwrap_or_default()))
     }
 }

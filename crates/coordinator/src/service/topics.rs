@@ -59,8 +59,8 @@ impl Gateways {
 pub struct Moves(BTreeMap<Nonce, (Vec<LeaseId>, Instant)>);
 
 impl Leader {
-    /// Proposes a rename or a removal, unless `check` finds that it would end a topic (K5). From level 3 the catalog checks too,
-    /// but it doesn't know the gateways' roots. A refusal is committed, so that a late copy of the request is refused too (S22).
+    /// Proposes a rename or a removal, unless `check` finds that it would end a topic (K5). From level 3 the catalog checks too.
+    /// A refusal is committed, so that a late copy of the request is refused too (S22).
     pub(super) async fn propose_unless_it_ends_topics(
         self: &Arc<Self>,
         nonce: Nonce,
@@ -115,7 +115,11 @@ impl Leader {
     }
 
     pub async fn register_gateway(self: Arc<Self>, request: RegisterGateway) -> Result<GatewayList, Refusal> {
+        let root = request.root.clone();
         let addrs = self.gateways.lock().register(request, runtime::now())?;
+        if self.read(|catalog| catalog.has(Feature::EndedTopics) && !catalog.is_kafka_root(&root)) {
+            self.propose(Command::NoteKafkaRoot(Added, root)).await?;
+        }
         Ok(GatewayList {
             cluster: self.cluster(),
             addrs,

@@ -270,16 +270,9 @@ pub async fn replace(context: Context, request: AlterConfigsRequest) -> AlterCon
         };
         let configs = Vec::from_iter(settable.into_iter().map(|name| (name, None)).chain(named));
         let mut result = alter_configs_response::AlterConfigsResourceResponse::default();
-        (result.error_code, result.error_message) = outcome(
-            change(
-                &context.session,
-                resource.resource_type,
-                &resource.resource_name,
-                &configs,
-                request.validate_only,
-            )
-            .await,
-        );
+        let (kind, name) = (resource.resource_type, &resource.resource_name);
+        let changed = change(&context.session, kind, name, &configs, request.validate_only).await;
+        (result.error_code, result.error_message) = outcome(changed);
         response.responses.push(
             result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
         );
@@ -298,14 +291,8 @@ pub async fn alter(
             let configs = Vec::from_iter(
                 named.map(|it| (&*it.name, it.value.as_deref().filter(|_| it.config_operation == SET))),
             );
-            change(
-                &context.session,
-                resource.resource_type,
-                &resource.resource_name,
-                &configs,
-                request.validate_only,
-            )
-            .await
+            let (kind, name) = (resource.resource_type, &resource.resource_name);
+            change(&context.session, kind, name, &configs, request.validate_only).await
         } else {
             Err(Failure::new(ResponseError::InvalidConfig, "a config can only be set or deleted"))
         };

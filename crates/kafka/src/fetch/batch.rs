@@ -63,6 +63,11 @@ impl Batch {
         Self { header, records, end: RecordNumber(first.0.wrapping_add(deltas.len() as u64)) }
     }
 
+    /// A batch of no records, as compaction leaves on Kafka. It moves a consumer on to `end`.
+    pub fn empty_before(end: RecordNumber) -> Self {
+        Self::new(Outline::stamped(end, 1..1, NO_TIME), Bytes::new())
+    }
+
     pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.records.len()
     }

@@ -6,12 +6,10 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Error, ReadOptions, Reader, Start, StoredFrame};
+use client::{Client, Error, ReadOptions, Reader, StoredFrame};
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use protocol::RecordNumber;
-use protocol::level::Added;
-use protocol::messages::numbers::ListRuns;
 use rpc::{Account, MemoryBudget, Reservation};
 use runtime::{Instant, Task};
 use tokio::sync::Notify;
@@ -20,6 +18,7 @@ use super::READ_WAIT;
 use super::batch::{Batch, Recipient, Undecodable};
 use super::live_end::live_end_among;
 use super::log_start::log_start_among;
+use super::stops::{read_from, stop_at};
 use crate::session::Session;
 use crate::topics::Partition;
 use crate::{Context, errors};
@@ -312,7 +311,7 @@ impl Shared {
                 filled: None,
             });
         }
-        let mut reader = self.open_reader(start).await?;
+        let mut reader = self.open_reader().await?;
         let mut confirmed_lease = None;
         // Frames can grow a thousandfold when they are decompressed, so they wait here until there is room.
         let mut unconverted = VecDeque::new();
@@ -339,28 +338,13 @@ impl Shared {
                     }
                     self.convert(&mut unconverted, reader.next_number(), &mut turn).await?;
                 }
-                Err(Error::Leapt { to, cause, .. }) => {
-                    return Err(self.stop_at_loss(self.first_stored_from(to).await?, cause));
-                }
-                Err(Error::MayRepeat { .. } | Error::OutOfOrder { .. }) => {
+                Err(error) => {
                     let number = reader.next_number().expect("the read is numbered");
-                    let cause =
-                        "the record was resent, and its first copy, if it had one, has been trimmed or lost";
-                    return Err(self.stop_at_loss(self.end_of_frame(number).await?, cause));
+                    let stop = Box::pin(stop_at(&self.client, &self.partition, number, error)).await?;
+                    return Err(self.stop_at_loss(stop.resume_at, stop.cause));
                 }
-                Err(error) => return Err(error.into()),
             }
         }
-    }
-
-    /// The number after the doubtful frame that has this one.
-    async fn end_of_frame(&self, number: RecordNumber) -> Result<RecordNumber, Error> {
-        let Partition { opened, path, .. } = &self.partition;
-        let options =
-            ReadOptions { from: Start::Number(number), allow_repeats: true, ..ReadOptions::default() };
-        let frames =
-            self.client.reader_of(opened.clone(), path.as_str(), options).await?.next_frames().await?;
-        Ok(frames.iter().flatten().next().map_or(number + 1, |it| it.number + it.wanted.len() as u64))
     }
 
     /// K5: a rename ends the file's leases. So if the file has its name now, it had it for every record of the leases so far.
@@ -410,23 +394,8 @@ impl Shared {
         Stopped::Failed(ResponseError::InvalidRecord)
     }
 
-    /// Withdrawn numbers and leaps can follow each other, and one seek should pass them all.
-    async fn first_stored_from(&self, from: RecordNumber) -> Result<RecordNumber, Error> {
-        let request = ListRuns { added: Added, file: self.partition.opened.file, from, limit: 1 };
-        let page = self.client.call(&request).await?;
-        Ok(page
-            .runs
-            .first()
-            .map_or(page.numbers.next, |run| run.first)
-            .max(from)
-            .max(page.numbers.trimmed_below))
-    }
-
-    /// A fetch at the log's start is taken for a new consumer's, which can have had no doubtful frame's first copy (S16).
-    async fn open_reader(&self, log_start: RecordNumber) -> Result<Reader, Error> {
-        let from = Start::Number(self.recipient.from);
-        let delivered_from = protocol::Offset(if self.recipient.from <= log_start { u64::MAX } else { 0 });
-        let options = ReadOptions { from, delivered_from, follow: true, ..ReadOptions::default() };
+    async fn open_reader(&self) -> Result<Reader, Error> {
+        let options = ReadOptions { follow: true, ..read_from(&self.partition, self.recipient.from) };
         self.client.reader_of(self.partition.opened.clone(), self.partition.path.as_str(), options).await
     }
 

@@ -9,6 +9,7 @@ mod losses;
 pub mod offsets;
 mod places;
 mod response;
+mod stops;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

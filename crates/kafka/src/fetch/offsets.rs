@@ -161,17 +161,12 @@ async fn first_that_may_lead_to(
         return Ok(first);
     }
     let client = &session.client;
-    for TimeLead { lead, from, until } in
-        client.call(&ListTimeLeads { added: Added, file: partition.opened.file }).await?
-    {
-        let [from, until] = [from, until].map(|it| Duration::from_micros(it.0));
-        let earliest = time.saturating_sub(lead).max(from);
-        // Once the period's records have been trimmed, one that was years ahead costs later searches nothing.
-        let is_trimmed = SystemTime::UNIX_EPOCH + until < runtime::wall_time()
-            && first_stamped_near(session, partition, until).await?
-                <= client.catalog_numbers_of(partition.opened.clone()).await?.first;
-        if earliest <= until && !is_trimmed {
-            first = first.min(first_stamped_near(session, partition, earliest).await?);
+    let leads = client.call(&ListTimeLeads { added: Added, file: partition.opened.file }).await?;
+    let time_us = u64::try_from(time.as_micros()).unwrap_or(u64::MAX);
+    for TimeLead { lead, from, latest } in leads {
+        if time_us <= latest.0 {
+            first =
+                first.min(first_stamped_near(session, partition, time.saturating_sub(lead)).await?.max(from));
         }
     }
     Ok(first)

@@ -26,12 +26,13 @@ pub struct Fetched {
 }
 
 impl Fetched {
-    /// V6: with nothing ahead, the high watermark is the fetch's own offset. That is lower than its number's if the consumer has
-    /// come from an earlier file of the name (K5).
-    pub(super) fn new(Taken { batches, start, end }: Taken, wanted: &Wanted, fetch_offset: i64) -> Self {
+    /// K5: a consumer that has come from an earlier file of the name is led up to this one, even while that has no record.
+    pub(super) fn new(Taken { mut batches, start, end }: Taken, wanted: &Wanted, fetch_offset: i64) -> Self {
         let offsets = wanted.partition.offsets;
-        let high_watermark =
-            end.map(|end| if end == wanted.from { fetch_offset } else { offsets.offset_of(end) });
+        if end == Some(wanted.from) && fetch_offset < offsets.offset_of(wanted.from) {
+            batches.push(Batch::empty_before(wanted.from));
+        }
+        let high_watermark = end.map(|end| offsets.offset_of(end));
         let log_start = start.map(|start| offsets.offset_of(start).min(high_watermark.unwrap_or(i64::MAX)));
         Self { batches, offsets, log_start, high_watermark }
     }

@@ -197,6 +197,12 @@ async fn fetch(
         };
         let Some(state) = state else {
             if let Some(offset) = group.offset_left_behind(topic, partition, &found).await? {
+                // Some clients never fetch from an offset below the log's start, and reset their member in silence.
+                if is_followed {
+                    let place =
+                        earlier::place_of(group.context, &found, offset, ResponseError::PolicyViolation);
+                    place.await.map_err(for_coordinator)?;
+                }
                 return Ok(Some((offset, String::new())));
             }
             let start = group.begin(topic, found.opened, is_followed).await?;

@@ -187,13 +187,6 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 }
                 let batch =
                     parse(&context, &file, &binding, partition.records.clone().unwrap_or_default()).await?;
-                let declared =
-                    context.session.client.declare_record_time(file.file, batch.latest_time_ms).await;
-                context
-                    .session
-                    .topics
-                    .unless_moved(&binding, declared.map_err(|it| errors::for_topic(&it)))
-                    .await?;
                 let records = batch.pack.records;
                 let (answer, outcome) = oneshot::channel();
                 let submission = Submission {

@@ -167,6 +167,13 @@ impl Producer {
             let Submission { batch, deadline, answer, .. } = &next.submission;
             let sequence = self.sequences.extend(next.claim);
             let is_abandoned = self.own_claim.is_none() && answer.is_closed();
+            let lease = session.lease.id();
+            if !next.was_looked_up
+                && !self.client.has_lead_permit(lease.file, batch.latest_time_ms, lease.version)
+            {
+                self.session.take_if(|session| session.in_flight.is_empty());
+                return;
+            }
             match self.sequences.judge(sequence, batch.pack.records, batch.checksum) {
                 // Its client may have had it acknowledged by another gateway, in a chunk that was then trimmed unlisted. If
                 // not, that client will send it again.
@@ -288,6 +295,9 @@ impl Producer {
         found.may_have_forgotten |= self.binding.base > 0;
         self.sequences.handle_found(found);
         self.recognise_rebuilt_batches().await?;
+        // K8: a lead is declared for a lease, so it doesn't matter how long a batch is held up.
+        let times = self.unanswered.iter().map(|it| it.submission.batch.latest_time_ms);
+        self.client.declare_record_time(self.file.file, times.max().unwrap_or(0), lease.id().version).await?;
         self.unanswered.iter_mut().for_each(|it| it.was_looked_up = true);
         Ok(Some(Session { lease, writer: None, in_flight: VecDeque::new() }))
     }

@@ -114,6 +114,8 @@ pub struct RunPage {
     pub skipped: Option<Version>,
     /// Between `numbers.trimmed_below` and this, only dead frames have been trimmed.
     pub dead_below: crate::level::Hint<3, RecordNumber>,
+    /// From this up to `numbers.trimmed_below`, a trim has left gaps among records that it was asked to keep (W8).
+    pub forced_gaps_from: crate::level::Hint<3, Option<RecordNumber>>,
 }
 
 /// Consecutive records of one chunk, which have consecutive numbers.

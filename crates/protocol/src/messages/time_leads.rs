@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::level::Added;
-use crate::{FileId, Rights, TimeOfDay};
+use crate::{FileId, RecordNumber, Rights, TimeOfDay, Version};
 
 requests! {
     292: DeclareRecordTime => LeadPermit, |it| File(Rights::APPEND, it.file), repeatable "it only makes searches begin earlier";
@@ -15,19 +15,27 @@ requests! {
 /// A record's time may be this far ahead of the leader's clock with nothing logged.
 pub const FREE_LEAD: Duration = Duration::from_secs(1);
 
+/// What a writer gives as its lease, if its records may go to any.
+pub const ANY_LEASE: Version = Version(u32::MAX);
+
 /// A writer is about to append a record with this time, which no permit of its covers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeclareRecordTime {
     pub added: Added<3>,
     pub file: FileId,
     pub time_ms: i64,
+    /// The record goes to no later lease than this.
+    pub lease: Version,
 }
 
 /// Lets a writer append records that are ahead of the leader's clock by up to [`FREE_LEAD`], or in one file by up to `lead`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeadPermit {
+    /// Only an operator can take the cluster's time back over this.
     pub now: TimeOfDay,
     pub lead: Duration,
+    /// The last lease in which `lead` may be used.
+    pub through: Version,
 }
 
 impl LeadPermit {
@@ -40,13 +48,12 @@ pub struct ListTimeLeads {
     pub file: FileId,
 }
 
-/// Records that were stamped in some period may have times up to `lead` ahead of their stamps.
+/// The records from the number `from` on may have times up to `lead` ahead of their stamps, but none after `latest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeLead {
-    /// It is a power of two, in seconds.
     pub lead: Duration,
-    pub from: TimeOfDay,
-    pub until: TimeOfDay,
+    pub from: RecordNumber,
+    pub latest: TimeOfDay,
 }
 
 /// How far a record's time is ahead of the clock.

@@ -52,6 +52,8 @@ pub struct OffsetRange {
     pub earlier: Hint<2, Option<(u64, u64)>>,
     /// The entry that gave the file this range, which it keeps as the range grows. It is zero for a range from before level 3.
     pub log_index: Since<3, LogIndex>,
+    /// Where the file started then. No client has had a record from below this in the range.
+    pub first_offset: Since<3, crate::Offset>,
 }
 
 impl OffsetRange {

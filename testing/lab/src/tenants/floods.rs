@@ -179,7 +179,7 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         DeclareRecordTime => {
             let time_ms = (runtime::random() >> (1 + runtime::random() % 24)).cast_signed();
-            it.call(DeclareRecordTime { added: Added, file: any_file(it), time_ms }).await
+            it.call(DeclareRecordTime { added: Added, file: any_file(it), time_ms, lease: protocol::messages::time_leads::ANY_LEASE }).await
         };
         ListTimeLeads => it.call(ListTimeLeads { added: Added, file: data_file(it) }).await;
         GetKafkaConfigs => it.call(GetKafkaConfigs { added: Added, path: path(DIRECTORY) }).await;

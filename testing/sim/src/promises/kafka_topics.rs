@@ -76,7 +76,7 @@ pub(crate) fn on_fetch_error(cluster: &Cluster, file: FileId, from: RecordNumber
             let mut leaps = catalogs.iter().flat_map(|(_, catalog)| runs_from(catalog, file, from).1);
             require!(
                 leaps.any(|leap| !leap.cause.is_harmless() && leap.cause != LeapCause::Reopened)
-                    || super::true_stops::may_have_doubtful_frame(cluster, file),
+                    || super::true_stops::may_be_doubtful_at(cluster, file, from),
                 "a consumer of file {file} is stopped at {from}, where nothing is lost"
             );
             with(cluster, file, |it| it.has_loss = true);

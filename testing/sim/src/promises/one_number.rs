@@ -197,6 +197,19 @@ pub(super) fn runs_from(catalog: &Catalog, file: FileId, mut from: RecordNumber)
     (runs, leaps)
 }
 
+/// Where the records from a number on are, for as long as their numbers are consecutive and the wiretap has their chunks.
+pub(super) fn offsets_from(cluster: &Cluster, file: FileId, from: RecordNumber) -> Vec<Offset> {
+    let catalogs = cluster.catalogs.all();
+    let runs = catalogs.iter().map(|(_, catalog)| runs_from(catalog, file, from).0).max_by_key(Vec::len);
+    let records = runs.into_iter().flatten().map_while(|run| {
+        let chunk =
+            replicated_records(cluster, LeaseId { file, version: run.lease }.handle(run.start.chunk))?;
+        Some(Vec::from_iter(numbered(run, &chunk)))
+    });
+    let numbered = records.flatten().zip(from.0..);
+    numbered.map_while(|((number, (offset, _)), due)| (number.0 == due).then_some(offset)).collect()
+}
+
 type Record = (Offset, WriterId);
 
 fn numbered(run: Run, chunk: &[Record]) -> impl Iterator<Item = (RecordNumber, Record)> {

@@ -5,10 +5,10 @@ use std::time::SystemTime;
 use protocol::frame::{Header, Kind};
 use protocol::messages::kafka_batches::NextSequences;
 use protocol::messages::places::SETTLING_DELAY;
-use protocol::{FileId, Offset, TimeOfDay};
+use protocol::{FileId, Offset, RecordNumber, TimeOfDay};
 
 use super::frames;
-use super::one_number::header_at;
+use super::one_number::{header_at, offsets_from};
 use crate::Cluster;
 use crate::wire_state::WireState;
 
@@ -21,7 +21,7 @@ pub(crate) fn earliest_copy(cluster: &Cluster, file: FileId, offset: Offset) -> 
     match header.kind {
         Kind::Resent { look_back_to } => Some(look_back_to),
         // Kafka's batches are never marked as resent (K3).
-        _ if is_kafka(&header) => earliest_kafka_copy(cluster, file, offset, &header),
+        _ if is_kafka(&header) => earliest_stored_copy(cluster, file, offset, &header),
         _ => None,
     }
 }
@@ -31,7 +31,7 @@ fn is_kafka(header: &Header) -> bool {
 }
 
 /// The lowest place where the batch's producer had already got as far as this batch.
-fn earliest_kafka_copy(cluster: &Cluster, id: FileId, offset: Offset, batch: &Header) -> Option<Offset> {
+fn earliest_stored_copy(cluster: &Cluster, id: FileId, offset: Offset, batch: &Header) -> Option<Offset> {
     if cluster.may_have_lost_history.get() {
         return Some(Offset(0));
     }
@@ -92,13 +92,26 @@ pub(crate) fn may_be_late(cluster: &Cluster, id: FileId, offset: Offset) -> bool
         })
 }
 
-/// Whether a loss or a disorderly trim may have taken the first copy of some resend before that had a verdict.
-pub(crate) fn may_have_doubtful_frame(cluster: &Cluster, id: FileId) -> bool {
+/// Whether the first frame from this number on, other than duplicates, is a resend whose first copy a loss or a disorderly trim
+/// may have taken before it had a verdict. Where no catalog can place the number, as after a later trim, any such frame counts.
+pub(crate) fn may_be_doubtful_at(cluster: &Cluster, id: FileId, number: RecordNumber) -> bool {
     let released_below = cluster.wire_state.borrow_mut().file(id).released_below;
-    let state = cluster.wire_state.borrow();
-    state.files[&id].stored_resends.iter().any(|(&offset, &bound)| {
-        (!cluster.are_trims_orderly() && bound < released_below) || may_have_void(&state, id, bound, offset)
-    })
+    let resends = cluster.wire_state.borrow().files[&id].stored_resends.clone();
+    let may_be_doubtful = |offset: &Offset| {
+        resends.get(offset).is_some_and(|&bound| {
+            (!cluster.are_trims_orderly() && bound < released_below)
+                || may_have_void(&cluster.wire_state.borrow(), id, bound, *offset)
+        })
+    };
+    let is_duplicate = |offset: Offset| {
+        header_at(cluster, id, offset)
+            .is_some_and(|it| earliest_stored_copy(cluster, id, offset, &it).is_some())
+    };
+    let mut offsets = offsets_from(cluster, id, number).into_iter();
+    match offsets.find(|it| may_be_doubtful(it) || !resends.contains_key(it) || !is_duplicate(*it)) {
+        Some(offset) => may_be_doubtful(&offset),
+        None => resends.keys().any(may_be_doubtful),
+    }
 }
 
 /// Whether a trim took a chunk that it couldn't read, on whose stamps this time may depend (T10).

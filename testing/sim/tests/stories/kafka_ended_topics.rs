@@ -153,10 +153,10 @@ fn a_group_that_was_behind_when_its_topic_was_moved_is_stopped_until_it_is_reset
             client.ending_topics().rename("/next", PATH, true).await.unwrap();
             sleep(2 * SECOND).await;
             let mut member = Member::join(cluster).await;
-            member.committed().await.unwrap();
+            _ = member.committed().await;
             sleep(5 * SECOND).await;
             if committed < 3 {
-                assert_eq!(member.committed().await, Ok(committed), "the group passes unread records");
+                assert_eq!(member.committed().await, Err(PolicyViolation), "the group passes unread records");
                 assert_eq!(member.commit(committed).await, Some(PolicyViolation));
                 assert_eq!(member.commit(STRIDE as i64).await, None);
             }
@@ -187,9 +187,31 @@ fn a_file_that_had_the_name_while_no_client_asked_is_not_passed_in_silence() {
             Gateway::open(cluster, 0).await.expect_stop(3).await;
             assert_eq!(
                 Member::join(cluster).await.committed().await,
-                Ok(0),
+                Err(PolicyViolation),
                 "the group passes unread records"
             );
+        });
+    }
+}
+
+#[test]
+fn a_file_that_came_and_went_with_a_directory_above_its_topic_is_not_passed_in_silence() {
+    for (staged, returns) in [("/staged/0", false), ("/staged/0/0", false), ("/staged/0", true)] {
+        tell(async move |cluster, client, [mut gateway, _]| {
+            write_each(&client, PATH, "abc").await;
+            assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
+            drop(gateway);
+            sleep(5 * SECOND).await;
+            write_each(&client, staged, "unseen").await;
+            for (from, to) in [("/queues", "/first"), ("/staged", "/queues"), ("/queues", "/second")] {
+                client.rename(from, to, false).await.unwrap();
+            }
+            if returns {
+                client.rename("/first", "/queues", false).await.unwrap();
+            }
+            write_each(&client, PATH, "x").await;
+            sleep(5 * SECOND).await;
+            Gateway::open(cluster, 0).await.expect_stop(3).await;
         });
     }
 }

@@ -135,13 +135,17 @@ fn once_a_topic_has_been_moved_no_batch_is_acknowledged_in_its_old_file_or_at_it
 }
 
 #[test]
-fn a_consumer_at_zero_is_told_that_it_is_at_the_end_of_an_empty_remade_topic() {
+fn a_consumer_at_zero_is_led_to_the_end_of_an_empty_remade_topic() {
     tell(async |_, client, [mut gateway, _]| {
         gateway.produce_each("a").await;
         client.remove(PATH, false).await.unwrap();
         write_each(&client, PATH, "").await;
         gateway.metadata().await;
-        assert_eq!(gateway.high_watermark(0).await, Ok(0));
+        let (mut records, mut from, end) =
+            (Vec::new(), protocol::RecordNumber(0), protocol::RecordNumber(STRIDE));
+        assert_eq!(gateway.0.fetch_once(&mut records, &mut from).await.unwrap(), Ok(Some(end)));
+        assert_eq!((from, records.len()), (end, 0));
+        assert_eq!(gateway.watermarks().await, [STRIDE; 2]);
         write_each(&client, PATH, "b").await;
         assert_eq!(gateway.consume(0, STRIDE + 1).await.as_deref(), Ok("b"));
     });

@@ -5,6 +5,8 @@ use std::time::SystemTime;
 
 use client::Client;
 use protocol::RecordNumber;
+use protocol::level::Added;
+use protocol::messages::places::SetTimeBack;
 use protocol::messages::time_leads::LeadPermit;
 use protocol::pack::{KafkaFields, NewRecord};
 use runtime::sleep;
@@ -12,6 +14,7 @@ use tallyfs_sim::{Cluster, KafkaClaim, Settings, Stop, Story};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_produce::{Gateway, tell_as};
+use crate::wrong_clocks::step_every_clock;
 
 /// The partition begins with this many records, which make it too large to be searched from its start.
 const FILLERS: u64 = 36;
@@ -72,6 +75,74 @@ fn a_search_finds_a_native_copy_whose_time_was_ahead() {
         produce_at(&mut searcher, now_ms()).await;
         assert_eq!(searcher.0.list_offset(time_ms).await.unwrap(), Ok(RecordNumber(FILLERS)));
     });
+}
+
+/// Trims every record that there is.
+async fn trim_to_here(cluster: &Cluster, client: &Client) {
+    let lease = crate::verdicts::open_lease(cluster, client).await;
+    crate::verdicts::end_lease(cluster, client, &lease).await;
+    let start = cluster.chunk_size().start_of(crate::verdicts::open_lease(cluster, client).await.first);
+    cluster.force_trim(&cluster.files()[0], start).await;
+}
+
+async fn fill(gateway: &mut Gateway) {
+    for _ in 0..FILLERS {
+        gateway.produce(KafkaClaim::NONE.batch_at(now_ms(), [vec![b'.'; 600_000].into()])).await.unwrap();
+    }
+    sleep(10 * SECOND).await;
+}
+
+/// To a writer whose machine was suspended, it looks as if every other clock has jumped.
+#[test]
+fn a_search_finds_a_record_that_is_stored_days_after_its_lead_was_declared_and_forgets_a_trimmed_one() {
+    tell(async |cluster, client, [mut producer, mut searcher]| {
+        let time_ms = now_ms() + 365 * 86_400_000;
+        produce_at(&mut producer, time_ms).await;
+        step_every_clock(cluster, 3 * 86_400);
+        cluster.clients.iter().for_each(|it| it.machine.step_wall_time(3 * 86_400));
+        cluster.operator.step_wall_time(3 * 86_400);
+        sleep(30 * SECOND).await;
+        trim_to_here(cluster, &client).await;
+        let late = produce_at(&mut producer, time_ms).await;
+        sleep(10 * SECOND).await;
+        fill(&mut searcher).await;
+        assert_eq!(searcher.0.list_offset(time_ms).await.unwrap(), Ok(late));
+
+        trim_to_here(cluster, &client).await;
+        let leads = cluster.leaders_catalog().time_leads(cluster.files()[0].id);
+        assert!(leads.iter().all(|it| it.lead < 365 * 86_400 * SECOND), "{leads:?}");
+    });
+}
+
+#[test]
+fn a_search_finds_a_record_that_is_ahead_only_because_the_clusters_time_went_back() {
+    for is_by_operator in [false, true] {
+        tell(async move |cluster, client, [_, mut searcher]| {
+            step_every_clock(cluster, 3600);
+            sleep(30 * SECOND).await;
+            // Once a reader has been answered for a time, only an operator can go back over it.
+            if is_by_operator {
+                let opened = client.open(PATH, false).await.unwrap();
+                client.number_at_time_of(opened, runtime::wall_time() + 3590 * SECOND).await.unwrap();
+            }
+            let other = client.appender("/other").await.unwrap();
+            let copy = async |appender: &client::Appender, time_ms| {
+                let fields = KafkaFields { time_ms: Some(time_ms), ..KafkaFields::default() };
+                appender.append_copy(NewRecord::of(b"x"), fields).await.unwrap().await.unwrap();
+            };
+            copy(&other, now_ms()).await;
+            step_every_clock(cluster, -3600);
+            sleep(30 * SECOND).await;
+            if is_by_operator {
+                client.change(&SetTimeBack { added: Added, to: runtime::wall_time().into() }).await.unwrap();
+                sleep(10 * SECOND).await;
+            }
+            let time_ms = now_ms() + 1_800_000;
+            copy(&client.appender(PATH).await.unwrap(), time_ms).await;
+            sleep(30 * SECOND).await;
+            assert_eq!(searcher.0.list_offset(time_ms).await.unwrap(), Ok(RecordNumber(FILLERS)));
+        });
+    }
 }
 
 #[test]

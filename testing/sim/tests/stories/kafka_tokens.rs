@@ -36,6 +36,19 @@ fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [TokenKey; 2]) + Send + 's
     });
 }
 
+/// The same, but the tokens were made before the cluster was finalized, so they may have ids from no block.
+fn tell_with_old_tokens(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [TokenKey; 2]) + Send + 'static) {
+    let mut settings = Settings { clients: 2, secured: true, ..Settings::plain(CHUNK_BYTES) };
+    settings.cluster.level = protocol::level::Level(2).into();
+    tell_as(Story::on(settings).damaging_disks().trusting_restarts(), async |cluster, client, _| {
+        let create = || cluster.create_token(Rights::APPEND, "/queues");
+        let tokens = [create().await, create().await];
+        cluster.finalize().await.unwrap();
+        sleep(5 * SECOND).await;
+        story(cluster, client, tokens).await;
+    });
+}
+
 async fn log_in(cluster: &Cluster, nth: usize, token: TokenKey) -> Gateway {
     Gateway(
         KafkaConnection::open_as(&cluster.clients[nth].machine, &cluster.files()[0], Some(token))
@@ -115,7 +128,7 @@ fn no_producer_id_is_given_twice_by_two_gateways_or_by_two_leaders() {
 #[test]
 fn another_token_that_uses_an_id_from_no_block_neither_stops_nor_reorders_its_producer() {
     for epoch in [0, 9] {
-        tell(async move |cluster, client, [own, foreign]| {
+        tell_with_old_tokens(async move |cluster, client, [own, foreign]| {
             let mut producer = log_in(cluster, 0, own).await;
             let mut rival = log_in(cluster, 1, foreign).await;
             for (nth, text) in (0..).zip(["a", "b", "c"]) {
@@ -124,6 +137,21 @@ fn another_token_that_uses_an_id_from_no_block_neither_stops_nor_reorders_its_pr
                 sleep(150 * SECOND).await;
             }
             expect_stored(&client, "XaXbXc").await;
+        });
+    }
+}
+
+#[test]
+fn an_id_from_no_block_is_refused_under_a_token_that_is_younger_than_it() {
+    // The first names an early entry of the log, and the second none.
+    for id in [7, 0x5eed_5eed_5eed_5eed] {
+        tell_with_old_tokens(async move |cluster, client, [old, _]| {
+            let first = Producer(id).batch("a");
+            assert_eq!(log_in(cluster, 0, old).await.produce(first.clone()).await, at(0));
+            let new = cluster.create_token(Rights::APPEND, "/queues").await;
+            let produced = insist(&mut log_in(cluster, 1, new).await, first).await;
+            assert_eq!(read(&client).await.0, "a", "the batch is stored twice");
+            assert_eq!(produced, Err(ClusterAuthorizationFailed));
         });
     }
 }
@@ -228,7 +256,7 @@ fn a_group_that_began_under_a_retired_secret_rebalances_with_no_error() {
 
 #[test]
 fn a_batch_under_a_revoked_token_gets_an_error_that_clients_retry() {
-    tell(async |cluster, client, [old, new]| {
+    tell_with_old_tokens(async |cluster, client, [old, new]| {
         let mut gateway = log_in(cluster, 0, old).await;
         client.change(&RevokeToken { id: old.id }).await.unwrap();
         assert_eq!(gateway.produce(batch("a")).await, Err(NotLeaderOrFollower));

@@ -46,14 +46,20 @@ async fn stored(client: &Client) -> BTreeMap<u64, Offset> {
     stored
 }
 
-/// Drops two chunks, which leaves gaps. Returns the lowest number that is left, and the one after the last gap.
+/// Makes the shortest trim that leaves gaps, which it does only among records that were due to go. Returns the lowest number that
+/// is left, and the one after the last gap.
 async fn trim(cluster: &Cluster, client: &Client) -> (u64, u64) {
-    let file = &cluster.files()[0];
-    let first = cluster.leaders_catalog().table().rows(file.id, ChunkIndex(0)).next().unwrap().index;
-    cluster.force_trim(file, cluster.chunk_size().start_of(first + 2)).await;
-    let left = Vec::from_iter(stored(client).await.into_keys());
-    let gap = left.windows(2).rfind(|pair| pair[0] + 1 < pair[1]);
-    (left[0], gap.unwrap_or_else(|| panic!("the trim left no gap in {left:?}"))[1])
+    let mut offsets = Vec::from_iter(stored(client).await.into_values());
+    offsets.sort();
+    for until in offsets {
+        cluster.release(&cluster.files()[0], until);
+        client.trim(PATH, &Stop::Seek(until)).await.unwrap();
+        let left = Vec::from_iter(stored(client).await.into_keys());
+        if let Some(gap) = left.windows(2).rfind(|pair| pair[0] + 1 < pair[1]).filter(|gap| gap[1] > 5) {
+            return (left[0], gap[1]);
+        }
+    }
+    panic!("no trim leaves a gap");
 }
 
 async fn fetch(gateway: &mut Gateway, from: u64) -> Result<Vec<u64>, String> {
@@ -200,4 +206,69 @@ fn a_consumer_on_earliest_repeats_nothing_under_retention_and_skips_only_what_it
             assert!(resets > 0);
         });
     }
+}
+
+/// Reads the whole log, and goes on at the next stored record after each stop. Gives the records, and where it was stopped.
+async fn read_past_stops(gateway: &mut Gateway, left: &[u64]) -> (Vec<u64>, Vec<u64>) {
+    let [start, end] = gateway.watermarks().await;
+    let (mut records, mut from, mut stops) = (Vec::new(), RecordNumber(start), Vec::new());
+    while from.0 < end {
+        if let Err(error) = gateway.0.fetch_once(&mut records, &mut from).await.unwrap() {
+            assert_eq!(error, kafka_protocol::ResponseError::InvalidRecord, "at {from}");
+            stops.push(from.0);
+            from.0 = left.iter().copied().find(|it| from.0 < *it).unwrap_or(end);
+        }
+    }
+    (records.iter().map(|(number, _)| number.0).collect(), stops)
+}
+
+fn gaps_after(left: &[u64]) -> Vec<u64> {
+    left.windows(2).filter(|pair| pair[0] + 1 < pair[1]).map(|pair| pair[0] + 1).collect()
+}
+
+#[test]
+fn a_forced_trim_hides_no_stored_record_and_consumers_stop_at_its_gaps_until_those_are_trimmed() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        fill(cluster, &client, &mut gateway).await;
+        let (file, all) = (&cluster.files()[0], stored(&client).await);
+        let first = cluster.leaders_catalog().table().rows(file.id, ChunkIndex(0)).next().unwrap().index;
+        cluster.force_trim(file, cluster.chunk_size().start_of(first + 2)).await;
+        let left = Vec::from_iter(stored(&client).await.into_keys());
+        assert!(!gaps_after(&left).is_empty());
+        assert_eq!(read_past_stops(&mut gateway, &left).await, (left.clone(), gaps_after(&left)));
+
+        let until = *all.range(HALF..).map(|(_, offset)| offset).min().unwrap();
+        cluster.release(file, until);
+        client.trim(PATH, &Stop::Seek(until)).await.unwrap();
+        assert_eq!(gateway.watermarks().await, [HALF, END]);
+        expect_all_from(&mut gateway, HALF).await;
+    });
+}
+
+#[test]
+fn a_trim_of_a_skipped_lease_hides_no_record_of_the_leases_beside_it() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+        for id in 0..HALF.cast_signed() {
+            gateway.produce(letters(KafkaClaim { id, epoch: 0, sequence: 0 }, "a")).await.unwrap();
+        }
+        let (file, all) = (&cluster.files()[0], stored(&client).await);
+        let leases = Vec::from_iter(cluster.leaders_catalog().leases_of(file.id).map(|it| it.lease.clone()));
+        for lease in &leases[1..] {
+            crate::verdicts::end_lease(cluster, &client, lease).await;
+        }
+        let servers = cluster.replicas(&leases[0]);
+        servers.iter().for_each(|it| it.stop(tallyfs_sim::Stop::PowerCut));
+        sleep(30 * SECOND).await;
+        // They stay down, so the lease can't be sealed.
+        let until = cluster.chunk_size().start_of(leases[0].limit);
+        crate::hidden_losses::story::forget(&client, &servers).await;
+        cluster.release(file, until);
+        client.trim(PATH, &Stop::Seek(until)).await.unwrap();
+        let left =
+            Vec::from_iter(all.iter().filter(|(_, offset)| until <= **offset).map(|(number, _)| *number));
+        let (read, stops) = read_past_stops(&mut gateway, &left).await;
+        assert_eq!(read, left);
+        assert!(stops.starts_with(&gaps_after(&left)), "{stops:?}");
+    });
 }

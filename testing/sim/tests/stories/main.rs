@@ -22,6 +22,7 @@ mod failures;
 mod hidden_losses;
 mod hung_disks;
 mod kafka_calls;
+mod kafka_doubtful_records;
 mod kafka_ended_topics;
 mod kafka_group_moves;
 mod kafka_groups;

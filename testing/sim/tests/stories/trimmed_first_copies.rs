@@ -393,31 +393,3 @@ fn a_kafka_consumer_that_changes_its_gateway_does_not_get_such_a_resend() {
         assert_eq!(fetch(0, 2, 4).await, "c", "a fetched record came again");
     });
 }
-
-#[test]
-fn below_level_3_a_kafka_consumer_is_stopped_at_such_a_resend_unless_it_fetched_from_the_logs_start() {
-    use protocol::frame::Kind;
-
-    use crate::verdicts::{RESENT, end_lease, store};
-
-    kafka_produce::tell_at(Level(2), async |cluster, client, [mut gateway, mut other]| {
-        let (lease, _) = store(cluster, &client, Kind::Record, 0..1).await;
-        end_lease(cluster, &client, &lease).await;
-        append(cluster, &client, "x").await;
-        let (lease, _) = store(cluster, &client, RESENT, 0..1).await;
-        append(cluster, &client, "y").await;
-        sleep(5 * SECOND).await;
-        let start = cluster.chunk_size().start_of(lease.first);
-        assert_eq!(trim(cluster, &client, start).await, start);
-
-        let (mut records, mut from, mut error) = (Vec::new(), RecordNumber(2), None);
-        while error.is_none() {
-            error = gateway.0.fetch_once(&mut records, &mut from).await.unwrap().err();
-            assert!(records.is_empty(), "a record that may have been fetched came again");
-        }
-        assert_eq!(error, Some(kafka_protocol::ResponseError::InvalidRecord));
-        assert_eq!(gateway.0.fetch(RecordNumber(3), RecordNumber(4)).await.unwrap()[0].1[0], b'y');
-        let records = other.0.fetch(RecordNumber(1), RecordNumber(4)).await.unwrap();
-        assert_eq!(String::from_iter(records.iter().map(|(_, value)| char::from(value[0]))), "xay");
-    });
-}

@@ -144,8 +144,7 @@ impl SourceFile {
         let mut cursor = match &options.from {
             Start::Cursor(cursor) => number_of(cursor).map(|_| cursor.clone())?,
             Start::Number(number) => Cursor {
-                origin: (number.0 > 0 && options.delivered_from < Offset(u64::MAX))
-                    .then_some(Origin::at(options.delivered_from)),
+                origin: (number.0 > 0).then_some(Origin::at(options.delivered_from)),
                 ..self.cursor_at_number(*number)
             },
             Start::Beginning => {

@@ -81,7 +81,7 @@ fn blocks_secrets_leads_and_configs_are_in_a_snapshot_and_a_files_go_with_it() {
     log.add_block();
     let names = log.quota_report().names;
     let file = log.create("/topic");
-    log.apply(Command::NoteTimeLead(Added, file, Duration::from_secs(16))).unwrap();
+    log.apply(Command::NoteTimeLead(Added, file, Duration::from_secs(16), protocol::Version(1))).unwrap();
     log.configure("/topic", LogIndex(0), "flush.ms", "1").unwrap();
     assert_eq!(log.quota_report().names.top_tokens, [(TOKEN, 1)]);
     let mut snapshot = Snapshot::default();

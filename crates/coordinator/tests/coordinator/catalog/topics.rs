@@ -47,6 +47,7 @@ fn a_snapshot_has_the_ends_of_names_and_which_directories_are_topics() {
     }
     log.grant(log.resolve(&path("/leased")).unwrap());
     log.serve("/leased");
+    log.apply(Command::NoteKafkaRoot(Added, path("/"))).unwrap();
     log.serve("/wide");
     assert_eq!(log.make_again("/leased").1.end, EarlierEnd::Unsettled);
     let mut snapshot = Snapshot::default();
