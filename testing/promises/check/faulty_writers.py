@@ -11,7 +11,8 @@ from frames import crc32c
 from load import identify, parse, payload
 from probes import fill, probe
 
-APPEND, GET_FILE_TOKEN = 300, 763
+FIND_RECORDS, APPEND, GET_FILE_TOKEN = 211, 300, 763
+ABSENT = 1
 
 
 def varints(*values):
@@ -48,15 +49,29 @@ class Holder:
         raw = base64.urlsafe_b64decode(c.json("token", "create", "--rights", "read,append")["token"][5:] + "==")
         self.c, self.key = c, varints(int.from_bytes(raw[:8], "big")) + raw[8:40]
 
-    def append(self, path, writer, seq, data, resent=False):
-        """The file must have an open lease. A resent record claims that it was first sent at the file's start."""
+    def lease(self, path: str) -> tuple[int, int, str]:
+        """The file's id, and the version and primary of its open lease."""
         chunk = self.c.json("locate", path)["chunks"][-1]
         file, version, _ = map(int, chunk["handle"].split("-"))
+        return file, version, chunk["primary"]
+
+    def resend(self, path: str, writer: int, seq: int, data: bytes) -> bool:
+        """It claims to have first sent the record at the file's start. If that is too late, it asks the leader, as a client does."""
+        if self.append(path, writer, seq, data, bound=0):
+            return True
+        message = varints(*self.lease(path)[:2], writer, 1, seq, 1, crc32c(data), 0) + b"\0" + self.key
+        findings = io.BytesIO(until(lambda: (call(self.c.leader(), FIND_RECORDS, message) or b"").lstrip(b"\0"), 30))
+        return findings.read(2) == varints(1, ABSENT) and self.append(path, writer, seq, data, bound=varint(findings))
+
+    def append(self, path, writer, seq, data, bound=None):
+        """A record that has a bound is marked as resent."""
+        file, version, primary = self.lease(path)
         reply = io.BytesIO(call(self.c.leader(), GET_FILE_TOKEN, self.key + varints(file) + b"\0" + self.key))
         varint(reply), varint(reply), reply.read(1), varint(reply), varint(reply), reply.read(32), varint(reply)
-        frame = struct.pack("<5Q2I", 1 + resent | len(data) << 8 | len(data) << 30, writer, seq, 0, 0, crc32c(data), 0) + data
+        kind = 1 if bound is None else 2
+        frame = struct.pack("<5Q2I", kind | len(data) << 8 | len(data) << 30, writer, seq, 0, bound or 0, crc32c(data), 0) + data
         message = varints(file, version, writer, seq) + b"\1" + reply.getvalue()[:reply.tell()]
-        return call(self.c.node(chunk["primary"]), APPEND, message, frame) is not None
+        return call(self.c.node(primary), APPEND, message, frame) is not None
 
 
 def new_lease(c, appender):
@@ -85,7 +100,7 @@ def borrowed_ids(p):
         taken = [borrower.append("/f", writer, n, payload("wborrower", n, 100)) for writer in ids for n in range(seq, 12)]
         if not any(taken):
             p.unchecked(88, "no record under a borrowed id was taken")
-        is_taken = owner.append("/f", 77, seq, payload("wowner", seq, 100), resent=True) and honest.send().wait()
+        is_taken = owner.resend("/f", 77, seq, payload("wowner", seq, 100)) and honest.send().wait()
         p.expect(88, is_taken, "a writer was refused after another token used its id")
     for args in ((), ("--order", "number")):
         rc, got = seqs_by_name(c, *args)
@@ -101,9 +116,12 @@ def backward_numbers(p):
     fill(c, "/f", 15)
     assert faulty.append("/f", 77, 5, payload("wfaulty", 5, 100)), "the wire format has changed"
     new_lease(c, honest)
-    faulty.append("/f", 77, 2, payload("wfaulty", 2, 100), resent=True)
+    if not faulty.append("/f", 77, 2, payload("wfaulty", 2, 100), bound=0):
+        return p.unchecked(89, "the false resend wasn't stored, though its lease's window should have been open")
     assert honest.send().wait()
     c.must("trim", "/f", "--before", c.chunk_size, "--yes")
+    if c.json("stat", "/f")["start"] < c.chunk_size:
+        return p.unchecked(89, "the trim kept the chunk that the false resend points back to")
     rc, got = seqs_by_name(c)
     p.expect(89, (rc, got.get(honest.name)) == (0, [1, 2, 3]), f"one writer's numbers go backwards, and cat exits {rc}")
     rc, got = seqs_by_name(c, "--allow-repeats")

@@ -4,6 +4,7 @@ import os
 import shlex
 import signal
 import time
+from typing import Any
 
 from cluster import Cluster, Node, until
 from drills import LOUD, one_by_one, read
@@ -30,6 +31,22 @@ def stop_with_unreported_records(c, age):
     return appender, lease, images
 
 
+def copy_late_records(p: Any, c: Cluster, case: str) -> set[int]:
+    """Waits for the alarms about late records, and does what they say. Returns the sequence numbers that were copied."""
+    def alarms() -> list[str]:
+        return [it for it in c.json("status").get("alarms", []) if "`tallyfs inspect " in it]
+
+    p.expect(137, until(alarms, 60, 1) and c.cli("status").rc == 3, f"{case}. After 60 s, {c.cli('status').out[-600:]}")
+    copied = set()
+    while found := until(alarms, 5, 1):
+        inspect, append = (shlex.split(part)[1:] for part in found[0].split("`")[1].split(" | "))
+        c.must(*append, stdin=c.must(*inspect))
+        copied |= set(read(c, append[1])[1])
+        os.remove(inspect[1])
+        assert until(lambda: found[0] not in alarms(), 60), "an alarm outlasts its file"
+    return copied
+
+
 def expect_late_records(p, c, case, appender, bring_back):
     """The file ends after ten of its twenty records. Readers pass that place, and then a disk returns with the rest."""
     fill(c, "/f", 1, 100)
@@ -37,17 +54,7 @@ def expect_late_records(p, c, case, appender, bring_back):
     assert read(c, "/f", "--cursor", "k") == (0, [*range(10), 0]) and follower.wait(11, 30) is None
     bring_back()
 
-    def alarms():
-        return [it for it in c.json("status").get("alarms", []) if "`tallyfs inspect " in it]
-
-    p.expect(137, until(alarms, 60, 1) and c.cli("status").rc == 3, f"{case}. After 60 s, {c.cli('status').out[-600:]}")
-    copied = set()
-    while found := alarms():
-        inspect, append = (shlex.split(part)[1:] for part in found[0].split("`")[1].split(" | "))
-        c.must(*append, stdin=c.must(*inspect))
-        copied |= set(read(c, append[1])[1])
-        os.remove(inspect[1])
-        assert until(lambda: found[0] not in alarms(), 60), "an alarm outlasts its file"
+    copied = copy_late_records(p, c, case)
     p.expect(137, copied == set(range(10, 20)), f"{case}. The alarms' commands copy {copied}")
     p.expect(137, (got := read(c, "/f")) == (1, [*range(10)]), f"{case}. A new reader gets {got}")
     p.expect(137, (got := read(c, "/f", "--allow-gaps")) == (0, [*range(10), 0]), f"{case}. With `--allow-gaps`, cat gives {got}")
@@ -96,7 +103,7 @@ def seal_without(c, away):
 
 @probe
 def returning_unacknowledged(p):
-    """As `returning_disk`, but the one late record was never acknowledged. That may need nobody, and stop no reader."""
+    """As `returning_disk`, but the one late record was never acknowledged. That is an alarm too, but stops no reader."""
     c = Cluster(p, 3, 1)
     appender, (*away, third) = one_by_one(c, "/f", 10), c.holders("/f")
     c.coordinators[0].tell(signal.SIGSTOP)
@@ -110,12 +117,12 @@ def returning_unacknowledged(p):
     if (got := read(c, "/f", "--cursor", "k")) != (0, list(range(10))):
         return p.unchecked(70, f"the chunk was to be sealed after ten records, but cat gives {got}")
     bring_back()
-    until(c.whole, 30)
-    time.sleep(10)
     case = "two disks return with a record that was never acknowledged"
-    p.expect(17, until(lambda: c.cli("status").rc == c.cli("fsck").rc == 0, 60), f"{case}, and the cluster stays unhealthy")
+    p.expect(137, (copied := copy_late_records(p, c, case)) == {10}, f"{case}. The alarms' commands copy {copied}")
+    is_healthy = until(lambda: c.cli("status").rc == c.cli("fsck").rc == 0, 60)
+    p.expect(17, is_healthy, f"{case}, and the cluster stays unhealthy after that was copied")
     (rc, got), resumed = read(c, "/f"), read(c, "/f", "--cursor", "k")
-    agree = rc == 0 and got in (TWENTY[:10], TWENTY[:11]) and resumed == (0, got[10:])
+    agree = (rc, got) == (0, TWENTY[:10]) and resumed == (0, [])
     p.expect(8, agree, f"{case}. A new reader gets {rc, got}, and one that had the first ten gets {resumed}")
 
 

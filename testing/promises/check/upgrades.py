@@ -43,10 +43,8 @@ def roll(c, binary, nodes=None):
 
 def use_new_formats(c: Cluster) -> list[Result]:
     """Runs commands that need the level above the cluster's."""
-    if c.json("upgrade", "status")["level"] == 0:
-        return [c.cli("append", "/f0", "--key", "k", stdin=b"keyed\n"), c.cli("snapshot", "create", "/f0", "s")]
-    c.must("consumer", "seek", "job", "/f0", "--to-beginning", "--create")
-    return [c.cli("consumer", "give", "job", "/f0", "--to", 1)]
+    fill(c, "/spare", 1)
+    return [c.cli("trim", "/spare", "--before", 0, "--force", "--yes")]
 
 
 @probe
