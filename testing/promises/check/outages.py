@@ -4,6 +4,7 @@ import time
 
 from cluster import Cluster, Node, now, sh, spawn, until
 from drills import one_by_one, read
+from limits import copy_late_records
 from load import Appender, Follower, identify, parse
 from probes import fill, probe
 
@@ -187,6 +188,12 @@ def clone_a_lease(p, count):
     c.kill(clones)
     attach([clone.name for clone in clones], "island")
     attach([node.name for node in originals], f"br{c.net}")
+    if rc == 0 and not is_complete(got, [stranded, other]):
+        case += ", and the originals return"
+        copied = {(stranded.name, seq) for seq in copy_late_records(p, c, case)}
+        lacking = (stranded.acked | other.acked) - copied - set(records(c, "/f", "--allow-gaps")[1])
+        p.expect(11, not lacking, f"{case}. {len(lacking)} acknowledged records are in neither the file nor its copies")
+        return p.expect(135, (rc := records(c, "/f")[0]) == 1, f"{case} with records that the file lacks, and cat exits {rc}")
     until(lambda: c.clean() and is_complete(records(c, "/f")[1], [stranded, other]), 90, 1)
     (rc, got), status = records(c, "/f"), c.cli("status")
     what = f"{case}, and the originals return. {what}, cat exits {rc} with {len(got)}, and status says {status.out[-500:]}"
