@@ -165,6 +165,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Checking a wide file](checking-wide-files.md): the old rules of order, lease by lease, and how a tail that misses a lease is caught.
 - [One checker](one-checker.md) of what clients see, for the simulator, the lab and `bench`, and where each old rule went.
 - [The limits that followed a failure](admitted-limits.md): which were bugs, which promises had no test, and which statements were false.
+- [An hour of trying to break verdicts, seals and trims](an-hour-of-breaking.md), on real processes.
 - Hunts for new bugs, with what was run and what was only read: [the store's log](hunt-store-log.md), [repair](hunt-repair.md), [readers](hunt-readers.md), [the coordinators](hunt-coordinators.md), [the transport](hunt-transport.md), and [the gateway and Python](hunt-gateway-and-python.md).
 - [The runs at scale](runs-at-scale.md) and [on many machines](runs-on-many-machines.md): every run behind the performance report, and what should give way first.
 - [The runs at scale, after the fixes](last-runs-at-scale.md): 47 million chunks, 1,000 servers, spinning disks and storms of retries.

@@ -100,11 +100,12 @@ impl Client {
             ..self.source(opened, options.give_up_after)
         };
         let mut undated = OffsetSet::default();
+        let mut stop_cut = None;
         let mut to = match &options.to {
             Some(Stop::Time(time)) => {
-                let cut = source.cut_at_time(*time, Bound::Stop).await?;
+                let cut = stop_cut.insert(source.cut_at_time(*time, Bound::Stop).await?);
                 undated.insert_all(&cut.undated);
-                Some(source.position_at(&cut))
+                Some(source.position_at(cut))
             }
             Some(stop) => Some(source.resolve_stop(stop, path).await?),
             None => None,
@@ -139,6 +140,11 @@ impl Client {
                 let position = source.position_at(&cut);
                 if source.is_window_trimmed(&options.from, options.to.as_ref()).await? {
                     source.gaps.pass(Gap::TrimmedWindow)?;
+                }
+                if let Some(stop) = &stop_cut
+                    && let Some(lost) = Box::pin(source.history_lost_between(&cut, stop)).await?
+                {
+                    source.gaps.pass(Gap::Lost(lost))?;
                 }
                 let origin = Origin { scanned_from: position.head.offset, delivered_from: Offset(0) };
                 Cursor { origin: options.is_window().then_some(origin), ..cursor_at(position) }

@@ -119,14 +119,14 @@ impl Client {
         check_window(&bounds.from, bounds.to.as_ref())?;
         let split = |opened: Opened, _| async move {
             let source = self.source(opened.clone(), self.config().timeout);
-            let (window, undated) = source.offsets_between(since, until).await?;
+            let (window, loss) = source.offsets_between(since, until).await?;
             let mut splits = self.splits_within(&opened, &window, target_bytes).await?;
             splits.iter_mut().for_each(|split| split.follows_window = bounds.is_window());
             let bare = Splitter::new(opened, 0).bare_split(Range::default());
             if source.is_window_trimmed(&bounds.from, bounds.to.as_ref()).await? {
                 report_trim(&mut splits, bare.clone());
             }
-            report_loss(&mut splits, source.loss_among(&undated).await?, bare);
+            report_loss(&mut splits, loss, bare);
             Ok(splits)
         };
         self.split_each(self.find_files(path).await?, split).await

@@ -123,17 +123,19 @@ impl SourceFile {
     }
 
     /// The offsets of the records from `since` up to `until`. Each of its ranges starts at a frame boundary.
-    /// The second set has both times' [undated](Cut::undated) offsets.
+    /// With them comes a loss that may have taken some of those records, and that a read of the offsets may not meet.
     pub async fn offsets_between(
         &self,
         since: Option<SystemTime>,
         until: Option<SystemTime>,
-    ) -> Result<(OffsetSet, OffsetSet), Error> {
+    ) -> Result<(OffsetSet, Option<Range<Offset>>), Error> {
+        let mut stop_cut = None;
+        let mut lost_history = None;
         let mut undated = OffsetSet::default();
         let mut offsets = OffsetSet::from(Offset(0)..Offset(u64::MAX));
         if let Some(until) = until {
-            let cut = self.cut_at_time(until, Bound::Stop).await?;
-            offsets = self.position_at(&cut).passed();
+            let cut = stop_cut.insert(self.cut_at_time(until, Bound::Stop).await?);
+            offsets = self.position_at(cut).passed();
             undated.insert_all(&cut.undated);
         }
         if let Some(since) = since {
@@ -145,8 +147,11 @@ impl SourceFile {
             }
             offsets = offsets.without(&self.position_at(&cut).passed());
             undated.insert_all(&cut.undated);
+            if let Some(stop) = &stop_cut {
+                lost_history = Box::pin(self.history_lost_between(&cut, stop)).await?;
+            }
         }
-        Ok((offsets, undated))
+        Ok((offsets, self.loss_among(&undated).await?.or(lost_history)))
     }
 
     pub async fn position_at_time(&self, time: SystemTime, bound: Bound) -> Result<Position, Error> {

@@ -37,7 +37,25 @@ impl SourceFile {
         let mut later = OffsetSet::from(Offset(0)..Offset(u64::MAX)).without(&self.position_at(cut).passed());
         later.insert_all(&cut.undated);
         let given_up = self.loss_among(&later).await?;
-        self.first_behind(given_up, self.history_lost_since(cut).await?, number).await
+        self.first_behind(given_up, self.histories_lost_since(cut).await?.pop(), number).await
+    }
+
+    /// A lost history that may have had records between two times. Nobody knows when one began, so only a frame that is stored
+    /// before it, and is from the later time on, shows that it had none.
+    pub async fn history_lost_between(
+        &self,
+        since: &Cut,
+        until: &Cut,
+    ) -> Result<Option<Range<Offset>>, Error> {
+        if !since.is_amended {
+            return Ok(None);
+        }
+        let Some(lost) = self.histories_lost_since(since).await?.into_iter().next() else { return Ok(None) };
+        let stop = self.position_at(until).lowest();
+        let last_chunk = self.chunk_before(lost.start).await?;
+        let began_later =
+            stop < lost.start && last_chunk.is_some_and(|(chunk, _)| stop < self.chunk_end(chunk));
+        Ok((!began_later).then_some(lost))
     }
 
     /// Whichever of a give-up and a lost history has the lower leap, unless a reader from `number` on would meet one of its kind.
@@ -63,11 +81,13 @@ impl SourceFile {
         Ok(given_up.into_iter().chain(history).min_by_key(|loss| loss.leap.unwrap_or(number)))
     }
 
-    /// The offsets of a lost history that may have gone on past the time of `cut`.
-    async fn history_lost_since(&self, cut: &Cut) -> Result<Option<Range<Offset>>, Error> {
+    /// In order, the offsets of each lost history that may have gone on past the time of `cut`.
+    async fn histories_lost_since(&self, cut: &Cut) -> Result<Vec<Range<Offset>>, Error> {
         let mut later = self.losses_after(cut.lost_earlier, AmendmentKind::LostHistory).await?;
-        let Some(lost) = later.pop() else { return Ok(None) };
-        let earlier_chunk = self.chunk_before(self.position_at(cut).lowest()).await?;
-        Ok(Some(lost).filter(|lost| earlier_chunk.is_none_or(|(chunk, _)| chunk < lost.end)))
+        if !later.is_empty() {
+            let earlier_chunk = self.chunk_before(self.position_at(cut).lowest()).await?;
+            later.retain(|lost| earlier_chunk.is_none_or(|(chunk, _)| chunk < lost.end));
+        }
+        Ok(later)
     }
 }

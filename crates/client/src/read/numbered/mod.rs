@@ -126,6 +126,7 @@ impl SourceFile {
         let mut unchecked = OffsetSet::default();
         let mut loss = None;
         let mut before_stop = OffsetSet::default();
+        let mut stop_cut = None;
         let to = match &options.to {
             None => RecordNumber(u64::MAX),
             Some(Stop::Number(number)) => *number,
@@ -136,6 +137,7 @@ impl SourceFile {
                 if cut.is_amended {
                     before_stop = self.position_at(&cut).passed();
                 }
+                stop_cut = Some(cut);
                 number
             }
             Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
@@ -188,6 +190,9 @@ impl SourceFile {
                 let stop = if is_window { before_stop.end() } else { Offset(u64::MAX) };
                 let behind = Box::pin(self.loss_behind(&cut, number)).await?;
                 loss = behind.map(|it| it.offsets).filter(|lost| lost.start < stop);
+                if let (None, Some(stop)) = (&loss, &stop_cut) {
+                    loss = Box::pin(self.history_lost_between(&cut, stop)).await?;
+                }
                 options.skip_trimmed_below = self.file_numbers().await?.trimmed_below;
                 Cursor { origin: is_window.then_some(Origin::at(Offset(0))), ..self.cursor_at_number(number) }
             }

@@ -276,6 +276,41 @@ fn a_read_by_number_from_a_time_in_a_lost_history_is_told() {
 }
 
 #[test]
+fn each_window_that_may_have_had_records_of_a_lost_history_fails() {
+    // The lease of "b" is still open in the history that survives, or else has lapsed.
+    for (before_image, after_image) in [(4 * SECOND, 100 * SECOND), (104 * SECOND, SECOND)] {
+        usual().tell(async move |cluster, client| {
+            let mut times = vec![quiet_time().await];
+            append(cluster, &client, "a").await;
+            times.push(quiet_time().await);
+            append(cluster, &client, "b").await;
+            sleep(before_image).await;
+            let lost = async {
+                sleep(after_image).await;
+                times.push(quiet_time().await);
+                append(cluster, &client, "cd").await;
+                times.push(quiet_time().await);
+            };
+            roll_back(cluster, false, lost).await;
+            sleep(20 * SECOND).await;
+            accept_loss(&client).await;
+            sleep(30 * SECOND).await;
+            let accepted = quiet_time().await;
+            for letters in ["", "A"] {
+                if !letters.is_empty() {
+                    append(cluster, &client, letters).await;
+                }
+                let now = quiet_time().await;
+                expect_window(&client, times[0], times[1], "a", true).await;
+                expect_window(&client, times[2], times[3], "", false).await;
+                expect_window(&client, times[1], now, &format!("b{letters}"), false).await;
+                expect_window(&client, accepted, now, letters, true).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_window_fails_for_a_loss_of_a_whole_chunk() {
     usual().tell(async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcde").await;
