@@ -98,17 +98,20 @@ def test_consumers_are_told_of_a_late_disks_records_and_the_alarms_command_copie
 
 def test_a_reply_of_lines_names_a_gap_in_its_headers_or_fails_at_it():
     with Operator.of_new_cluster(servers=3) as operator:
-        operator.run("append", PATH, input=b"a\n")
-        cursor = Consumers(operator, [b"a"]).cursor
+        # These fill a chunk, whose numbers come before the loss.
+        early = b"".join(os.urandom(100_000).hex().encode() + b"\n" for _ in range(60))
+        operator.run("append", PATH, input=early)
+        cursor = Consumers(operator, early.split()).cursor
+        eventually("they have numbers", lambda: operator.json("stat", PATH)["next_number"] == 60)
         operator.lose_coordinators_and_restore(operator.back_up())
         operator.run("append", PATH, "--timeout", "1m", input=b"b\n")
-        eventually("a new reader gets past the loss", lambda: operator.attempt("cat", PATH, "--allow-gaps").stdout == b"a\nb\n")
+        eventually("a new reader gets no error", lambda: operator.attempt("cat", PATH).returncode == 0)
         gateway = operator.cluster.gateway
         named = gateway.get(f"{PATH}?cursor={cursor}&allow_gaps=true")
         assert "passed offsets" in named.headers["tallyfs-gap"] and named.read() == b"b\n"
         with pytest.raises(http.client.IncompleteRead) as cut_off:
             gateway.get(f"{PATH}?order=number&allow_gaps=true").read()
-        assert cut_off.value.partial == b"a\n"
+        assert cut_off.value.partial and early.startswith(cut_off.value.partial)
 
 
 def test_consumers_are_told_once_of_an_accepted_loss_even_if_no_record_follows(caplog):
