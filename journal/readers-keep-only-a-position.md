@@ -31,7 +31,7 @@ The change took 2,956 lines out of the client's source.
 - At level 2, a follower reads the end of a failed lease a second time, and a consumer stops at a resend whose first copy was trimmed, where 0.3.0 could often answer from its list.
 - While a lease can't be sealed, its acknowledged records above the last reported mark need `--allow-repeats`. A plain reader used to get all that a restarted replica had verified.
 - Native readers no longer drop a batch that a forgotten Kafka producer stored twice. Kafka's consumers never did.
-- If three disks silently lose committed frames, a cursor used to notice from its list. Now it notices only if its position lies beyond the chunk's new end, and [one that has left the lease doesn't](bugs/W1020-splits-after-a-silent-loss.md).
+- If three disks silently lose committed frames, a cursor used to notice from its list. Now it notices only if its position lies beyond the chunk's new end, so [it stays there until the seal is final](bugs/W1020-splits-after-a-silent-loss.md).
 - A bare offset or a cursor from a reader that allowed repeats may have been given frames that were cut, and can repeat them.
 
 ## The simulator

@@ -2772,3 +2772,12 @@ Eight tests now start from directories that 0.2.0 stored, in place of running it
 | `a_consumer_at_zero_is_told_that_it_is_at_the_end_of_an_empty_remade_topic` | It asserted that the consumer stays at 0. It must now reach the latest offset |
 | Two stories of `kafka_tokens.rs` that make an id up | Their tokens are now made before the finalizing, since a younger one is refused such an id. Their assertions are the same |
 | Two stories of `kafka_ended_topics.rs` in which a member is given the offset that its group left behind | Some clients pass such an offset in silence, so the stories demand `POLICY_VIOLATION` |
+
+## Made stricter with the fix of W1020
+
+| Test | What changed |
+|---|---|
+| The scripted readers' model | It cuts committed frames again, as it did at 7c8f7889 |
+| `test_every_reader.py` | Before it forces a trim, it requires that the ordinary one kept every first copy, and on the narrow file that it kept nothing more. Its judge excuses `MayRepeat` only after a forced trim. It had also taken a native `MayRepeat` for a trim that overtook the reader, since both say "been trimmed" |
+| The simulator's check of a file at rest | It excused `OutOfOrder` after any trim, and now only after one that was forced or below level 3 |
+| The simulator's scan by windows | It left off its last window at any resend in a trimmed file, and now only where `MayRepeat` would be true |

@@ -73,8 +73,7 @@ One case is left in which a reader stops twice: if the next lease stays empty an
 
 The tally keeps each loss that it has yet to reach, and leaps when it gets there. A lease's base now holds up to the loss, so the records before it no longer get second numbers.
 
-**What is left.** A leap that an earlier level made stays where it is, so a bare number between it and its loss is still not told. A check when the reader opens would stop a reader that goes on page by page at every page.
-A seal that proves short after it was numbered leaps at the file's end. A read of numbers that stops before that leap isn't told, though no number in its range names a lost record.
+A leap that an earlier level made stays where it is, and a seal that proves short after it was numbered leaps at the file's end. [A check when the reader opens](bugs/W440-readers-by-number-passed-a-loss.md#outcome) covers both.
 
 ## `--allow-gaps`
 

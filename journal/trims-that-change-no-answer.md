@@ -67,7 +67,7 @@ A row that is too late does no harm, since stamps then decide. Once a majority i
 ## Starting at a wide file's end (W990)
 
 No number need divide a wide file's old records from its new ones. A follower now starts at the lowest number beyond the commit marks that it took, and passes the older runs above that. It lists those runs once, and reads none of their records, which on a file that nobody was following are a lease's whole life.
-Its cursor is still a bare number, so one that is saved among those runs gives their older records when it is resumed. It misses nothing. A seek, and Kafka's `latest`, take effect as they return, and are unchanged.
+At first its cursor was a bare number, and gave those older records when it was resumed. It now lists the numbers that are still to be passed. A seek, and Kafka's `latest`, take effect as they return, and are unchanged.
 
 ## What is left
 

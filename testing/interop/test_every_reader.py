@@ -163,6 +163,8 @@ def store_a_record_twice(cluster):
         return copies == [b"first", b"resent", b"resent"] and (path, offset)
 
     def trim_first_copy():
+        cluster.run("trim", path, "--before", str(second_copy), "--yes")
+        assert fs.stat(path).start == 0, "an ordinary trim took the first copy"
         cluster.run("trim", path, "--before", str(second_copy), "--force", "--yes")
         return fs.stat(path).start
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 use coordinator_client::{CoordinatorClient, FileTokenCache, Purpose};
 use protocol::messages::changes::Revision;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
-use protocol::{Access, Addr, FileId, FilePath, Incarnation, Lease, Nonce, Refusal, Request, Token};
+use protocol::{
+    Access, Addr, FileId, FilePath, Incarnation, Lease, LogIndex, Nonce, Refusal, Request, Token,
+};
 use rpc::{CallError, Credentials, Identity, Pool, WeakMap};
 
 use crate::append::{FileSenders, PrimaryCheck};
@@ -267,15 +269,7 @@ impl Client {
     pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
         let path = path.parse()?;
         let Revision { position, node, .. } = self.revision(Some(&path)).await?;
-        self.send_removal(Remove {
-            nonce: Nonce(runtime::random()),
-            seen: position.index,
-            path,
-            node,
-            recursive,
-            ends_topics: self.ends_topics.into(),
-        })
-        .await
+        self.send_removal(path, node, position.index, recursive).await
     }
 
     /// Like [`remove`](Self::remove), for a caller that has examined what is at `path`, and gives its id. If anything
@@ -288,18 +282,18 @@ impl Client {
     ) -> Result<(), Error> {
         let path = path.parse()?;
         let seen = self.revision(Some(&path)).await?.position.index;
-        self.send_removal(Remove {
-            nonce: Nonce(runtime::random()),
-            seen,
-            path,
-            node,
-            recursive,
-            ends_topics: self.ends_topics.into(),
-        })
-        .await
+        self.send_removal(path, node, seen, recursive).await
     }
 
-    async fn send_removal(&self, request: Remove) -> Result<(), Error> {
+    async fn send_removal(
+        &self,
+        path: FilePath,
+        node: Option<FileId>,
+        seen: LogIndex,
+        recursive: bool,
+    ) -> Result<(), Error> {
+        let nonce = Nonce(runtime::random());
+        let request = Remove { nonce, seen, path, node, recursive, ends_topics: self.ends_topics.into() };
         // No attempt can remove anything without a node, so a refusal of any is the truth about all.
         let purpose = if request.node.is_some() { Purpose::Change } else { Purpose::Query };
         self.send_change_as(purpose, &request).await

@@ -1,7 +1,7 @@
 //! Finding the files at a path once, and going by their ids from then on, so that no rename can hide or swap one.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::{Departure, DeparturePage, ListDepartures, ListFiles, Opened};
 use protocol::{ChunkIndex, ChunkSize, FileId, FilePath};
@@ -79,17 +79,10 @@ impl Client {
         Ok(self.call(&ListFiles { path: path.parse()?, node, from: FileId(u64::MAX) }).await?.chunk_size)
     }
 
-    /// All the files that have left `path` by the moves from `first_move` on. It is `None` until the cluster's upgrade is
-    /// finalized. Ask after listing the path, or a file that leaves in between is in neither answer.
+    /// All the files that have left `path` by the moves from `first_move` on. Ask after listing the path, or a file that leaves
+    /// in between is in neither answer.
     #[doc(hidden)]
-    pub async fn list_departures(
-        &self,
-        path: &str,
-        first_move: Option<u64>,
-    ) -> Result<Option<DeparturePage>, Error> {
-        if !self.shared.identity.level().has(Feature::Departures) {
-            return Ok(None);
-        }
+    pub async fn list_departures(&self, path: &str, first_move: Option<u64>) -> Result<DeparturePage, Error> {
         let from = first_move.map(|move_number| Departure { move_number, file: FileId(0) });
         let mut request = ListDepartures { added: Added, path: path.parse()?, from };
         let mut departures = Vec::new();
@@ -98,7 +91,7 @@ impl Client {
             departures.append(&mut page.departures);
             request.from = page.next;
             if page.next.is_none() {
-                return Ok(Some(DeparturePage { departures, ..page }));
+                return Ok(DeparturePage { departures, ..page });
             }
         }
     }

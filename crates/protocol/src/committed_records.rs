@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Offset, Sequence, WriterId, WriterRun};
+use crate::{Offset, WriterRun};
 
 /// A batch's receipt has such a list, and has to fit in a URL.
 pub const COMMITTED_RUNS_MAX: usize = 64;
@@ -18,14 +18,6 @@ pub struct CommittedRecords {
 }
 
 impl CommittedRecords {
-    pub fn lists(&self, writer: WriterId, sequence: Sequence) -> bool {
-        self.runs.iter().any(|run| run.writer == writer && (run.first..=run.last).contains(&sequence))
-    }
-
-    pub fn lists_later(&self, writer: WriterId, sequence: Sequence) -> bool {
-        self.runs.iter().any(|run| run.writer == writer && sequence < run.first)
-    }
-
     pub fn add(&mut self, mut new: WriterRun) {
         self.runs.retain(|run| {
             let touches = run.writer == new.writer
@@ -60,6 +52,8 @@ impl CommittedRecords {
 
 #[test]
 fn runs_join_in_any_order_and_a_forgotten_one_raises_the_bound() {
+    use crate::{Sequence, WriterId};
+
     let run = |writer, first, last| WriterRun {
         writer: WriterId(writer),
         first: Sequence(first),
@@ -68,7 +62,7 @@ fn runs_join_in_any_order_and_a_forgotten_one_raises_the_bound() {
     };
     let mut records = CommittedRecords::default();
     [run(1, 6, 9), run(2, 3, 5), run(1, 0, 2)].into_iter().for_each(|it| records.add(it));
-    assert_eq!([2, 3, 5, 6].map(|it| records.lists(WriterId(1), Sequence(it))), [true, false, false, true]);
+    assert_eq!(records.runs, [run(1, 6, 9), run(2, 3, 5), run(1, 0, 2)]);
     records.add(run(1, 3, 5));
     assert_eq!(records.runs, [run(2, 3, 5), run(1, 0, 9)]);
     records.keep_newest(1);

@@ -57,12 +57,10 @@ pub fn list_departures(
     session: &Session,
     path: &str,
     first_move: Option<u64>,
-) -> PyResult<Option<DepartureFields>> {
+) -> PyResult<DepartureFields> {
     let listed = session.run(py, async |client| client.list_departures(path, first_move).await)?;
-    Ok(listed.map(|it| {
-        let departures = it.departures.iter().map(|it| (it.move_number, it.file.0)).collect();
-        (it.cluster.to_string(), it.remembered.start, it.remembered.end, departures)
-    }))
+    let departures = listed.departures.iter().map(|it| (it.move_number, it.file.0)).collect();
+    Ok((listed.cluster.to_string(), listed.remembered.start, listed.remembered.end, departures))
 }
 
 /// The file's first number, the number below which it is trimmed, and the next that the catalog will give.

@@ -42,6 +42,7 @@ class Trim:
     """A reader that has all that was acknowledged by this time is beyond the dropped chunks."""
     began: float
     ended: float
+    is_forced: bool
 
 
 @dataclass
@@ -108,7 +109,7 @@ def is_overtaken(failure: str) -> bool:
 
 
 def is_may_repeat(failure: str) -> bool:
-    return "is a repeat: it was resent" in failure
+    return "is a repeat: " in failure
 
 
 def _may_fail(history: History, reading: Reading, failure: str) -> bool:
@@ -120,8 +121,8 @@ def _may_fail(history: History, reading: Reading, failure: str) -> bool:
         trims = [trim for trim in trims if trim.ended > reading.began]
     if is_overtaken(failure):
         return any(reading.covers < trim.settled for trim in trims)
-    # These trims keep no resend window, so they may take the place where a reader has to look back for a first copy.
-    return is_may_repeat(failure) and bool(trims)
+    # Only a forced trim may take a resend's first copy before that has been judged.
+    return is_may_repeat(failure) and any(trim.is_forced for trim in trims)
 
 
 def _files(history: History, reading: Reading) -> set[str]:

@@ -122,28 +122,36 @@ class Logs:
         self.await_packs(2)
         return end, time.monotonic()
 
-    def _parted_resends(self, file: str, offset: int) -> dict[Id, int]:
-        """The records that are stored on both sides of the offset, each with the offset of a copy below it."""
-        frames = [frame for frame in self.fs.read(self.path(file), frames=True) if frame.kind != "pad"]
-        below = {frame.data: frame.offset for frame in frames if frame.offset < offset}
-        return {Id.of(frame.data): below[frame.data] for frame in frames if frame.offset >= offset and frame.data in below}
+    def _copies(self, file: str) -> dict[int, Id]:
+        """Every stored copy of a record, by its offset."""
+        return {frame.offset: Id.of(frame.data) for frame in self.fs.read(self.path(file), frames=True) if frame.kind != "pad"}
 
     def trim(self, file: str, before: int, settled: float) -> None:
         """A trim stops short of a resend's first copy (W8). It is then forced, which drops that record with its first copy."""
+        is_forced = False
 
         def attempt() -> bool:
+            nonlocal is_forced
             with self._moving:
                 trim = ["trim", self.path(file), "--before", str(before), "--seek", "--yes", f"--timeout={TIMEOUT}s"]
+                copies = self._copies(file)
                 self.operator.run(*trim)
-                if self.fs.stat(self.path(file)).start < before and (parted := self._parted_resends(file, before)):
+                copies |= self._copies(file)
+                start = self.fs.stat(self.path(file)).start
+                parted = _parted_resends(copies, before)
+                assert all(start <= first for first in parted.values()), f"a trim of {file} to {start} took a first copy: {parted}"
+                if parted:
+                    # A wide file also keeps the chunks that are numbered after those copies.
+                    assert WIDTHS[file] > 1 or _is_last_clean_cut(copies, before, start), f"a trim to {before} stopped at {start}"
                     for id, offset in parted.items():
                         self.history.acks[id] = self.history.acks[id]._replace(offset=offset)
+                    is_forced = True
                     self.operator.run(*trim, "--force")
                 return self.fs.stat(self.path(file)).start >= before
 
         began = time.monotonic()
         eventually(f"{file} is trimmed to offset {before}", attempt)
-        self.history.trims.append(Trim(file, before, settled, began, time.monotonic()))
+        self.history.trims.append(Trim(file, before, settled, began, time.monotonic(), is_forced))
 
     def _appender(self, file: str, writer: int) -> tallyfs.Appender:
         """It has one pack in flight at a time, so no trim can leave its records out of order."""
@@ -177,3 +185,17 @@ class Logs:
         with self._moving:
             self.fs.mv(self._paths[file], to)
             self._paths[file] = to
+
+
+def _parted_resends(copies: dict[int, Id], cut: int) -> dict[Id, int]:
+    """The records that are stored on both sides of the cut, each with the offset of its first copy."""
+    first = {id: offset for offset, id in sorted(copies.items(), reverse=True)}
+    return {id: first[id] for offset, id in copies.items() if first[id] < cut <= offset}
+
+
+def _is_last_clean_cut(copies: dict[int, Id], before: int, start: int) -> bool:
+    """Whether a file that begins at `start` has just what follows the last chunk boundary up to `before` that parts no resend."""
+    cut = before
+    while parted := _parted_resends(copies, cut):
+        cut = min(parted.values()) // CHUNK_BYTES * CHUNK_BYTES
+    return all((offset < start) == (offset < cut) for offset in copies)

@@ -45,7 +45,7 @@ pub struct Framing {
 }
 
 impl Framing {
-    /// What level 0 allows.
+    /// A frame for each record.
     pub const PLAIN: Self = Self { pack_bytes: 0, pack_bytes_max: 0, compression: Compression::None };
 
     pub fn new(pack_bytes: usize, compression: Compression, chunk_size: ChunkSize) -> Self {

@@ -37,7 +37,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use coordinator_client::Purpose;
 use protocol::frame::{MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES};
-use protocol::level::{Feature, Level};
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::Opened;
 use protocol::messages::tokens::GetWriterId;
@@ -233,24 +232,18 @@ impl Appender {
     /// `None` if [`reserve`](Self::reserve) would wait or fail.
     #[doc(hidden)]
     pub fn try_reserve(&self, record: NewRecord<'_>) -> Option<Reservation> {
-        check_record(&record, self.chunk_size(), self.level()).ok()?;
+        check_record(&record, self.chunk_size()).ok()?;
         self.packer.room.clone().try_acquire_many_owned(self.room_for(&record)).ok().map(Reservation)
     }
 
     /// Fails if the cluster doesn't take such a record.
     #[doc(hidden)]
-    pub async fn check(&self, record: NewRecord<'_>) -> Result<(), Error> {
-        check_record(&record, self.chunk_size(), Level::NEWEST)?;
-        if check_record(&record, self.chunk_size(), self.level()).is_err() {
-            let client = &self.sender.client;
-            client.shared.coordinators.learn_level(client.config().connect_timeout).await;
-            check_record(&record, self.chunk_size(), self.level())?;
-        }
-        Ok(())
+    pub fn check(&self, record: NewRecord<'_>) -> Result<(), Error> {
+        check_record(&record, self.chunk_size())
     }
 
     async fn wait_for_room(&self, record: NewRecord<'_>) -> Result<Reservation, Error> {
-        self.check(record).await?;
+        self.check(record)?;
         self.reserve_room(self.room_for(&record)).await
     }
 
@@ -278,10 +271,6 @@ impl Appender {
         );
         self.packer.inherit(&closed.packer);
         self.writer = closed.writer;
-    }
-
-    fn level(&self) -> Level {
-        self.sender.client.shared.identity.level()
     }
 
     /// The second half, which queues the record that was reserved for. Giving its value as `shared_value` too may save a
@@ -326,8 +315,7 @@ impl Appender {
         records: impl Iterator<Item = NewRecord<'a>>,
         deadline: Option<runtime::Instant>,
     ) -> Option<(usize, Ack)> {
-        let (chunk_size, level) = (self.chunk_size(), self.level());
-        let valid = records.take_while(|record| check_record(record, chunk_size, level).is_ok());
+        let valid = records.take_while(|record| check_record(record, self.chunk_size()).is_ok());
         self.packer.fill(valid.map(|it| (it, it.appended_bytes() + PACKED_RECORD_OVERHEAD_BYTES)), deadline)
     }
 
@@ -383,15 +371,14 @@ impl Appender {
         self.sender.chunk_size
     }
 
-    /// The length of the longest record that [`append`](Self::append) takes: 1 MiB, unless chunks are too small for
-    /// that. It is 256 KiB until the cluster's upgrade is finalized.
+    /// The length of the longest record that [`append`](Self::append) takes: 1 MiB, unless chunks are too small for that.
     pub fn max_record_bytes(&self) -> usize {
-        self.sender.chunk_size.max_record_bytes_at(self.level())
+        self.sender.chunk_size.max_record_bytes()
     }
 }
 
 #[inline]
-fn check_record(record: &NewRecord<'_>, chunk_size: ChunkSize, level: Level) -> Result<(), Error> {
+fn check_record(record: &NewRecord<'_>, chunk_size: ChunkSize) -> Result<(), Error> {
     let bytes = record.value.len();
     Error::check_record(bytes, chunk_size.max_record_bytes())?;
     if !record.is_plain() {
@@ -406,9 +393,6 @@ fn check_record(record: &NewRecord<'_>, chunk_size: ChunkSize, level: Level) -> 
                 "the record's key and headers take {added} bytes, which is over the limit of {limit}"
             )));
         }
-    }
-    if !record.is_plain() || bytes > chunk_size.max_record_bytes_at(level) {
-        level.require(Feature::Packs)?;
     }
     Ok(())
 }

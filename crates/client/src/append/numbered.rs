@@ -10,12 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::frame::HEADER_BYTES;
-use protocol::level::{Added, Feature, Level};
+use protocol::level::{Added, Level};
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
-use protocol::messages::members::FindLeader;
 use protocol::messages::producers::{GetUptime, ProducerEpoch, RegisterProducer};
 use protocol::pack::{Compression, NewRecord};
 use protocol::{ChunkSize, Fingerprint, Nonce, Offset, Sequence, WriterId};
@@ -140,15 +139,8 @@ impl Client {
     #[doc(hidden)]
     pub async fn register_producer(&self, name: &[u8]) -> Result<ProducerEpoch, Error> {
         let began = runtime::now();
-        if !self.shared.identity.level().has(Feature::DatedRegistrations) {
-            self.call(&FindLeader).await?;
-            self.shared.coordinators.learn_level(self.config().connect_timeout).await;
-        }
-        let mut asked = None;
-        if self.shared.identity.level().has(Feature::DatedRegistrations) {
-            let uptime = self.call(&GetUptime(Added)).await?;
-            asked = Some((uptime + RACING_TIME).saturating_sub(began.elapsed()));
-        }
+        let uptime = self.call(&GetUptime(Added)).await?;
+        let asked = Some((uptime + RACING_TIME).saturating_sub(began.elapsed()));
         let (nonce, name) = (Nonce(runtime::random()), Fingerprint::of(name));
         match self.call(&RegisterProducer { added: Added, nonce, name, asked: asked.into() }).await {
             Err(Error::Fenced) => Err(Error::Unavailable(
@@ -204,10 +196,7 @@ impl Appender {
         deadline: Instant,
     ) -> Result<NumberedOutcome, Error> {
         let record_bytes_max = self.chunk_size().max_record_bytes();
-        let level = if like.is_plain() { Level::NEWEST } else { self.level() };
-        records
-            .iter()
-            .try_for_each(|value| check_record(&NewRecord { value, ..like }, self.chunk_size(), level))?;
+        records.iter().try_for_each(|value| check_record(&NewRecord { value, ..like }, self.chunk_size()))?;
         let name = Fingerprint::of(producer);
         if let Some(epoch) = epoch {
             let with_epoch =
@@ -257,9 +246,8 @@ impl Appender {
     /// It can't if a record is over level 0's limit, which every sender applies to a batch that was claimed without packs.
     fn should_pack(&self, records: &[Bytes]) -> bool {
         let unpacked_bytes_max = self.chunk_size().max_record_bytes_at(Level::OLDEST);
-        self.level().has(Feature::Packs)
-            && (self.packer.framing().compression() == Compression::Zstd
-                || records.iter().any(|record| record.len() > unpacked_bytes_max))
+        self.packer.framing().compression() == Compression::Zstd
+            || records.iter().any(|record| record.len() > unpacked_bytes_max)
     }
 
     pub(super) fn bucket_of_batches(&self) -> Bucket {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use protocol::level::Feature;
 use protocol::pack::{KafkaFields, NewRecord};
 use protocol::{Sequence, WriterId};
 use runtime::Instant;
@@ -102,11 +101,7 @@ impl Packer {
     }
 
     pub fn framing(&self) -> Framing {
-        if self.sender.client.shared.identity.level().has(Feature::Packs) {
-            self.framing
-        } else {
-            Framing::PLAIN
-        }
+        self.framing
     }
 
     pub fn push(self: &Arc<Self>, admitted: Admitted<'_>) -> Result<Ack, Error> {

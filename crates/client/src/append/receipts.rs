@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::numbers::{AwaitNumberOf, NumberOf};
 use protocol::{ChunkIndex, LeaseId, Offset, RecordNumber, Version};
 
@@ -17,8 +17,7 @@ pub struct Receipt {
     pub offset: Offset,
     pub(super) lease: Version,
     pub(super) lease_start: ChunkIndex,
-    /// How many records come before it in its lease. That is unknown at level 0, and if the leader found the record in a
-    /// lease that is partly trimmed.
+    /// How many records come before it in its lease. That is unknown if the leader found it in a lease that is partly trimmed.
     pub(super) ordinal: Option<u64>,
 }
 
@@ -65,10 +64,7 @@ impl FileSender {
         receipt: Receipt,
         known: &tokio::sync::Mutex<KnownNumbers>,
     ) -> Result<Option<RecordNumber>, Error> {
-        let Some(ordinal) = receipt.ordinal else {
-            self.client.shared.identity.level().require(Feature::Numbers)?;
-            return Ok(None);
-        };
+        let Some(ordinal) = receipt.ordinal else { return Ok(None) };
         let (client, lease) = (&self.client, LeaseId { file: self.file, version: receipt.lease });
         let deadline = runtime::now() + client.config().timeout;
         // One caller asks, and those that wait behind it mostly find their answer in the same run.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::consumers::{
     ChangeConsumer, ConsumerChange, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
 };
@@ -89,10 +89,8 @@ impl NamedConsumer {
         numbers.place_of_seek(number)?;
         let mut place = self.place_after(ConsumerChange::Open { is_shared: false }).await?;
         // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
-        let has_rosters = self.client.shared.identity.level().has(Feature::KafkaRosters);
-        let for_group =
-            has_rosters.then_some(ConsumerChange::OpenForGroup { place: None, has_members: false });
-        for change in number.map(|it| ConsumerChange::Seek(Some(it))).into_iter().chain(for_group) {
+        let for_group = ConsumerChange::OpenForGroup { place: None, has_members: false };
+        for change in number.map(|it| ConsumerChange::Seek(Some(it))).into_iter().chain([for_group]) {
             let changed = self.place_after(change).await;
             place =
                 changed.map_err(|error| error.after(&format!("the consumer was made at number {place}")))?;
@@ -162,7 +160,9 @@ impl Client {
                         "number {number} is beyond the end of {path}, which is {end}"
                     )));
                 }
-                _ => Some(number),
+                _ => {
+                    self.check_no_loss_is_hidden(named.opened.clone(), number).await.map(|()| Some(number))?
+                }
             },
             _ => {
                 return Err(Error::Invalid(
@@ -187,7 +187,6 @@ impl Client {
         if paths.is_empty() {
             return Err(Error::NoConsumer { name: name.to_owned(), path: parsed });
         }
-        self.shared.identity.level().require(Feature::OwnedConsumers)?;
         self.check_one_owner(name, &parsed, &paths, to).await?;
         for (given, path) in paths.iter().enumerate() {
             let giving = async {

@@ -262,6 +262,7 @@ impl Consumer {
             follow: self.options.follow && stop.is_none(),
             give_up_after: self.options.give_up_after,
             ignores_order: self.options.shared,
+            meets_every_leap: true,
             delivered_from: self.delivered_from,
             allow_gaps: self.options.allow_gaps,
             on_gap: self.options.on_gap.clone(),

@@ -101,8 +101,7 @@ impl Client {
             offset = offset.min(self.call(&FindResendHorizon { file: source.file, offset, window }).await?);
         }
         // Until verdicts are stored, a consumer has only the first copy to tell a resend by.
-        let level = self.shared.identity.level();
-        if !window.is_zero() && level.has(Feature::CommittedRecords) && !level.has(Feature::Verdicts) {
+        if !window.is_zero() && !self.known_level().has(Feature::Verdicts) {
             offset =
                 self.call(&FindConsumersHorizon { added: Added, file: source.file, offset, window }).await?;
         }
@@ -116,7 +115,7 @@ impl Client {
         file: FileId,
         time: std::time::Duration,
     ) -> Result<(), Error> {
-        if time > DEFAULT_RETRY_TIME && self.shared.identity.level().has(Feature::HeldTrims) {
+        if time > DEFAULT_RETRY_TIME {
             self.call(&DeclareRetryTime { added: Added, file, time }).await?;
         }
         Ok(())

@@ -1,8 +1,9 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
 //!
-//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-nNUMBER…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
+//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-nNUMBER…][-sSKIPPED…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
 //! The first two numbers are decimal, and the rest are hexadecimal. Only old cursors list recent writers, and those are ignored.
 
+use std::ops::Range;
 use std::str::FromStr;
 use std::{fmt, iter};
 
@@ -46,6 +47,9 @@ pub struct Cursor {
     /// The trim that the first of its readers began after, until they have passed the numbers that it took (T6).
     #[serde(default)]
     pub(super) known_trim: Option<KnownTrim>,
+    /// In order, the numbers still to come whose records are older than its first reader's start at a wide file's end.
+    #[serde(default)]
+    pub(super) skipped: Vec<Range<RecordNumber>>,
 }
 
 /// Where the first of a cursor's readers began, which decides whether they may have had a copy that is gone (S16). The two offsets differ only on a wide file.
@@ -101,6 +105,7 @@ impl Cursor {
             index_in_pack: head.index_in_pack,
             number: None,
             known_trim: None,
+            skipped: Vec::new(),
         }
     }
 
@@ -126,10 +131,24 @@ impl Cursor {
         if indices().any(|index| index > 0) { indices().collect() } else { Vec::new() }
     }
 
+    /// `None` if no cursor with these places has such a field.
+    fn set_pack_indices(&mut self, indices: &[u64]) -> Option<()> {
+        let leases = self.leases.iter_mut().map(|lease| &mut lease.next.index_in_pack);
+        for (index, given) in iter::once(&mut self.index_in_pack).chain(leases).zip(indices) {
+            *index = u32::try_from(*given).ok()?;
+        }
+        (self.pack_indices().len() == indices.len()).then_some(())
+    }
+
     /// The numbers of the field that begins with `n`.
     fn numbered_place(&self) -> impl Iterator<Item = u64> {
         let trim = self.known_trim.into_iter().flat_map(|trim| [trim.below.0, trim.start.0]);
         self.number.map(|number| iter::once(number.0).chain(trim)).into_iter().flatten()
+    }
+
+    /// The numbers of the field that begins with `s`.
+    fn skipped_numbers(&self) -> impl Iterator<Item = u64> {
+        self.skipped.iter().flat_map(|numbers| [numbers.start.0, numbers.end.0])
     }
 
     /// The origin and the provisional deliveries, as the numbers that follow that field.
@@ -155,6 +174,9 @@ impl Cursor {
         for number in self.numbered_place() {
             bytes.extend(iter::once(b'n').chain(number.to_le_bytes()));
         }
+        for number in self.skipped_numbers() {
+            bytes.extend(iter::once(b's').chain(number.to_le_bytes()));
+        }
         format!("{:08x}", protocol::frame::crc(&bytes))
     }
 }
@@ -162,21 +184,22 @@ impl Cursor {
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.file, self.offset)?;
-        for (nth, number) in self.place_numbers().enumerate() {
-            write!(f, "{}{number:x}", if nth == 0 { "-w" } else { "." })?;
-        }
-        if self.amended > Version(0) {
-            write!(f, "-r{:x}", self.amended.0)?;
-        }
-        for (nth, index) in self.pack_indices().into_iter().enumerate() {
-            write!(f, "{}{index:x}", if nth == 0 { "-p" } else { "." })?;
-        }
-        for (nth, number) in self.numbered_place().enumerate() {
-            write!(f, "{}{number:x}", if nth == 0 { "-n" } else { "." })?;
-        }
+        write_field(f, 'w', self.place_numbers())?;
+        write_field(f, 'r', Some(self.amended.0.into()).filter(|version| *version > 0))?;
+        write_field(f, 'p', self.pack_indices().into_iter().map(u64::from))?;
+        write_field(f, 'n', self.numbered_place())?;
+        write_field(f, 's', self.skipped_numbers())?;
         self.origin_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
         write!(f, "-{}", self.checksum(&[]))
     }
+}
+
+/// A field with no numbers is left out.
+fn write_field(f: &mut fmt::Formatter<'_>, tag: char, numbers: impl IntoIterator<Item = u64>) -> fmt::Result {
+    numbers.into_iter().enumerate().try_for_each(|(nth, number)| match nth {
+        0 => write!(f, "-{tag}{number:x}"),
+        _ => write!(f, ".{number:x}"),
+    })
 }
 
 impl FromStr for Cursor {
@@ -184,7 +207,7 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         // The text isn't quoted, since the wrong file may have been read, and that may hold a secret.
-        Fields::split(text.trim()).and_then(|fields| fields.cursor()).ok_or_else(not_a_cursor)
+        parse_cursor(text.trim()).ok_or_else(not_a_cursor)
     }
 }
 
@@ -192,89 +215,54 @@ pub(super) fn not_a_cursor() -> Error {
     Error::Invalid("that is not a cursor that a reader gave".to_owned())
 }
 
-/// A cursor's text, as numbers that have yet to be checked.
-struct Fields<'a> {
-    file: FileId,
-    offset: Offset,
-    /// The field that begins with `w`.
-    place: Vec<u64>,
-    /// The field that begins with `r`.
-    amended: Vec<u64>,
-    /// The field that begins with `p`.
-    pack_indices: Vec<u64>,
-    /// The field that begins with `n`.
-    number: Vec<u64>,
-    origin: Vec<u64>,
-    /// The field after those, which alone among them has dots.
-    recent_writers: Vec<u64>,
-    checksum: &'a str,
+fn parse_cursor(text: &str) -> Option<Cursor> {
+    let (fields, checksum) = text.rsplit_once('-')?;
+    let mut fields = fields.split('-').peekable();
+    let file = FileId(fields.next()?.parse().ok()?);
+    let offset = Offset(fields.next()?.parse().ok()?);
+    let mut tagged = |tag| {
+        let field = fields.next_if(|field| field.starts_with(tag));
+        parse_numbers(field.into_iter().flat_map(|field| field[1..].split('.')))
+    };
+    let mut cursor = parse_places(file, offset, &tagged('w')?)?;
+    cursor.amended = match tagged('r')?[..] {
+        [] => Version(0),
+        [version @ 1..=u64::MAX] => Version(version.try_into().ok()?),
+        _ => return None,
+    };
+    cursor.set_pack_indices(&tagged('p')?)?;
+    let number = tagged('n')?;
+    cursor.number = number.first().copied().map(RecordNumber);
+    cursor.known_trim = match number[..] {
+        [] | [_] => None,
+        [_, below, start] => Some(KnownTrim { below: RecordNumber(below), start: Offset(start) }),
+        _ => return None,
+    };
+    let skipped = tagged('s')?;
+    let (skipped, []) = skipped.as_chunks() else { return None };
+    cursor.skipped = skipped.iter().map(|&[start, end]| RecordNumber(start)..RecordNumber(end)).collect();
+    // Of the fields that have no tag, only that of the recent writers has dots.
+    let origin = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
+    if !origin.is_empty() {
+        let (origin, provisional) = origin.split_first_chunk()?;
+        let [scanned_from, delivered_from] = origin.map(Offset);
+        cursor.origin = Some(Origin { scanned_from, delivered_from });
+        cursor.provisional_deliveries = ProvisionalDeliveries::from_numbers(provisional)?;
+    }
+    let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
+    let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
+    let cursor = candidates.into_iter().find(|cursor| cursor.checksum(&recent_writers) == checksum)?;
+    (fields.next().is_none() && cursor.position().is_valid()).then_some(cursor)
 }
 
-impl<'a> Fields<'a> {
-    fn split(text: &'a str) -> Option<Self> {
-        let (fields, checksum) = text.rsplit_once('-')?;
-        let mut fields = fields.split('-').peekable();
-        let file = FileId(fields.next()?.parse().ok()?);
-        let offset = Offset(fields.next()?.parse().ok()?);
-        let mut tagged = |tag| {
-            let field = fields.next_if(|field| field.starts_with(tag));
-            parse_numbers(field.into_iter().flat_map(|field| field[1..].split('.')))
-        };
-        let place = tagged('w')?;
-        let amended = tagged('r')?;
-        let pack_indices = tagged('p')?;
-        let number = tagged('n')?;
-        let origin = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
-        let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
-        fields.next().is_none().then_some(Self {
-            file,
-            offset,
-            place,
-            amended,
-            pack_indices,
-            number,
-            origin,
-            recent_writers,
-            checksum,
-        })
-    }
-
-    fn cursor(&self) -> Option<Cursor> {
-        let ([cluster, version], leases) = self.place.split_first_chunk()?;
-        let (leases, []) = leases.as_chunks() else { return None };
-        let mut cursor = Cursor::new(ClusterId(*cluster), self.file, Position::before(self.offset));
-        cursor.version = version.checked_sub(1).map(u32::try_from).transpose().ok()?.map(Version);
-        cursor.leases = leases.iter().map(parse_lease).collect::<Option<_>>()?;
-        cursor.amended = match self.amended[..] {
-            [] => Version(0),
-            [version @ 1..=u64::MAX] => Version(version.try_into().ok()?),
-            _ => return None,
-        };
-        let places = iter::once(&mut cursor.index_in_pack)
-            .chain(cursor.leases.iter_mut().map(|lease| &mut lease.next.index_in_pack));
-        for (index, given) in places.zip(&self.pack_indices) {
-            *index = u32::try_from(*given).ok()?;
-        }
-        if cursor.pack_indices().len() != self.pack_indices.len() {
-            return None;
-        }
-        cursor.number = self.number.first().copied().map(RecordNumber);
-        cursor.known_trim = match self.number[..] {
-            [] | [_] => None,
-            [_, below, start] => Some(KnownTrim { below: RecordNumber(below), start: Offset(start) }),
-            _ => return None,
-        };
-        if !self.origin.is_empty() {
-            let (origin, provisional) = self.origin.split_first_chunk()?;
-            let [scanned_from, delivered_from] = origin.map(Offset);
-            cursor.origin = Some(Origin { scanned_from, delivered_from });
-            cursor.provisional_deliveries = ProvisionalDeliveries::from_numbers(provisional)?;
-        }
-        let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
-        let cursor =
-            candidates.into_iter().find(|cursor| cursor.checksum(&self.recent_writers) == self.checksum)?;
-        cursor.position().is_valid().then_some(cursor)
-    }
+/// The cursor that has only the field which begins with `w`.
+fn parse_places(file: FileId, offset: Offset, numbers: &[u64]) -> Option<Cursor> {
+    let ([cluster, version], leases) = numbers.split_first_chunk()?;
+    let (leases, []) = leases.as_chunks() else { return None };
+    let mut cursor = Cursor::new(ClusterId(*cluster), file, Position::before(offset));
+    cursor.version = version.checked_sub(1).map(u32::try_from).transpose().ok()?.map(Version);
+    cursor.leases = leases.iter().map(parse_lease).collect::<Option<_>>()?;
+    Some(cursor)
 }
 
 fn parse_numbers<'a>(fields: impl Iterator<Item = &'a str>) -> Option<Vec<u64>> {

@@ -68,6 +68,10 @@ pub struct JudgedReader<S> {
     lowest_delivered: Option<Offset>,
     /// The losses that were there before any of those readers, none of which can have had their records.
     pub earlier_losses: OffsetSet,
+    /// The commit marks at which the earlier splits of its job leave leases that were open.
+    pub earlier_marks: Vec<Offset>,
+    /// The highest such mark, or place where it has left a lease itself, that a seal has been found to end below.
+    cut_mark: Option<Offset>,
 }
 
 impl<S: FrameSource> JudgedReader<S> {
@@ -90,6 +94,8 @@ impl<S: FrameSource> JudgedReader<S> {
             start: end.head,
             lowest_delivered: None,
             earlier_losses: OffsetSet::default(),
+            earlier_marks: Vec::new(),
+            cut_mark: None,
         }
     }
 
@@ -143,7 +149,7 @@ impl<S: FrameSource> JudgedReader<S> {
             return Some(RecordKind::Record);
         }
         match self.verdicts.known(offset)? {
-            Outcome::Live => Some(RecordKind::Record),
+            Outcome::Live if self.cut_mark.is_none() => Some(RecordKind::Record),
             Outcome::Dead { copy } if !self.may_lack(copy) && !self.may_have_missed(copy) => {
                 Some(RecordKind::Duplicate)
             }
@@ -152,20 +158,17 @@ impl<S: FrameSource> JudgedReader<S> {
     }
 
     async fn judge_first(&mut self) -> Result<RecordKind, Error> {
-        loop {
-            match self.try_judge_first().await {
-                Err(error) if self.verdicts.follows() && error.is_transient() => {
-                    runtime::sleep(self.source.client.config().backoff_max).await;
-                }
-                judged => return judged,
-            }
-        }
-    }
-
-    async fn try_judge_first(&mut self) -> Result<RecordKind, Error> {
         let delivered_from = self.lowest_delivered.unwrap_or(Offset(u64::MAX));
         let outcome = self.verdicts.of_first(&self.unjudged, self.lease, delivered_from).await?;
+        self.find_cut_mark().await?;
+        let bound = match self.unjudged[0].header.kind {
+            Kind::Resent { look_back_to } => look_back_to,
+            _ => Offset(0),
+        };
         match outcome {
+            Outcome::Live if let Some(mark) = self.cut_mark.filter(|mark| bound < *mark) => {
+                self.judge_doubtful(mark, false).await
+            }
             Outcome::Live => Ok(RecordKind::Record),
             Outcome::Doubtful { follows_later_record, gone_to } => {
                 self.judge_doubtful(gone_to, follows_later_record).await
@@ -183,6 +186,20 @@ impl<S: FrameSource> JudgedReader<S> {
             }
             Outcome::Dead { .. } => Ok(RecordKind::Duplicate),
         }
+    }
+
+    /// A search can't see that all three disks have lost committed frames, but whoever read up to the lease's mark can. The
+    /// verdict has waited for the seals of the leases that matter. A follower leaves no lease before its seal.
+    async fn find_cut_mark(&mut self) -> Result<(), Error> {
+        let left = self.scan.progress().end.leases.into_iter().map(|lease| lease.next);
+        let left = left.filter(|place| place.is_boundary && !self.verdicts.follows());
+        let marks = Vec::from_iter(left.map(|place| place.offset).chain(self.earlier_marks.iter().copied()));
+        for mark in marks {
+            if mark < self.unjudged[0].offset && self.source.is_sealed_below(mark).await? {
+                self.cut_mark = self.cut_mark.max(Some(mark));
+            }
+        }
+        Ok(())
     }
 
     /// Delivers or stops at a frame whose earlier copy, if it had one, was below `gone_to` and is gone.

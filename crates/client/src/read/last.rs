@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use protocol::verdict::Marking;
-use protocol::{ConcurrentLease, Offset, Version};
+use protocol::{Offset, Version};
 
 use super::ReadOptions;
 use super::file_scan::FileScanner;
@@ -93,9 +93,8 @@ impl SourceFile {
     ) -> Result<(), Error> {
         // A lease that precedes one precedes all that are granted after it, so the lowest two stand for the rest.
         let mut overlaps = Vec::new();
-        for &(chunk, version) in leases.iter().rev().take(2) {
-            overlaps
-                .extend(self.concurrent_lease(chunk, version).await?.into_iter().flat_map(|it| it.overlaps));
+        for &(chunk, _) in leases.iter().rev().take(2) {
+            overlaps.extend(self.concurrent_lease_at(chunk).await?.into_iter().flat_map(|it| it.overlaps));
         }
         let Some(&lowest) = overlaps.iter().min() else { return Ok(()) };
         let mut until = start;
@@ -110,19 +109,9 @@ impl SourceFile {
             if overlaps.contains(&version) {
                 return Err(Error::AmbiguousLast);
             }
-            let lease = self.concurrent_lease(chunk, version).await?;
+            let lease = self.concurrent_lease_at(chunk).await?;
             until = lease.map_or(chunk, |lease| self.chunk_size.start_of(lease.chunks.start).min(chunk));
         }
         Ok(())
-    }
-
-    /// The lease of this version that has the chunk at `chunk`, unless it is exclusive.
-    async fn concurrent_lease(
-        &self,
-        chunk: Offset,
-        version: Version,
-    ) -> Result<Option<ConcurrentLease>, Error> {
-        let layout = self.locate(self.chunk_size.index_of(chunk), 1).await?;
-        Ok(layout.concurrent.into_iter().find(|lease| lease.version == version))
     }
 }

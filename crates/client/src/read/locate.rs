@@ -348,14 +348,12 @@ impl Locator {
             (_, Error::Damaged { .. }) => config.finalize_timeout.min(self.source.give_up_after),
             _ => self.source.give_up_after,
         };
-        if since.elapsed() < timeout {
-            tracing::debug!(file = %self.source.file, %error, "a reader waits");
-            self.failing_since = Some((since, failures.saturating_add(1)));
-            let _ =
-                runtime::timeout(runtime::jitter(config.backoff(failures)), self.await_new_version()).await;
-        } else {
+        if since.elapsed() >= timeout {
             return Err(error);
         }
+        tracing::debug!(file = %self.source.file, %error, "a reader waits");
+        self.failing_since = Some((since, failures.saturating_add(1)));
+        _ = runtime::timeout(runtime::jitter(config.backoff(failures)), self.await_new_version()).await;
         Ok(())
     }
 }

@@ -91,16 +91,12 @@ impl SourceFile {
         Ok(beside)
     }
 
-    async fn given_up_offsets(&self) -> Result<Vec<Offset>, Error> {
-        Ok(self
-            .losses_after(Version(0), AmendmentKind::GivenUp)
-            .await?
-            .into_iter()
-            .map(|it| it.start)
-            .collect())
+    pub async fn given_up_offsets(&self) -> Result<Vec<Offset>, Error> {
+        let losses = self.losses_after(Version(0), AmendmentKind::GivenUp).await?;
+        Ok(losses.into_iter().map(|it| it.start).collect())
     }
 
-    async fn concurrent_lease_at(&self, offset: Offset) -> Result<Option<ConcurrentLease>, Error> {
+    pub async fn concurrent_lease_at(&self, offset: Offset) -> Result<Option<ConcurrentLease>, Error> {
         let index = self.chunk_size.index_of(offset);
         Ok(self.locate(index, 1).await?.concurrent.into_iter().find(|lease| lease.chunks.contains(&index)))
     }

@@ -57,6 +57,7 @@ mod visibility;
 mod window;
 
 use std::fmt;
+use std::ops::Range;
 
 use protocol::messages::consumers::KnownTrim;
 use protocol::{Offset, RecordNumber, Version};
@@ -101,6 +102,7 @@ pub struct Reader {
     end_number: Option<RecordNumber>,
     newest_lease: Option<Version>,
     known_trim: Option<KnownTrim>,
+    skipped: Vec<Range<RecordNumber>>,
     /// Where the head was when the read began.
     start: Place,
     /// The cursor's origin, which covers only the records that have been returned.
@@ -124,6 +126,7 @@ impl Reader {
             end_number: cursor.number,
             newest_lease: None,
             known_trim: cursor.known_trim,
+            skipped: cursor.skipped,
             origin: cursor.origin,
             caught_up: cursor.provisional_deliveries,
             first_skipped: None,
@@ -251,6 +254,7 @@ impl Reader {
             amended: self.pipeline.amended,
             number: self.next_number(),
             known_trim: self.known_trim.filter(|trim| self.next_number() < Some(trim.below)),
+            skipped: self.skipped.iter().filter(|it| self.next_number() < Some(it.end)).cloned().collect(),
             provisional_deliveries: self.caught_up.clone(),
             ..self.pipeline.source.cursor_at(self.position())
         }
@@ -267,16 +271,10 @@ impl Reader {
         SealWatch::new(self.pipeline.source.seal_waits.clone())
     }
 
-    /// Whether it has gone back for records that a reopened seal has put behind it (S11).
-    fn is_catching_up(&self) -> bool {
-        self.pipeline.pending().is_some()
-    }
-
     fn position(&self) -> Position {
         let mut position = self.end.clone();
-        if let Some(next) =
-            self.ready.front().filter(|next| !self.is_catching_up() && next.frame.number.is_none())
-        {
+        let is_catching_up = self.pipeline.pending().is_some();
+        if let Some(next) = self.ready.front().filter(|next| !is_catching_up && next.frame.number.is_none()) {
             *position.place_mut(self.ready_lease) = next.frame.place();
         }
         position

@@ -76,21 +76,6 @@ impl Client {
     ) -> Result<Reader, Error> {
         options.allow_repeats |= options.allow_gaps;
         super::window::check_window(&options.from, options.to.as_ref())?;
-        if options.is_numbered() {
-            let source = SourceFile {
-                allows_repeats: options.allow_repeats,
-                gaps: Gaps::of(&options),
-                seal_waits,
-                awaits_seals: options.follow,
-                ..self.source(opened, options.give_up_after)
-            };
-            return Box::pin(source.numbered_reader(path, options)).await;
-        }
-        if options.offset_order && !options.follow {
-            return Err(Error::Invalid(
-                "offset order is for followers, since it waits for each lease to be sealed".to_owned(),
-            ));
-        }
         let amended = *opened.amended;
         let source = SourceFile {
             seal_waits,
@@ -99,6 +84,14 @@ impl Client {
             gaps: Gaps::of(&options),
             ..self.source(opened, options.give_up_after)
         };
+        if options.is_numbered() {
+            return Box::pin(source.numbered_reader(path, options)).await;
+        }
+        if options.offset_order && !options.follow {
+            return Err(Error::Invalid(
+                "offset order is for followers, since it waits for each lease to be sealed".to_owned(),
+            ));
+        }
         let mut undated = OffsetSet::default();
         let mut stop_cut = None;
         let mut to = match &options.to {
@@ -157,28 +150,23 @@ impl Client {
                 }
                 cursor_at(Position::at_version(layout.start, layout.version))
             }
-            Start::End | Start::Last(0) => {
-                let end = source.find_end().await?;
-                may_skip_below = end.lowest();
+            Start::End | Start::Last(_) => {
+                let mut start = source.find_end().await?;
+                may_skip_below = start.lowest();
                 if !options.follow {
-                    to = Some(to.into_iter().fold(end.clone(), Position::intersection));
+                    to = Some(to.into_iter().fold(start.clone(), Position::intersection));
                 }
-                cursor_at(end)
-            }
-            Start::Last(count) => {
-                let end = source.find_end().await?;
-                let last = Box::pin(source.find_last(count, &end, amended)).await?;
-                if last.is_whole_file && amended > Version(0) {
-                    undated.insert(Offset(0)..last.start.offset + 1);
+                if let Start::Last(count @ 1..) = options.from {
+                    let last = Box::pin(source.find_last(count, &start, amended)).await?;
+                    if last.is_whole_file && amended > Version(0) {
+                        undated.insert(Offset(0)..last.start.offset + 1);
+                    }
+                    if amended > Version(0) {
+                        undated.insert_all(&Box::pin(source.losses_beside(last.start.offset)).await?);
+                    }
+                    start = start.intersection(Position::new(last.start));
                 }
-                if amended > Version(0) {
-                    undated.insert_all(&Box::pin(source.losses_beside(last.start.offset)).await?);
-                }
-                may_skip_below = end.lowest();
-                if !options.follow {
-                    to = Some(to.into_iter().fold(end.clone(), Position::intersection));
-                }
-                cursor_at(end.intersection(Position::new(last.start)))
+                cursor_at(start)
             }
         };
         source.pass_losses_among(undated).await?;

@@ -103,9 +103,9 @@ pub struct ReadOptions {
     /// A numbered read passes trimmed numbers in silence, as long as none has been trimmed from this one on.
     #[doc(hidden)]
     pub skip_trimmed_below: RecordNumber,
-    /// In order, the numbers that a follower from a wide file's end passes, since their records are older than its start.
+    /// The read is one of a consumer's, which between them come to every leap. So it stops only at leaps (T5).
     #[doc(hidden)]
-    pub skip_numbers: Vec<std::ops::Range<RecordNumber>>,
+    pub meets_every_leap: bool,
     /// A read from a number may follow others. None of those delivered a record below this offset.
     #[doc(hidden)]
     pub delivered_from: Offset,
@@ -126,7 +126,7 @@ impl Default for ReadOptions {
             number_order: false,
             ignores_order: false,
             skip_trimmed_below: RecordNumber(0),
-            skip_numbers: Vec::new(),
+            meets_every_leap: false,
             delivered_from: Offset(0),
         }
     }

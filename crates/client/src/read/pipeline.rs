@@ -25,6 +25,7 @@ use crate::Error;
 type Steps = BoxStream<'static, Result<Step, Error>>;
 
 /// What a read is to give, wherever it has got to.
+#[derive(Default)]
 pub struct Query {
     pub options: ReadOptions,
     pub to: Option<Position>,
@@ -38,19 +39,13 @@ pub struct Query {
     pub is_counting: bool,
     /// Frames at any other offsets are left out. Its ranges start and end between frames.
     pub within: Option<OffsetSet>,
+    /// For a split, the commit marks at which its job leaves the open leases below it.
+    pub earlier_marks: Vec<Offset>,
 }
 
 impl Query {
     pub fn new(options: ReadOptions, to: Option<Position>) -> Self {
-        Self {
-            options,
-            to,
-            job_amended: None,
-            first_amended: Version(0),
-            may_skip_below: Offset(0),
-            is_counting: false,
-            within: None,
-        }
+        Self { options, to, ..Self::default() }
     }
 }
 
@@ -97,8 +92,19 @@ impl Pipeline {
         self.amendments.last().is_some_and(|last| last.version <= self.amended)
     }
 
-    /// After an error, it can be called again.
+    /// After an error, it can be called again, and so can every stage. That is how a follower outlasts any transient failure.
     pub async fn next(&mut self) -> Result<Step, Error> {
+        loop {
+            match self.try_next().await {
+                Err(error) if self.query.options.follow && error.is_transient() => {
+                    runtime::sleep(self.source.client.config().backoff_max).await;
+                }
+                step => return step,
+            }
+        }
+    }
+
+    async fn try_next(&mut self) -> Result<Step, Error> {
         if let Some(step) = self.steps.next().await {
             return Ok(match (step?, self.pending()) {
                 (Step::Batch(mut batch), _) => {
@@ -114,7 +120,8 @@ impl Pipeline {
                 (step, _) => step,
             });
         }
-        let list = || list_amendments(self.source.clone(), self.query.options.follow).boxed();
+        let source = self.source.clone();
+        let list = || async move { source.list_amendments().await }.boxed();
         let listed = self.listing.get_or_insert_with(list).await;
         self.listing = None;
         self.amendments = listed?;
@@ -176,14 +183,14 @@ impl Pipeline {
         match amendment.kind {
             _ if self.query.job_amended.is_some() => stream::repeat_with(|| Ok(Step::End)).boxed(),
             AmendmentKind::Reopened { .. } => {
-                let batches = CatchUp::stream(&self.source, amendment, cursor, self.query.options.follow);
+                let batches = CatchUp::stream(&self.source, amendment, cursor);
                 batches.map(|batch| Ok(batch?.map_or(Step::End, Step::Batch))).boxed()
             }
             // A seal can prove short long after readers have passed it (S11).
             AmendmentKind::LostEnd if cursor.position().passed().contains(offsets.start) => {
-                let (source, follows) = (self.source.clone(), self.query.options.follow);
-                let tell = move |()| report_loss_behind(source.clone(), offsets.start, follows);
-                stream::repeat(()).then(tell).boxed()
+                stream::repeat(self.source.clone())
+                    .then(move |it| report_loss_behind(it, offsets.start))
+                    .boxed()
             }
             // A reader that is beyond the gap can't go on at all, and its scan says so.
             AmendmentKind::LostHistory if cursor.offset <= offsets.end => {
@@ -207,6 +214,7 @@ impl Pipeline {
     fn judge(&self, scan: impl FrameSource + Send + 'static, cursor: &Cursor) -> Steps {
         let mut reader = JudgedReader::new(&self.source, scan, &self.query.options, cursor.origin);
         reader.is_counting = self.query.is_counting;
+        reader.earlier_marks.clone_from(&self.query.earlier_marks);
         // Any loss since the read began may have taken a copy that it had.
         if amendments::last_version(&self.amendments) <= self.query.first_amended {
             let losses = self.amendments.iter().filter(|it| it.kind == AmendmentKind::LostHistory);
@@ -224,26 +232,7 @@ impl Pipeline {
     }
 }
 
-async fn report_loss_behind(source: SourceFile, start: Offset, follows: bool) -> Result<Step, Error> {
-    loop {
-        match source.loss_behind_reader(start).await {
-            Err(error) if follows && error.is_transient() => {
-                runtime::sleep(source.client.config().backoff_max).await
-            }
-            loss => {
-                return loss?.map_or(Ok(()), |loss| source.gaps.pass(Gap::Lost(loss))).map(|()| Step::End);
-            }
-        }
-    }
-}
-
-async fn list_amendments(source: SourceFile, follows: bool) -> Result<Vec<Amendment>, Error> {
-    loop {
-        match source.list_amendments().await {
-            Err(error) if follows && error.is_transient() => {
-                runtime::sleep(source.client.config().backoff_max).await
-            }
-            listed => return listed,
-        }
-    }
+async fn report_loss_behind(source: SourceFile, start: Offset) -> Result<Step, Error> {
+    let loss = source.loss_behind_reader(start).await?;
+    loss.map_or(Ok(()), |loss| source.gaps.pass(Gap::Lost(loss))).map(|()| Step::End)
 }

@@ -93,20 +93,9 @@ impl CatchUp {
         source: &SourceFile,
         amendment: &Amendment,
         cursor: Cursor,
-        follows: bool,
     ) -> BoxStream<'static, Result<Option<RecordBatch>, Error>> {
         let catch_up = Self { source: source.clone(), amendment: amendment.clone(), cursor, scan: None };
-        let next = move |mut it: Self| async move {
-            loop {
-                match it.next().await {
-                    Err(error) if follows && error.is_transient() => {
-                        runtime::sleep(it.source.client.config().backoff_max).await;
-                    }
-                    next => return Some((next, it)),
-                }
-            }
-        };
-        stream::unfold(catch_up, next).boxed()
+        stream::unfold(catch_up, |mut it| async move { Some((it.next().await, it)) }).boxed()
     }
 
     async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {

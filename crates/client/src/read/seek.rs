@@ -1,7 +1,5 @@
 //! Seeking without reading the whole file: to its end, and to one record.
 
-use std::ops::Range;
-
 use futures::future::{join_all, try_join_all};
 use protocol::frame::{HEADER_BYTES, Header, Kind};
 use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
@@ -13,6 +11,7 @@ use super::fetch::Preference;
 use super::frame::Frame;
 use super::lease_stream::{LeaseStream, Stretch};
 use super::locate::Locator;
+use super::plan::ReadPlan;
 use super::position::{LeasePosition, Place, Position};
 use super::source_file::SourceFile;
 use super::unpack::Unpacker;
@@ -27,7 +26,7 @@ impl SourceFile {
     /// Finds a position that is after every acknowledged record, and before every record that is appended later.
     pub async fn find_end(&self) -> Result<Position, Error> {
         let (list, marks) = self.find_marks().await?;
-        Ok(self.end_of(list, marks).0)
+        Ok(self.end_of(list, marks))
     }
 
     /// The leases that were open at one moment, and the commit mark that each has reached since (W5).
@@ -107,13 +106,9 @@ impl SourceFile {
         Ok((list, marks))
     }
 
-    pub fn end_of(&self, list: LeaseList, marks: Vec<Offset>) -> (Position, Vec<Range<Offset>>) {
+    pub fn end_of(&self, list: LeaseList, marks: Vec<Offset>) -> Position {
         let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
-        let mut committed = Vec::new();
         for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {
-            if mark > self.chunk_size.start_of(lease.unrecorded) {
-                committed.push(self.chunk_size.start_of(lease.first)..mark);
-            }
             let (version, next) = (lease.id.version, Place::boundary(mark));
             if concurrent.is_some() {
                 end.leases.push(LeasePosition { version, next, end: self.chunk_size.start_of(lease.limit) });
@@ -122,7 +117,7 @@ impl SourceFile {
             }
         }
         end.leases.retain(|lease| !lease.is_finished());
-        (end, committed)
+        end
     }
 
     /// The start of the last chunk that may hold something before `offset`, and its lease. Indices can skip by
@@ -154,6 +149,12 @@ impl SourceFile {
                 from = lowest;
             }
         }
+    }
+
+    /// Whether a seal has cut frames from below a commit mark.
+    pub async fn is_sealed_below(&self, mark: Offset) -> Result<bool, Error> {
+        let layout = self.locate(self.chunk_size.index_of(mark), 1).await?;
+        Ok(layout.start <= mark && ReadPlan::new(self.chunk_size, mark, 0).is_beyond_frames(&layout))
     }
 
     /// Whether the frame that began at `offset` can still be read. It fails if its holders are only out of reach.

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::namespace::Opened;
 use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
@@ -55,6 +54,9 @@ pub struct Split {
     /// The commit marks of the concurrent leases that were open in the range. The split ends at each, so that it
     /// doesn't grow with them.
     marks: Vec<LeasePosition>,
+    /// Those of the open leases below the range, whose records may have been resent in it.
+    #[serde(default)]
+    earlier_marks: Vec<Offset>,
     /// The version of the file's last amendment when the splits were made.
     #[serde(default)]
     amended: Version,
@@ -255,14 +257,13 @@ impl Client {
             plan.extents.iter().for_each(|extent| splitter.add(extent));
             if plan.is_last || plan.end >= offsets.end {
                 if *opened.amended > Version(0) {
-                    let amendments = locator.source().list_amendments().await?;
-                    let given_up = amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp);
-                    let offsets = given_up.map(|it| it.offsets.start);
+                    let offsets = locator.source().given_up_offsets().await?.into_iter();
                     offsets.filter(|it| (start..plan.end).contains(it)).for_each(|it| splitter.cover(it));
                 }
                 return Ok(splitter.splits);
             }
             splitter.marks.extend(mark);
+            splitter.all_marks.extend(mark.map(|mark| mark.next.offset));
             at = mark.map_or(plan.end, |mark| mark.end);
         }
     }
@@ -313,7 +314,12 @@ impl Client {
         let cursor = Cursor { origin, amended: split.amended, ..source.cursor_at(from) };
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
         let first_amended = if split.follows_window { Version(0) } else { split.amended };
-        let query = Query { job_amended: Some(split.amended), first_amended, ..Query::new(options, to) };
+        let query = Query {
+            job_amended: Some(split.amended),
+            first_amended,
+            earlier_marks: split.earlier_marks.clone(),
+            ..Query::new(options, to)
+        };
         Ok(Reader::new(source, cursor, query))
     }
 }
@@ -335,11 +341,12 @@ struct Splitter {
     splits: Vec<Split>,
     /// The commit marks that have been passed since the last extent. The last split ends before them if it may.
     marks: Vec<LeasePosition>,
+    all_marks: Vec<Offset>,
 }
 
 impl Splitter {
     fn new(opened: Opened, target_bytes: u64) -> Self {
-        Self { opened, target_bytes, splits: Vec::new(), marks: Vec::new() }
+        Self { opened, target_bytes, splits: Vec::new(), marks: Vec::new(), all_marks: Vec::new() }
     }
 
     fn bare_split(&self, offsets: Range<Offset>) -> Split {
@@ -356,6 +363,7 @@ impl Splitter {
             allow_repeats: false,
             allow_gaps: false,
             marks: Vec::new(),
+            earlier_marks: self.all_marks.clone(),
             amended: *self.opened.amended,
             path: String::new(),
             numbered: None,

@@ -13,7 +13,7 @@ use protocol::level::Added;
 use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::{Layout, LayoutTail, UnsealedLease};
-use protocol::messages::numbers::{ChunkOrdinal, FindNumber};
+use protocol::messages::numbers::ChunkOrdinal;
 use protocol::messages::places::{
     FindTime, FoundFrame, SETTLING_DELAY, Target, TimeCandidates, TrimmedLeases,
 };
@@ -86,17 +86,14 @@ impl Client {
 
     #[doc(hidden)]
     pub async fn number_at_time_of(&self, opened: Opened, time: SystemTime) -> Result<RecordNumber, Error> {
-        self.source(opened, self.config().timeout).number_at_time(time).await
+        let source = self.source(opened, self.config().timeout);
+        let (cut, number) = source.numbered_cut(time).await?;
+        let loss = source.loss_behind(&cut, number).await?;
+        Ok(loss.and_then(|loss| loss.leap).unwrap_or(number))
     }
 }
 
 impl SourceFile {
-    pub async fn number_at_time(&self, time: SystemTime) -> Result<RecordNumber, Error> {
-        let (cut, number) = self.numbered_cut(time).await?;
-        let loss = self.loss_behind(&cut, number).await?;
-        Ok(loss.and_then(|loss| loss.leap).unwrap_or(number))
-    }
-
     /// A give-up changes the counts of its chunk's records, so a time is resolved again if there was one meanwhile.
     pub async fn numbered_cut(&self, time: SystemTime) -> Result<(Cut, RecordNumber), Error> {
         loop {
@@ -110,16 +107,15 @@ impl SourceFile {
 
     async fn number_at(&self, Cut { head, leases, .. }: &Cut) -> Result<RecordNumber, Error> {
         let rests = leases.iter().map(|(lease, next)| next.record..ChunkOrdinal::start_of(lease.chunks.end));
-        let among = rests.chain([head.record..ChunkOrdinal::MAX]).collect();
-        let request = FindNumber { added: Added, file: self.file, among };
+        let among = Vec::from_iter(rests.chain([head.record..ChunkOrdinal::MAX]));
         let next = self.file_numbers().await?.next;
-        let lowest = self.call(&request).await?;
+        let lowest = self.lowest_number_of(&among).await?;
         if lowest < next {
             return Ok(lowest);
         }
         // Records from before the time may have yet to be numbered too.
         self.await_numbered(runtime::now()).await?;
-        self.call(&request).await
+        self.lowest_number_of(&among).await
     }
 
     /// The offsets of the records from `since` up to `until`. Each of its ranges starts at a frame boundary.

@@ -72,7 +72,7 @@ impl Visibility {
                     return Some(StopReason::Unfinalized);
                 }
                 ReadMode::Search if chunk.holders.is_empty() => plan.skip_to(chunk.handle.index + 1),
-                _ if chunk.provisional && limit < end => {
+                _ if chunk.provisional && !self.may_leave(&chunk, end, limit, layout) => {
                     plan.add_recorded(chunk);
                     plan.end_at(limit);
                     return Some(StopReason::Unfinalized);
@@ -116,7 +116,16 @@ impl Visibility {
         StopReason::Done
     }
 
-    /// How far the plan may go into a lease whose end isn't final. A reader that has no more to read there loses nothing by a cut.
+    /// Whether the plan may go on beyond a provisional chunk that has frames up to `end`. A reader stays at that end while a second
+    /// seal could cut them without recording a loss, since only its position there would show it the cut.
+    fn may_leave(&self, chunk: &Chunk, end: Offset, limit: Offset, layout: &Layout) -> bool {
+        match self.is_committed_only && self.mode != ReadMode::Search && chunk.digest.length > 0 {
+            true => layout.mark_of(chunk.handle.lease.version) >= Some(end),
+            false => limit >= end,
+        }
+    }
+
+    /// How far the plan may go into a lease whose end isn't final.
     fn limit_in(&self, lease: LeaseId, layout: &Layout, plan: &ReadPlan) -> Offset {
         match self.is_committed_only {
             true => layout.mark_of(lease.version).map_or(plan.end, |mark| mark.max(plan.end)),

@@ -132,7 +132,7 @@ pub async fn handle<D: Into<Destination>>(
     let (appender, lost_through) = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
     if let Some(longest) = check_sizes(&batch.records, limit, options.oversized)? {
-        appender.check(attributes.on(longest)).await?;
+        appender.check(attributes.on(longest))?;
     }
 
     // In a task of its own, which outlives a shipper that hangs up and a deadline that passes. The records that it

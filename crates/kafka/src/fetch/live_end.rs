@@ -48,6 +48,7 @@ async fn end_of_first_records(
         from: Start::Number(numbers.start),
         to: Some(Stop::Number(numbers.end)),
         give_up_after: client.config().timeout,
+        meets_every_leap: true,
         ..ReadOptions::default()
     };
     let reading = async {

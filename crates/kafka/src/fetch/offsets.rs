@@ -189,6 +189,7 @@ async fn search_stored(
         allow_gaps: true,
         on_gap: client::OnGap::new(|_| ()),
         skip_trimmed_below: RecordNumber(u64::MAX),
+        meets_every_leap: true,
         ..ReadOptions::default()
     };
     let mut reader = client.reader_of(opened.clone(), path.as_str(), options).await?;

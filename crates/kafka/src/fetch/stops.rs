@@ -19,7 +19,12 @@ pub struct Stop {
 /// A fetch can't say what its consumer has had, so that may be any record that the partition has ever served (S16).
 pub fn read_from(partition: &Partition, number: RecordNumber) -> ReadOptions {
     let delivered_from = *partition.offsets.first_offset;
-    ReadOptions { from: Start::Number(number), delivered_from, ..ReadOptions::default() }
+    ReadOptions {
+        from: Start::Number(number),
+        delivered_from,
+        meets_every_leap: true,
+        ..ReadOptions::default()
+    }
 }
 
 /// What a read's failure at `number` stands for. Any error that is no stop is passed on.

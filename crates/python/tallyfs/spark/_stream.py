@@ -99,14 +99,11 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             places = _for_each_left(files, lambda file: file.number_at(since))
             origins = _origins(files)
             trims = _ahead_of(places, _for_each_left(files, lambda file: file.numbers().trimmed_below))
-        if departures:
-            return Offset(departures.cluster, places, known_trims=trims, next_move=departures.next_move, origins=origins).to_json()
-        return Offset(files[0].cluster if files else None, places, known_trims=trims, origins=origins).to_json()
+        return Offset(departures.cluster, places, known_trims=trims, next_move=departures.next_move, origins=origins).to_json()
 
     def prepareForTriggerAvailableNow(self) -> None:
         self.final_ends = _for_each_left(self._at_path(Offset()), _File.end)
-        if departures := self._departures(Offset()):
-            self.final_move = departures.next_move
+        self.final_move = self._departures(Offset()).next_move
 
     def getDefaultReadLimit(self) -> ReadLimit:
         return ReadAllAvailable() if self.options.batch_bytes is None else ReadMaxBytes(self.options.batch_bytes)
@@ -159,13 +156,12 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def _files(self, offset: Offset) -> tuple[list[_File], Offset]:
         """The files that are at the path or have been there, and the offset that follows if none has anything new."""
         found = self._at_path(offset)
-        known, after = set(offset.places), offset
-        if departures := self._departures(offset):
-            next_move = departures.next_move
-            if self.final_move is not None:
-                next_move = min(next_move, max(self.final_move, offset.next_move or 0))
-            known |= {id for id, move in departures.moves.items() if move < next_move}
-            after = replace(offset, cluster=departures.cluster, starts={}, next_move=next_move)
+        departures = self._departures(offset)
+        next_move = departures.next_move
+        if self.final_move is not None:
+            next_move = min(next_move, max(self.final_move, offset.next_move or 0))
+        known = set(offset.places) | {id for id, move in departures.moves.items() if move < next_move}
+        after = replace(offset, cluster=departures.cluster, starts={}, next_move=next_move)
         moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
         is_replaced = (moved or offset.places) and len(found) == 1 and found[0].id not in offset.places
         if is_replaced and not self.options.allow_gaps and not self.fs.stat(self.options.path).is_directory:
@@ -177,10 +173,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             self.final_ends |= _for_each_left([file for file in moved if file.id not in self.final_ends], _File.end)
         return found + moved, after
 
-    def _departures(self, offset: Offset) -> _Departures | None:
+    def _departures(self, offset: Offset) -> _Departures:
         listed = _native.list_departures(self.fs._session, self.options.path, offset.next_move)
-        if listed is None:
-            return None
         cluster, first_move, next_move, departures = listed
         _check_cluster(offset, cluster)
         if offset.next_move is not None and not first_move <= offset.next_move <= next_move and not self.options.allow_gaps:

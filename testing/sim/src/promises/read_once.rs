@@ -223,7 +223,15 @@ pub(crate) fn file_at_rest<'a>(cluster: &Cluster, file: FileId, contents: &'a Co
     let mut wire_state = cluster.wire_state.borrow_mut();
     let FileWireState { stored_voids, given_up_untold, .. } = wire_state.file(file);
     let losses = &*stored_voids - given_up_untold;
-    FileAtRest { contents, bounds, voids, losses, released_below: trimmed_below, reopened }
+    FileAtRest {
+        contents,
+        bounds,
+        voids,
+        losses,
+        released_below: trimmed_below,
+        are_trims_orderly: cluster.are_trims_orderly(),
+        reopened,
+    }
 }
 
 fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemptions {

@@ -26,6 +26,7 @@ pub(crate) struct FileAtRest<'a> {
     /// The starts of the voids that are on the disks, and that readers must be told of.
     pub losses: BTreeSet<Offset>,
     pub released_below: Offset,
+    pub are_trims_orderly: bool,
     pub reopened: Vec<Range<Offset>>,
 }
 
@@ -62,7 +63,9 @@ impl FileAtRest<'_> {
         let (&later, _) = earlier().rfind(|(_, other)| from <= offset && other.sequence > record.sequence)?;
         // A trim that was only asked for leaves no hole.
         let is_trimmed = bound < self.released_below && self.contents.range(..=bound).next().is_none();
-        has_void(bound, later).then_some(Hole::Void).or(is_trimmed.then_some(Hole::Trim))
+        has_void(bound, later)
+            .then_some(Hole::Void)
+            .or((is_trimmed && !self.are_trims_orderly).then_some(Hole::Trim))
     }
 }
 
@@ -82,6 +85,7 @@ mod tests {
             voids: vec![Offset(void)..Offset(void + 5)],
             losses: [Offset(void)].into(),
             released_below: Offset(0),
+            are_trims_orderly: false,
             reopened: vec![Offset(10)..Offset(25)],
         };
         file.cause_of(&stop(Offset(30)), Offset(from))

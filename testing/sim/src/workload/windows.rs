@@ -172,8 +172,7 @@ impl FileReader<'_> {
 
     /// A read with no stop follows no window. So it passes what has been trimmed since, and gives a resend whose first copy is gone.
     fn may_not_continue(&self, first_start: Offset, next: Option<Offset>) -> bool {
-        let is_resent = |offset| true_stops::earliest_copy(self.cluster, self.file.id, offset).is_some();
-        first_start < self.shown_start() || (!self.is_whole() && next.is_some_and(is_resent))
+        first_start < self.shown_start() || next.is_some_and(|offset| self.may_repeat(offset))
     }
 
     fn shown_start(&self) -> Offset {

@@ -116,8 +116,12 @@ fn a_follower_of_a_wide_file_gets_just_what_is_appended_after_its_start_however_
         let (mut followers, ()) = tokio::join!(open_followers(&client, &[(Start::End, true)]), appending);
         send(appenders.values().next(), "b").await;
         for letter in ["a", "b"] {
-            let record = runtime::timeout(60 * SECOND, followers[0].next()).await.unwrap();
-            assert_eq!(record.unwrap().unwrap().data, letter);
+            let from = Start::Cursor(followers[0].cursor().to_string().parse().unwrap());
+            let options = ReadOptions { from, follow: true, ..ReadOptions::default() };
+            for reader in [&mut followers[0], &mut client.reader(PATH, options).await.unwrap()] {
+                let record = runtime::timeout(60 * SECOND, reader.next()).await.unwrap();
+                assert_eq!(record.unwrap().unwrap().data, letter);
+            }
         }
     });
 }

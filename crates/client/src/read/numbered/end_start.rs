@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use protocol::level::Added;
-use protocol::messages::numbers::{ChunkOrdinal, FindNumber};
+use protocol::messages::numbers::ChunkOrdinal;
 use protocol::messages::places::Target;
 use protocol::{Offset, RecordNumber};
 
@@ -31,12 +30,11 @@ impl SourceFile {
         let (list, marks) = self.find_marks().await?;
         let later_end = self.await_numbered_to(&list, marks.clone(), began).await?;
         let is_wide = list.leases.iter().any(|it| it.concurrent.is_some());
-        let (end, _) = self.end_of(list, marks);
-        let new = self.records_after(&end).await?;
+        let new = self.records_after(&self.end_of(list, marks)).await?;
         if is_wide {
             return Ok((later_end, Some(new)));
         }
-        Ok((self.lowest_number_of(&new).await?.min(later_end), None))
+        Ok((self.lowest_number_of(&new.0).await?.min(later_end), None))
     }
 
     /// Where a follower begins that is to get the `new` records as well as all from `start` on, and the numbers that it passes
@@ -46,8 +44,8 @@ impl SourceFile {
         new: &NewRecords,
         start: RecordNumber,
     ) -> Result<(RecordNumber, Vec<Range<RecordNumber>>), Error> {
-        let first = self.lowest_number_of(new).await?.min(start);
-        let (mut from, mut older) = (first, Vec::new());
+        let first = self.lowest_number_of(&new.0).await?.min(start);
+        let (mut from, mut older) = (first, Vec::<Range<RecordNumber>>::new());
         while from < start {
             let page = self.list_runs(from..start).await?;
             for run in page.runs {
@@ -56,16 +54,12 @@ impl SourceFile {
                     new.0.iter().filter(|it| run.start < it.end).map(|it| it.start.max(run.start)).min();
                 let in_chunk = next_new.filter(|it| it.chunk == run.start.chunk);
                 let count = in_chunk.map_or(run.count, |it| run.count.min(it.ordinal - run.start.ordinal));
-                older
-                    .extend(Some(run.first..start.min(run.first + count.into())).filter(|it| !it.is_empty()));
+                let first = older.pop_if(|last| last.end == run.first).map_or(run.first, |last| last.start);
+                older.extend(Some(first..start.min(run.first + count.into())).filter(|it| !it.is_empty()));
             }
             from = if from < page.until { page.until } else { start };
         }
         Ok((first, older))
-    }
-
-    async fn lowest_number_of(&self, records: &NewRecords) -> Result<RecordNumber, Error> {
-        self.call(&FindNumber { added: Added, file: self.file, among: records.0.clone() }).await
     }
 
     async fn records_after(&self, position: &Position) -> Result<NewRecords, Error> {

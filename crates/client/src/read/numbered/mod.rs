@@ -5,6 +5,7 @@
 
 mod counted_stream;
 mod end_start;
+mod hidden_losses;
 mod queries;
 pub mod run_scan;
 pub mod runs;
@@ -109,7 +110,7 @@ impl SourceFile {
     }
 
     /// Turns the read's stop into a number, and returns the cursor at its start. It also returns
-    /// any loss that concerns a read by time or of the last records, though its leap may be outside the read's numbers.
+    /// any loss that concerns the read, though its leap may be outside the read's numbers.
     async fn resolve_numbers(
         &self,
         path: &str,
@@ -171,9 +172,8 @@ impl SourceFile {
                 }
                 match new {
                     Some(new) => {
-                        let (first, older) = Box::pin(self.start_with(&new, start)).await?;
-                        options.skip_numbers = older;
-                        self.cursor_at_number(first.max(numbers.first))
+                        let (first, skipped) = Box::pin(self.start_with(&new, start)).await?;
+                        Cursor { skipped, ..self.cursor_at_number(first.max(numbers.first)) }
                     }
                     None => self.cursor_at_number(start),
                 }
@@ -205,6 +205,10 @@ impl SourceFile {
         }
         if loss.is_none() {
             loss = self.loss_among(&unchecked).await?;
+        }
+        if loss.is_none() && !options.meets_every_leap {
+            let numbers = cursor.number.expect("the read is numbered")..options.to_number();
+            loss = Box::pin(self.hidden_loss(numbers, matches!(options.from, Start::Cursor(_)))).await?;
         }
         Ok((cursor, loss))
     }
@@ -299,8 +303,7 @@ impl SourceFile {
                 .unwrap_or(KnownTrim { below: options.skip_trimmed_below, ..Tolerance::ANY.trim }),
             leaps: false,
         };
-        RunScanner::new(self, from..options.to_number(), options.follow, tolerance)
-            .skipping(&options.skip_numbers)
+        RunScanner::new(self, from..options.to_number(), options.follow, tolerance).skipping(&cursor.skipped)
     }
 }
 

@@ -53,8 +53,12 @@ impl SourceFile {
 
     /// No record in the chunk of `offset`, or in a later one, has a lower number than this.
     pub async fn lowest_number_from(&self, offset: Offset) -> Result<RecordNumber, Error> {
-        let among = ChunkOrdinal::start_of(self.chunk_size.index_of(offset))..ChunkOrdinal::MAX;
-        self.call(&FindNumber { added: Added, file: self.file, among: vec![among] }).await
+        self.lowest_number_of(&[ChunkOrdinal::start_of(self.chunk_size.index_of(offset))..ChunkOrdinal::MAX])
+            .await
+    }
+
+    pub async fn lowest_number_of(&self, records: &[Range<ChunkOrdinal>]) -> Result<RecordNumber, Error> {
+        self.call(&FindNumber { added: Added, file: self.file, among: records.to_vec() }).await
     }
 
     /// A number above those of all the records that have been acknowledged, and not above that of any that is appended once it

@@ -25,7 +25,7 @@ pub struct RunScanner {
     tolerance: Tolerance,
     /// The numbers that are still wanted.
     wanted: Range<RecordNumber>,
-    /// Those among them that are passed unread. Each range is the start of a run.
+    /// Those among them that are passed unread. Each range begins where a run does.
     skipped: Vec<Range<RecordNumber>>,
     /// The read doesn't follow, and `wanted` has been cut at the file's end.
     has_found_end: bool,
@@ -82,9 +82,6 @@ impl FrameSource for RunScanner {
             match self.step().await {
                 Ok(None) => {}
                 Ok(batch) => return Ok(batch),
-                Err(error) if self.follows && error.is_transient() => {
-                    runtime::sleep(self.source.client.config().backoff_max).await;
-                }
                 // Whether the trim took a number that is wanted is for the catalog to say.
                 Err(Error::Trimmed { .. }) => {
                     self.end_live();

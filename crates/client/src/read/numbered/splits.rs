@@ -20,6 +20,8 @@ pub struct NumberedPart {
     /// Of those numbers, it has only the records at these offsets.
     #[serde(default)]
     within: Option<OffsetSet>,
+    #[serde(default)]
+    skipped: Vec<Range<RecordNumber>>,
 }
 
 impl SourceFile {
@@ -76,6 +78,7 @@ impl SourceFile {
             known_trim: start.known_trim,
             delivered_from,
             within: within.clone(),
+            skipped: start.skipped.clone(),
         };
         let parts = starts
             .iter()
@@ -107,6 +110,7 @@ impl SourceFile {
         };
         let mut cursor = self.cursor_at_number(part.numbers.start);
         cursor.known_trim = part.known_trim;
+        cursor.skipped.clone_from(&part.skipped);
         cursor.origin = Some(super::Origin::at(part.delivered_from));
         crate::Reader::new(
             self,

@@ -56,7 +56,6 @@ fn a_cursor_repeats_nothing_in_silence_after_all_three_disks_lose_the_end_of_a_l
 }
 
 #[test]
-#[should_panic(expected = "left: Ok(\"v0\")")] // Known bug W1020
 fn a_cursor_that_was_saved_under_a_provisional_seal_notices_that_a_second_seal_dropped_committed_records() {
     on_wide_cluster(async |cluster| {
         let lease = add_open_lease(&cluster, WideFile::grant_exclusive);
@@ -179,7 +178,25 @@ fn a_job_of_splits_repeats_nothing_in_silence_after_a_lease_that_was_open_loses_
 }
 
 #[test]
-#[should_panic(expected = "Ok(Some(\"x1\"))")] // Known bug W1020
 fn a_job_of_splits_repeats_nothing_in_silence_after_all_three_disks_lose_a_record() {
     read_splits_across_a_seal(4, false);
+}
+
+#[test]
+fn a_scan_that_has_left_an_open_lease_repeats_nothing_in_silence_after_all_three_disks_lose_a_record() {
+    on_wide_cluster(async |cluster| {
+        let lease = add_open_lease(&cluster, WideFile::grant);
+        let successor = cluster.file().grant_early();
+        let first_sent = cluster.file().leases[lease].offset_of(4);
+        cluster.file().append(successor, "v0");
+        cluster.file().resend(successor, "x1", first_sent);
+        let mut reader = cluster.reader(Start::Beginning).await;
+        for expected in ["y0", "z0", "w0", "x0", "x1", "v0"] {
+            assert_eq!(next(&mut reader).await.unwrap(), expected);
+        }
+        cluster.file().leases[lease].committed = 4;
+        cluster.file().seal_without_tail(lease);
+        let offset = cluster.file().leases[successor].offset_of(1);
+        assert_eq!(next(&mut reader).await, Err(Error::MayRepeat { offset }));
+    });
 }

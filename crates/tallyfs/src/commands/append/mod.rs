@@ -297,7 +297,7 @@ impl Feeder<'_> {
                 let ack = match attributes.as_deref().and_then(Attributes::kafka_fields) {
                     Some(fields) => {
                         if let Some(record) = to_check(record, attributes.as_deref()) {
-                            self.appender.check(record).await?;
+                            self.appender.check(record)?;
                         }
                         self.appender.append_copy(record, fields).await?
                     }

@@ -148,6 +148,34 @@ fn a_proved_loss_stops_every_reader_that_had_passed_it_until_gaps_are_allowed() 
 }
 
 #[test]
+fn a_read_by_number_that_crosses_a_seal_which_has_proved_short_is_told_though_it_ends_before_the_leap() {
+    usual().trusting_restarts().tell(async |cluster, client| {
+        let (late, _) = lose_acknowledged(cluster, &client, "cdefghi").await;
+        append(cluster, &client, "yz").await;
+        sleep(10 * SECOND).await;
+        let y = RecordNumber(client.numbers(PATH).await.unwrap().end.0 - 2);
+        let between = |from, to| ReadOptions {
+            from: Start::Number(from),
+            to: Some(client::Stop::Number(to)),
+            ..ReadOptions::default()
+        };
+        let crossing = between(RecordNumber(0), y + 1);
+        assert_eq!(read_with(&client, crossing.clone()).await, ("aby".to_owned(), None));
+        late.mount().await;
+        sleep(60 * SECOND).await;
+
+        let refused = client.reader(PATH, crossing.clone()).await;
+        assert!(matches!(refused, Err(Error::Lost { from: Offset(2000), .. })), "{refused:?}");
+        let lenient = ReadOptions { allow_gaps: true, ..crossing };
+        for (options, letters) in
+            [(lenient, "aby"), (between(RecordNumber(0), RecordNumber(1)), "a"), (between(y, y + 1), "y")]
+        {
+            assert_eq!(read_with(&client, options).await, (letters.to_owned(), None));
+        }
+    });
+}
+
+#[test]
 fn a_reader_that_a_trim_has_overtaken_names_the_range_if_it_allows_gaps() {
     usual().tell(async |cluster, client| {
         append(cluster, &client, "abcdef").await;

@@ -156,6 +156,37 @@ fn a_read_by_number_from_a_time_is_told_of_a_loss_whose_leap_is_behind_it() {
     });
 }
 
+/// The numbers leap after "b", and the loss is after "m".
+#[test]
+fn a_read_from_a_number_between_a_leap_and_its_loss_is_told() {
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
+        lose_a_record_far_beyond_its_leap(cluster, &client).await;
+        let read = async |from, to: Option<_>, allow_gaps| {
+            let (from, to) = (Start::Number(from), to.map(Stop::Number));
+            let options = ReadOptions { from, to, allow_gaps, ..ReadOptions::default() };
+            letters_of(client.reader(PATH, options).await?).await
+        };
+        let Err(Error::Leapt { to: c, .. }) = read(protocol::RecordNumber(0), None, false).await else {
+            panic!("the numbers don't leap")
+        };
+        let rest = "cdefghijklmo";
+        assert_eq!(read(c, None, false).await.unwrap(), rest);
+        for nth in 1..=10 {
+            let (from, m) = (c + nth as u64, c + 10);
+            for to in [None, Some(m + 1)] {
+                assert!(matches!(read(from, to, false).await, Err(Error::Lost { .. })), "{from} to {to:?}");
+            }
+            assert_eq!(read(from, Some(m), false).await.unwrap(), rest[nth..10]);
+            assert_eq!(read(from, None, true).await.unwrap(), rest[nth..]);
+            let splits = client.splits_by_number(PATH, Start::Number(from), None, 1).await.unwrap();
+            assert!(matches!(letters_of_splits(&client, splits, false).await, Err(Error::Lost { .. })));
+            let moved = client.seek_consumer("moved", PATH, Start::Number(from), true).await;
+            assert!(matches!(moved, Err(Error::Lost { .. })), "{moved:?}");
+        }
+        assert_eq!(read(c + 11, None, false).await.unwrap(), "o");
+    });
+}
+
 #[test]
 fn a_trim_that_passes_a_leap_but_not_its_loss_leaves_new_readers_stopped() {
     at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {

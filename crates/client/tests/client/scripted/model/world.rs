@@ -67,7 +67,7 @@ pub struct World {
     records_each: usize,
     /// One seal in this many leaves a void.
     void_odds: usize,
-    /// One seal in this many is made again, and cuts frames that weren't committed.
+    /// One seal in this many loses committed frames.
     cut_odds: usize,
     /// The lease that the liar last used, and its next number there.
     liar: Option<(usize, usize)>,
@@ -167,7 +167,7 @@ fn hand_over(file: &mut WideFile) {
     file.grant();
 }
 
-/// Finalizes a lease, perhaps with a void, and perhaps without some frames beyond its commit mark.
+/// Finalizes a lease, perhaps with a void, and perhaps after a loss on all three of its disks.
 pub fn seal_with_losses(file: &mut WideFile, nth: usize, void_odds: usize, cut_odds: usize) {
     let lease = &mut file.leases[nth];
     let unrecorded = lease.first_unrecorded()..lease.frames.len();
@@ -176,7 +176,8 @@ pub fn seal_with_losses(file: &mut WideFile, nth: usize, void_odds: usize, cut_o
             lease.give_up_on(unrecorded.start + draw(unrecorded.len()));
         }
         if draw(cut_odds) == 0 {
-            lease.frames.truncate(lease.committed.max(unrecorded.start + draw(unrecorded.len())));
+            lease.frames.truncate(unrecorded.start + draw(unrecorded.len()));
+            lease.committed = lease.committed.min(lease.frames.len());
         }
     }
     file.end(nth, Stage::Finalized);
