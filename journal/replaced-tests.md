@@ -2777,7 +2777,7 @@ Eight tests now start from directories that 0.2.0 stored, in place of running it
 
 | Test | What changed |
 |---|---|
-| The scripted readers' model | It cuts committed frames again, as it did at 7c8f7889 |
+| The scripted readers' model | It cuts committed frames again, as it did at 7c8f7889. **Its judge is looser than that commit's in two ways,** which follow from readers' keeping only a position. It accepts `MayRepeat` just after a frame that was cut, and not only at the resend. And once a chain has allowed repeats, it accepts the resend of a cut record from a lease that had ended by then |
 | `test_every_reader.py` | Before it forces a trim, it requires that the ordinary one kept every first copy, and on the narrow file that it kept nothing more. Its judge excuses `MayRepeat` only after a forced trim. It had also taken a native `MayRepeat` for a trim that overtook the reader, since both say "been trimmed" |
 | The simulator's check of a file at rest | It excused `OutOfOrder` after any trim, and now only after one that was forced or below level 3 |
 | The simulator's scan by windows | It left off its last window at any resend in a trimmed file, and now only where `MayRepeat` would be true |

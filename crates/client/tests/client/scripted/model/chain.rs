@@ -12,6 +12,9 @@ use super::world::{Copy, Id};
 pub struct Chain {
     given: BTreeSet<Id>,
     newest: BTreeMap<char, usize>,
+    given_offsets: BTreeSet<Offset>,
+    /// The given copies whose leases had ended when it allowed repeats. It may have passed their seals unchecked.
+    unguarded: BTreeSet<Offset>,
     /// The offsets of the copies that are before its start.
     pub before_start: BTreeSet<Offset>,
     /// The records that had been committed when it began at the file's end.
@@ -39,17 +42,32 @@ impl Chain {
         let is_new = self.given.insert(id);
         let newest = self.newest.get(&writer).copied();
         self.newest.insert(writer, sequence.max(newest.unwrap_or(0)));
+        self.given_offsets.insert(record.offset);
+        if allows_repeats {
+            let copies = run
+                .copies(|copy, file| self.given_offsets.contains(&copy.offset) && copy.has_ended_lease(file));
+            self.unguarded.extend(copies.iter().map(|copy| copy.offset));
+        }
+        let is_cut = |copy: &Copy, file: &_| {
+            copy.id == id && self.unguarded.contains(&copy.offset) && copy.is_cut(file)
+        };
+        let allows_repeats = allows_repeats || (!is_new && !run.copies(is_cut).is_empty());
         self.require(run, allows_repeats || is_new, format_args!("a silent repeat of {id:?}"));
         self.require(run, allows_repeats || newest < Some(sequence), format_args!("{id:?} is out of order"));
     }
 
-    /// A reader stops only at a resent record with a hole after its bound, and calls it late only if it is.
+    /// A reader stops only just after a frame that was cut, or at a resent record with a hole after its bound. It calls that
+    /// record late only if it is.
     pub fn stop(&mut self, run: &Run, error: &Error) {
         self.log.push(format!("{error:?}"));
         let (Error::MayRepeat { offset } | Error::OutOfOrder { offset }) = *error else {
             let is_trimmed = matches!(error, Error::Trimmed { .. }) && run.start() > Offset(0);
             return self.require(run, is_trimmed, format_args!("a needless error"));
         };
+        let follows_cut = !run.copies(|copy, file| copy.is_cut(file) && copy.end(file) == offset).is_empty();
+        if follows_cut && matches!(error, Error::MayRepeat { .. }) {
+            return;
+        }
         let copies = run.copies(|_, _| true);
         let Copy { id, bound, .. } = *copies.iter().find(|copy| copy.offset == offset).unwrap();
         let bound = bound.unwrap_or(offset);

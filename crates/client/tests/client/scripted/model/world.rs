@@ -33,6 +33,19 @@ impl Copy {
         file.leases[self.lease].frames.get(self.frame).is_some_and(|frame| frame.kind != Kind::Void)
     }
 
+    pub fn is_cut(&self, file: &WideFile) -> bool {
+        file.leases[self.lease].frames.len() <= self.frame
+    }
+
+    pub fn has_ended_lease(&self, file: &WideFile) -> bool {
+        file.leases[self.lease].stage != Stage::Open
+    }
+
+    /// Where the next frame of its lease is or would be.
+    pub fn end(&self, file: &WideFile) -> Offset {
+        file.leases[self.lease].offset_of(self.frame + 1)
+    }
+
     /// Its chunk has no holder left.
     pub fn is_lost(&self, file: &WideFile) -> bool {
         let lease = &file.leases[self.lease];
