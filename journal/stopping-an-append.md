@@ -13,7 +13,10 @@ SIGTERM or Ctrl-C killed `append` at once. In six runs of six, 20 to 120 lines h
 
 Ctrl-C also kills the program that writes the pipe, often within a line. So after a signal, the end of the input doesn't finish a line. The handler itself sets the flag, since a task could hear of the signal after the reading thread had seen that end.
 
-That narrows the race and doesn't close it, since the handler may run on another thread. A writer that dies first still has its unfinished line stored, as at any end of the input.
+That only narrowed the race, since the handler ran on another thread. Now one thread alone takes these signals, and at the end of the input the reader waits for that thread to answer, which it does only after any pending handler.
+Linux signals a group's processes one by one, so the writer could still die first. The reader therefore first makes a call that waits for the kernel's lock on the list of processes. That part rests on reading the kernel's design, and no test can provoke it.
+
+Waiting a moment for a signal at every unfinished end would have slowed each `printf x | tallyfs append`. A writer that is killed by itself, before `append` is, still has its unfinished line stored, as at any end of the input.
 
 The command then ends by the signal, as it did before. Status 0 would let `append < file && rm file` remove unread lines, and status 1 would make a service manager report every stop as a failure.
 

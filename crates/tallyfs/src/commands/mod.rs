@@ -127,7 +127,7 @@ impl Command {
             Self::Bench(command) => block_on(None, unless_stopped(command.run(global))),
             Self::Dev(command) => block_on(FEW_THREADS, command.run()),
             Self::Init(command) => block_on(FEW_THREADS, command.run(global)),
-            Self::Append(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Append(command) => block_on(FEW_THREADS, command.run(global, append::StopSignal::start()?)),
             Self::Cat(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Tail(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Consume(command) => block_on(FEW_THREADS, command.run(global)),

@@ -4,7 +4,7 @@ use std::io::{PipeWriter, Read, Write, pipe};
 
 use local::process::Signal;
 
-use crate::harness::{Cluster, Running, eventually};
+use crate::harness::{Cluster, eventually};
 
 #[test]
 fn a_stopped_append_stores_what_it_has_read_and_leaves_whole_lines() {
@@ -17,7 +17,6 @@ fn a_stopped_append_stores_what_it_has_read_and_leaves_whole_lines() {
         let (first, rest) = text.split_at(200_003);
         write_and_await_reading(&mut input, first);
         append.send(signal);
-        await_handler(&append);
         let rest = rest.to_owned();
         std::thread::spawn(move || input.write_all(rest.as_bytes()));
         let ended = append.finish();
@@ -42,11 +41,31 @@ fn a_record_that_a_stop_leaves_unfinished_is_reported_and_not_stored() {
         let append = cluster.tallyfs(&format!("append {path} --format {format}")).read_from(output).start();
         write_and_await_reading(&mut input, "whole\nhalf");
         append.send(Signal::INT);
-        await_handler(&append);
         let _still_open = (!has_ended).then_some(input);
         append.finish().fails(1, &format!("the next {unfinished} bytes were read and aren't stored"));
         assert_eq!(cluster.tallyfs(&format!("cat {path}")).run().ok(), stored);
     }
+}
+
+/// The command wakes to find both the signal and the end of its input, as it may when Ctrl-C kills a whole pipeline.
+#[test]
+fn a_line_that_the_same_stop_has_cut_short_is_never_stored() {
+    let cluster = Cluster::small();
+    for _ in 0..30 {
+        let (output, mut input) = pipe().unwrap();
+        let append = cluster.tallyfs("append /log").read_from(output).start();
+        write_and_await_reading(&mut input, "whole\nhalf");
+        append.send(Signal::STOP);
+        let is_stopped = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("status")).is_ok_and(|it| it.contains("(stopped)"))
+        };
+        let threads = || std::fs::read_dir(format!("/proc/{}/task", append.id())).unwrap().flatten();
+        eventually("it is stopped", || threads().all(is_stopped).then_some(()));
+        drop(input);
+        append.send(Signal::INT);
+        append.signal(Signal::CONT).fails(1, "the next 4 bytes were read and aren't stored");
+    }
+    assert_eq!(cluster.tallyfs("cat /log").run().ok(), "whole\n".repeat(30));
 }
 
 #[test]
@@ -63,17 +82,4 @@ fn a_stop_after_an_overlong_line_says_how_far_it_got() {
 fn write_and_await_reading(input: &mut PipeWriter, text: &str) {
     input.write_all(text.as_bytes()).unwrap();
     eventually("the input is read", || (rustix::io::ioctl_fionread(&*input) == Ok(0)).then_some(()));
-}
-
-/// Waits until no signal is pending, and no thread blocks one as it would within a handler.
-fn await_handler(append: &Running) {
-    let is_clear = |line: &str| {
-        let mask = line.strip_prefix("ShdPnd:").or(line.strip_prefix("SigBlk:"));
-        mask.is_none_or(|mask| u64::from_str_radix(mask.trim(), 16) == Ok(0))
-    };
-    eventually("the signal is handled", || {
-        let mut threads = std::fs::read_dir(format!("/proc/{}/task", append.id())).unwrap().flatten();
-        let status = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("status"));
-        threads.all(|thread| status(thread).unwrap_or_default().lines().all(is_clear)).then_some(())
-    });
 }

@@ -1,5 +1,6 @@
 mod input;
 mod stdin;
+mod stop;
 
 use std::cell::Cell;
 use std::io::{self, BufWriter, Write};
@@ -12,11 +13,11 @@ use client::{
 };
 use futures::{FutureExt, Stream, StreamExt, stream};
 use protocol::FilePath;
-use protocol::level::{Feature, not_finalized};
 use tokio::sync::{Notify, mpsc};
 
 use self::input::{Attributes, Item, Taken, read_stdin};
 use self::stdin::Stdin;
+pub use self::stop::StopSignal;
 use crate::exit::Exit;
 use crate::output::{self, Unwritable, say};
 use crate::records::Format;
@@ -74,12 +75,11 @@ pub struct Append {
 }
 
 impl Append {
-    pub async fn run(self, global: &Global) -> Result<()> {
+    pub async fn run(self, global: &Global, signal: StopSignal) -> Result<()> {
         let client = global.cluster.connect().await?;
         let format = self.format.unwrap_or(Format::Lines);
-        let stdin = Stdin::open().context("can't read stdin")?;
+        let stdin = Stdin::open(signal.clone()).context("can't read stdin")?;
         let stop = signals::stop_requested()?;
-        let signal = stdin.stop.clone();
         let (incoming, reader) = read_stdin(stdin, format);
         let acknowledged = Cell::new(0);
         let left_out = tokio::select! {
@@ -160,11 +160,6 @@ impl Append {
         reported.and(fed)?;
         let (count, limit) =
             (show_count(skipped.oversized_lines), show_bytes(appender.max_record_bytes() as u64));
-        if skipped.oversized_lines > 0
-            && appender.max_record_bytes() < appender.chunk_size().max_record_bytes()
-        {
-            say!("tallyfs: {}", not_finalized(Feature::Packs));
-        }
         Ok((skipped.oversized_lines > 0).then(|| format!("lines left out for being over {limit}: {count}")))
     }
 }

@@ -2,29 +2,15 @@
 
 use std::io;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use signal_hook::consts::{SIGINT, SIGTERM};
+
+use super::stop::{SIGNALS, StopSignal};
 
 /// How long a stop waits for the rest of a line that has been begun.
 const LINE_END_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The signal that has asked the command to stop.
-///
-/// The handler itself sets it. Ctrl-C also kills the program that writes the input, and a task could hear of the signal only
-/// after the reader had taken that program's unfinished line for its last one.
-#[derive(Clone, Default)]
-pub struct StopSignal(Arc<AtomicUsize>);
-
-impl StopSignal {
-    pub fn get(&self) -> Option<i32> {
-        Some(self.0.load(SeqCst) as i32).filter(|signal| *signal != 0)
-    }
-}
 
 pub enum Piece<'a> {
     Bytes(&'a [u8]),
@@ -35,7 +21,7 @@ pub enum Piece<'a> {
 
 /// It has no buffer, which would hold bytes that nobody else could read.
 pub struct Stdin {
-    pub stop: StopSignal,
+    stop: StopSignal,
     /// It is readable once a signal has come.
     woken: UnixStream,
     line_end_deadline: Option<Instant>,
@@ -44,10 +30,10 @@ pub struct Stdin {
 
 impl Stdin {
     /// From this call on, Ctrl-C and SIGTERM no longer end the process.
-    pub fn open() -> io::Result<Self> {
-        let (stop, (woken, wake)) = (StopSignal::default(), UnixStream::pair()?);
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register_usize(signal, stop.0.clone(), signal as usize)?;
+    pub fn open(stop: StopSignal) -> io::Result<Self> {
+        let (woken, wake) = UnixStream::pair()?;
+        stop.catch()?;
+        for signal in SIGNALS {
             signal_hook::low_level::pipe::register(signal, wake.try_clone()?)?;
         }
         Ok(Self { stop, woken, line_end_deadline: None, taken_bytes: 0 })
@@ -78,7 +64,7 @@ impl Stdin {
             match read {
                 Err(Errno::INTR | Errno::AGAIN) => {}
                 Err(error) => return Err(error.into()),
-                Ok(0) if self.stop.get().is_some() => return Ok(Piece::Stopped),
+                Ok(0) if self.stop.settle().is_some() => return Ok(Piece::Stopped),
                 Ok(0) => return Ok(Piece::End),
                 Ok(length) => {
                     self.taken_bytes += length as u64;
