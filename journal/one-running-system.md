@@ -26,7 +26,9 @@ One binary behaved as three releases, through 183 gates. `level.rs` changed in 3
 - **The wording of refusals is replicated state,** since the catalog stores answers and charges by their length. The text of `not_finalized` and of each `Feature` is unchanged.
 - **A member believes any coordinator that names a higher level.** An old member beside a new one would use level 2's formats with a catalog that lacks them.
   The plan had the leader check for older members, but by then they have heard from it. So a member with an old or blank directory asks its peers before it opens its port, and every caller hangs up on a coordinator below level 2.
-  **What is left:** an unfinalized member of 0.3.0 that is started *after* a new one still believes it. If it then leads, it serves at its catalog's old level, while chunkservers raise their formats to 2.
+  That missed a member of 0.3.0 that was started *after* a new one. It believed the new one's announcement, or the level of its first request, and could then lead at its catalog's old level while chunkservers raised their formats.
+  So a member now only *assumes* level 2 until its directory, its catalog or a member that knows shows it. Meanwhile it announces no level, asks each coordinator's level before it sends a request, and repeats the check every 5 s.
+  Waiting for a majority of new members before starting would have left the time of an election open, and waiting for all would have needed every member alive.
 - **A chunkserver now begins at level 2, whatever its cluster runs.** So it raises a disk's format only once a leader has registered it.
 - **The leader's clock was made before the migration,** and so took no votes until the first heartbeat. It now always does.
 

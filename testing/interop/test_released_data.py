@@ -314,6 +314,26 @@ def test_no_node_or_client_joins_a_cluster_that_runs_at_an_old_level_until_that_
     check_records_and_cursors(released, expected)
 
 
+@pytest.mark.parametrize("released", ARCHIVES[:2], ids=["0.1.0", "0.2.0"], indirect=True)
+def test_a_cluster_that_is_started_at_an_old_level_after_a_new_coordinator_stays_at_that_level(released, expected):
+    coordinator, formats = COORDINATORS[0], disk_formats(released)
+    released.start(coordinator)
+    eventually("it is listening", lambda: "is listening" in released.log_of(coordinator).read_text())
+
+    released.binary = previous_release()
+    released.start(*(node for node in released.nodes if node != coordinator))
+    eventually("it has stopped", lambda: released.processes[coordinator].poll() is not None)
+    assert released.processes[coordinator].returncode == 1
+    assert "stop every node" in released.log_of(coordinator).read_text()
+
+    released.start(coordinator)
+    released.await_health()
+    assert not released.json("upgrade", "status")["finalized"]
+    assert disk_formats(released) == formats
+    undelete_trash(released, expected)
+    check_records_and_cursors(released, expected)
+
+
 @pytest.mark.parametrize("released", ARCHIVES[:1], ids=["0.1.0"], indirect=True)
 def test_a_migrated_cluster_has_the_previous_releases_features_before_it_is_finalized(released):
     released.start(*released.nodes)

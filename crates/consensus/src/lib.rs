@@ -147,11 +147,6 @@ impl<M: StateMachine> Consensus<M> {
         admin::list(&self.member).await
     }
 
-    /// The level of this member's directory when it started. A blank one has the oldest.
-    pub fn stored_level(&self) -> protocol::level::Level {
-        self.member.stored_level
-    }
-
     pub fn cluster(&self) -> Option<ClusterId> {
         self.member.cluster.get().copied()
     }

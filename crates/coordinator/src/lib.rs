@@ -15,7 +15,6 @@ pub mod servers;
 mod service;
 pub mod traffic;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -69,6 +68,7 @@ pub struct Coordinator {
     addr: Addr,
     consensus: Consensus<Catalog>,
     service: Arc<CoordinatorService>,
+    old_members: migration::OldMemberCheck,
     _background: [Task; 2],
 }
 
@@ -96,7 +96,7 @@ impl Coordinator {
         let listening = runtime::net::listen(&listen).await;
         let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;
         let addr = advertise.unwrap_or_else(|| listener.addr().into());
-        let (identity, mut router) = (Identity::node().with(credentials), Router::default());
+        let (identity, mut router) = (Identity::node().assuming_level().with(credentials), Router::default());
         let member = consensus::StartOptions {
             addr: addr.clone(),
             dir,
@@ -104,12 +104,15 @@ impl Coordinator {
             identity: identity.to_coordinators(),
             config: config.consensus.clone(),
         };
+        let old_members = migration::OldMemberCheck {
+            addr: addr.clone(),
+            peers,
+            identity: identity.clone(),
+            timeout: config.consensus.status_timeout,
+        };
         let starting = async {
             let consensus = Consensus::start(member, &mut router).await?;
-            let others = BTreeSet::from_iter(peers.into_iter().chain(consensus.members()));
-            let others = others.iter().filter(|other| **other != addr);
-            let timeout = config.consensus.status_timeout;
-            migration::check_no_older_member_runs(&consensus, others, &identity, timeout).await?;
+            old_members.run(&consensus).await?;
             Ok::<_, StartError>(consensus)
         };
         let (consensus, listener) = rpc::reject_connections_during(listener, starting).await;
@@ -124,7 +127,7 @@ impl Coordinator {
             Task::spawn(service.clone().lead_when_elected(addr.clone(), identity.clone(), config)),
             Task::spawn(rpc::serve(listener, identity, router)),
         ];
-        Ok(Self { addr, consensus, service, _background: background })
+        Ok(Self { addr, consensus, service, old_members, _background: background })
     }
 
     pub fn addr(&self) -> &Addr {
@@ -142,7 +145,11 @@ impl Coordinator {
 
     /// Waits for a fatal error.
     pub async fn failed(&self) -> StartError {
-        self.consensus.failed().await.into()
+        tokio::select! {
+            biased;
+            error = self.consensus.failed() => error.into(),
+            error = self.old_members.watch(&self.consensus) => error,
+        }
     }
 
     /// Transfers leadership to another member, so that stopping this one costs no election.

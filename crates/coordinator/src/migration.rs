@@ -4,6 +4,7 @@
 //! convert their own directory, since only a leader knows which entries are committed. Chunkservers raise their disks' formats
 //! once they have registered, which is after this.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use consensus::{Consensus, Leadership};
@@ -16,23 +17,42 @@ use rpc::{Connection, Identity};
 use crate::StartError;
 use crate::catalog::{Catalog, Command, Proposal};
 
-/// Refuses to start on an old or blank directory beside a member that still runs at an old level. That member would take this
-/// one's word for the cluster's level, and use formats that its catalog lacks.
-pub(crate) async fn check_no_older_member_runs(
-    consensus: &Consensus<Catalog>,
-    peers: impl Iterator<Item = &Addr>,
-    identity: &Identity,
-    timeout: Duration,
-) -> Result<(), StartError> {
-    if consensus.stored_level() >= Level::OLDEST_RUNNING {
-        return Ok(());
+const OLD_MEMBER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Stops a member on an old or blank directory if another still runs at an old level, since the two can't work together.
+pub(crate) struct OldMemberCheck {
+    pub addr: Addr,
+    pub peers: Vec<Addr>,
+    pub identity: Identity,
+    pub timeout: Duration,
+}
+
+impl OldMemberCheck {
+    pub async fn run(&self, consensus: &Consensus<Catalog>) -> Result<(), StartError> {
+        if !self.identity.is_level_assumed() {
+            return Ok(());
+        }
+        let mut others = BTreeSet::from_iter(self.peers.iter().cloned().chain(consensus.members()));
+        others.remove(&self.addr);
+        let identity = self.identity.to_coordinators().allowing_aliases(true);
+        let connections =
+            Vec::from_iter(others.into_iter().map(|addr| Connection::open(addr, identity.clone())));
+        join_all(Vec::from_iter(connections.iter().map(|it| it.call(&GetLevel, self.timeout)))).await;
+        match connections.iter().find(|it| it.is_callee_outdated()) {
+            Some(older) => Err(StartError::OlderMember(older.addr().clone())),
+            None => Ok(()),
+        }
     }
-    let identity = identity.to_coordinators().allowing_aliases(true);
-    let connections = Vec::from_iter(peers.map(|addr| Connection::open(addr.clone(), identity.clone())));
-    join_all(Vec::from_iter(connections.iter().map(|it| it.call(&GetLevel, timeout)))).await;
-    match connections.iter().find(|it| it.is_callee_outdated()) {
-        Some(older) => Err(StartError::OlderMember(older.addr().clone())),
-        None => Ok(()),
+
+    /// Waits for such a member to be started. Once the catalog has been migrated, a member of 0.3.0 just catches up.
+    pub async fn watch(&self, consensus: &Consensus<Catalog>) -> StartError {
+        while self.identity.is_level_assumed() {
+            runtime::sleep(OLD_MEMBER_CHECK_INTERVAL).await;
+            if let Err(error) = self.run(consensus).await {
+                return error;
+            }
+        }
+        std::future::pending().await
     }
 }
 

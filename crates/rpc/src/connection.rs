@@ -10,7 +10,7 @@ use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use protocol::level::{Level, OUTDATED_CLUSTER};
 use protocol::messages::reach::Identify;
@@ -18,8 +18,9 @@ use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::wire::{BadWire, Envelope, decode_at, encode_at};
 use protocol::{Addr, Refusal, Request};
 use runtime::Instant;
-use runtime::net::Stream;
+use runtime::net::{Stream, WriteHalf};
 use rustc_hash::FxHashMap;
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::callee::Callee;
@@ -324,9 +325,14 @@ impl Shared {
         let opening = runtime::timeout(HANDSHAKE_TIMEOUT, async {
             let (stream, has_sent_proof) = self.connect().await?;
             self.calls.lock().accepted_at = Some(runtime::now());
-            self.identity.handshake_as_caller(stream, has_sent_proof).await
+            let stream = self.identity.handshake_as_caller(stream, has_sent_proof).await?;
+            let (mut inbox, mut writer) = (Inbox::new(stream.reader), stream.writer);
+            if self.identity.is_level_assumed() && self.identity.calls_coordinators {
+                self.check_level(&mut inbox, &mut writer).await?;
+            }
+            io::Result::Ok((inbox, writer))
         });
-        let stream = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
+        let (inbox, writer) = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
         self.calls.lock().established = true;
         if self.closed.initialized() {
             // Callers have been told that their requests never left.
@@ -337,9 +343,22 @@ impl Shared {
         }
         tokio::select! {
             biased;
-            error = self.outbox.drain_into(stream.writer, |_| false) => Err(error),
-            broken = self.receive(Inbox::new(stream.reader)) => broken,
+            error = self.outbox.drain_into(writer, |_| false) => Err(error),
+            broken = self.receive(inbox) => broken,
         }
+    }
+
+    /// Hangs up on an outdated coordinator before it has seen any request. The level isn't believed yet, since the callee has yet
+    /// to say who it is.
+    async fn check_level(&self, inbox: &mut Inbox, writer: &mut WriteHalf) -> io::Result<()> {
+        let mut request = BytesMut::new();
+        Envelope::write_at(Level::OLDEST, &mut request, Envelope::NO_CALL, GetLevel::METHOD, &GetLevel, 0)
+            .expect("every level can encode it");
+        writer.write_all(&request).await?;
+        writer.flush().await?;
+        let envelope = inbox.peek().await?;
+        let message = inbox.take_message(envelope).await?;
+        self.level_in(decode_at(envelope.level, &message).map_err(io::Error::other)?).map(drop)
     }
 
     /// A kernel whose accept queue is full of strangers drops further attempts, and TCP waits a second before it repeats
@@ -400,8 +419,12 @@ impl Shared {
         }
     }
 
-    /// A server that refuses the question is of the first release. A chunkserver's low level says only that it has yet to register.
-    fn handle_level(&self, answer: Result<Level, Refusal>) -> io::Result<()> {
+    /// A server that doesn't know the question is of the first release. A chunkserver's low level says only that it has yet to
+    /// register. `None` is a coordinator that has yet to learn its level.
+    fn level_in(&self, answer: Result<Level, Refusal>) -> io::Result<Option<Level>> {
+        if matches!(answer, Err(Refusal::Unavailable(_))) {
+            return Ok(None);
+        }
         let level = answer.unwrap_or(Level::OLDEST);
         if level < Level::OLDEST_RUNNING && self.identity.calls_coordinators {
             self.calls.lock().is_callee_outdated = true;
@@ -409,8 +432,14 @@ impl Shared {
             self.end(|_| CallError::Unreachable { addr: self.addr.clone(), reason });
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        self.callee_level.raise(level);
-        self.identity.handle_callee_level(level);
+        Ok(Some(level))
+    }
+
+    fn handle_level(&self, answer: Result<Level, Refusal>) -> io::Result<()> {
+        if let Some(level) = self.level_in(answer)? {
+            self.callee_level.raise(level);
+            self.identity.handle_callee_level(level);
+        }
         let _ = self.opened.set(());
         Ok(())
     }

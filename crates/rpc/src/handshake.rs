@@ -84,6 +84,15 @@ impl Identity {
         self.level.get()
     }
 
+    /// For a coordinator, whose cluster may be older than the level that it begins at until that is [raised](Self::raise_level).
+    pub fn assuming_level(self) -> Self {
+        Self { level: Arc::new(KnownLevel::assumed(self.level())), ..self }
+    }
+
+    pub fn is_level_assumed(&self) -> bool {
+        self.level.is_assumed()
+    }
+
     /// Notes that the cluster has been finalized at `level`.
     pub fn raise_level(&self, level: Level) {
         self.level.raise(level);

@@ -137,7 +137,8 @@ impl IncomingConnection {
             return self.refuse(envelope, refusal).await.map(|()| None);
         }
         let identity = &self.replies.identity;
-        if access == Access::Coordinator {
+        // A request at this node's own level proves nothing, since its sender may only assume that too.
+        if access == Access::Coordinator && envelope.level > identity.level() {
             identity.raise_level(envelope.level);
         }
         self.is_caller_current |= envelope.level == Level::NEWEST

@@ -3,11 +3,16 @@
 //! A caller that isn't yet at the newest level begins each connection with [`GetLevel`]. A node also announces its level
 //! ahead of each reply to a request that was sent below it, so a caller that was connected before an upgrade was
 //! finalized learns of it with its next reply. Both go under [`Envelope::NO_CALL`], whose replies older callers ignore.
+//!
+//! A coordinator on an old or blank directory only [assumes](Identity::assuming_level) its level. A member of 0.3.0 would take
+//! its word, or the level of its requests, for a finalizing that hasn't happened. So it announces no level, and sends another
+//! coordinator no request until that has told its own.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use bytes::BytesMut;
+use protocol::Refusal;
 use protocol::level::Level;
 use protocol::messages::upgrade::{GetLevel, GetRelease, Release, Supports};
 #[cfg(doc)]
@@ -16,20 +21,34 @@ use protocol::wire::Envelope;
 use crate::{Identity, InOrder, Responder, Router};
 
 /// The highest level that a process or a connection has learned of. It never falls.
-pub(crate) struct KnownLevel(AtomicU8);
+pub(crate) struct KnownLevel {
+    level: AtomicU8,
+    is_assumed: AtomicBool,
+}
 
 impl KnownLevel {
     pub fn new(level: Level) -> Self {
-        Self(level.0.into())
+        Self { level: level.0.into(), is_assumed: false.into() }
+    }
+
+    pub fn assumed(level: Level) -> Self {
+        Self { is_assumed: true.into(), ..Self::new(level) }
     }
 
     pub fn get(&self) -> Level {
-        Level(self.0.load(Ordering::Acquire))
+        Level(self.level.load(Ordering::Acquire))
+    }
+
+    pub fn is_assumed(&self) -> bool {
+        self.is_assumed.load(Ordering::Acquire)
     }
 
     pub fn raise(&self, level: Level) {
+        if self.is_assumed() && level >= self.get() {
+            self.is_assumed.store(false, Ordering::Release);
+        }
         if level > self.get() {
-            self.0.fetch_max(level.min(Level::NEWEST).0, Ordering::AcqRel);
+            self.level.fetch_max(level.min(Level::NEWEST).0, Ordering::AcqRel);
         }
     }
 }
@@ -55,7 +74,10 @@ impl InOrder<GetLevel> for Identity {
     async fn admit(&self, _: &GetLevel, _: usize) {}
 
     fn take(&self, _: GetLevel, _: BytesMut, (): (), responder: Responder<GetLevel>) {
-        responder.reply(Ok(self.level()));
+        let withholds = self.is_level_assumed() && responder.is_without_call();
+        let unknown =
+            || Refusal::Unavailable("this coordinator has yet to learn the cluster's level".to_owned());
+        responder.reply(if withholds { Err(unknown()) } else { Ok(self.level()) });
     }
 }
 

@@ -202,7 +202,7 @@ impl Replies {
         if !self.closed.initialized() {
             let level = self.identity.level();
             let is_behind = to.level < level;
-            if is_behind && to.call != Envelope::NO_CALL {
+            if is_behind && to.call != Envelope::NO_CALL && !self.identity.is_level_assumed() {
                 self.outbox.push_without_call(GetLevel::METHOD, &Ok::<_, Refusal>(level));
             }
             // Any other refusal would tell the caller that its request had no effect.
@@ -259,6 +259,10 @@ impl<R: Request> Responder<R> {
     /// The token that the request was allowed by. `None` for a certificate, and in an open cluster.
     pub fn token(&self) -> Option<TokenId> {
         self.principal.token()
+    }
+
+    pub(crate) fn is_without_call(&self) -> bool {
+        self.envelope.call == Envelope::NO_CALL
     }
 
     pub(crate) fn account(&self) -> Option<Account> {
