@@ -46,7 +46,8 @@ No writer asks the leader at such a kill, at a reconnection or at a hand-over. O
 
 - **A writer's acknowledged offsets may go down.** If a window closes or fills between two of its resends, the first is acknowledged at its second copy and the next at its first. Readers get both from the first lease, in order.
 - **A trim can make an outcome unknown though the record never arrived.** A bound is the last commit mark that the writer heard, up to 2 s old. If a trim to an offset passes it, and the writer then loses its primary, nothing can show that the record is absent. A trim to a cursor keeps its resend window, which makes that rare.
-- **A retry that is partly lost and then trimmed** appends its trimmed frames again, since they are gone too. A follower that had them before the loss gets them twice, as it does the lost ones. The same holds if the lost frames were second copies, and the first were trimmed.
+- **A retry after a loss and a trim gets 409,** if the trim has passed the batch's bound. At first a batch that was known to be cut had every missing frame appended again, so a follower got its trimmed records twice.
+  Remembering where the cut was wouldn't do, since the lost frames may have been second copies whose first were trimmed. So even a batch that was wholly lost isn't appended again once it is trimmed.
 
 ## Wrong guesses
 

@@ -34,8 +34,6 @@ pub(super) struct Batch {
     /// The writer that it has been sent under since a seal cut it off, below level 3.
     substitute: Since<1, Option<WriterId>>,
     alias: Since<2, Option<Fingerprint>>,
-    /// Some of it is known to have been lost, which a trim would hide.
-    is_cut: Since<3, bool>,
 }
 
 fn substitute_for(first: FirstRecord) -> WriterId {
@@ -147,12 +145,12 @@ impl Catalog {
             Some(Claim::Stored { first, placement })
         } else if !self.has(Feature::ResendWindows) {
             None
-        } else if !*batch.is_cut && batch.runs().any(|run| run.start < start) {
+        } else if batch.look_back_to < start {
+            // A search couldn't tell a lost frame from one whose only copy has been read and trimmed.
             Some(Claim::Untraceable(Added, Untraceable::Trimmed))
         } else {
-            let (writer, look_back_to) =
-                (batch.substitute.unwrap_or(first.writer), batch.look_back_to.max(start));
-            Some(Claim::Damaged { added: Added, first, writer, placement, look_back_to })
+            let writer = batch.substitute.unwrap_or(first.writer);
+            Some(Claim::Damaged { added: Added, first, writer, placement, look_back_to: batch.look_back_to })
         })
     }
 
@@ -182,18 +180,8 @@ impl Catalog {
     /// These offsets' records are gone. A batch that was acknowledged there is marked now, since a trim would hide that.
     /// The file's other batches are still stored.
     pub(super) fn note_cut_batches(&mut self, file: FileId, cut: Range<Offset>) {
-        let is_cut = self.has(Feature::ResendWindows).into();
         for index in self.batches.acknowledged_in(file, cut) {
             self.batches.by_claim[&index].mark_lost();
-            self.batches.by_claim[&index].is_cut = is_cut;
-        }
-    }
-
-    /// A trim drops these chunks, whose records are lost.
-    pub(super) fn note_dropped_batches(&mut self, file: FileId, chunks: Range<protocol::ChunkIndex>) {
-        if self.has(Feature::ResendWindows) {
-            let size = self.chunk_size();
-            self.note_cut_batches(file, size.start_of(chunks.start)..size.start_of(chunks.end));
         }
     }
 
@@ -322,7 +310,6 @@ impl Catalog {
             placement: None,
             substitute: Since(None),
             alias: alias.into(),
-            is_cut: false.into(),
         };
         let claim = batch.order_to_send();
         self.note_numbered_batch(id.file);
@@ -343,9 +330,6 @@ impl Catalog {
             && self.are_stored(id.file, batch.loss_count, batch.last_offsets()) == Ok(false)
         {
             batch.mark_lost();
-            let losses = self.file(id.file).map_or(0, |file| file.loss_count);
-            let is_cut = self.are_stored(id.file, losses, batch.last_offsets()) == Ok(false);
-            *batch.is_cut |= is_cut && self.has(Feature::ResendWindows);
         }
         // If it has no copy, a retry can have a new writer, and a bound that is nearer to where it will be stored.
         if batch.placement.is_some() || is_shared {

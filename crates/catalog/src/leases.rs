@@ -342,7 +342,6 @@ impl Catalog {
     /// Forgets a skipped lease that has been trimmed away. Audits find whatever is left of its replicas.
     pub(super) fn drop_skipped_lease(&mut self, id: LeaseId) {
         self.forget_unrecorded_verdicts(id, ChunkIndex(u32::MAX));
-        self.note_dropped_batches(id.file, self.leases[id].lease.unrecorded..self.leases[id].lease.limit);
         self.kafka_writers.handle_dropped_lease(id.file);
         self.raise_version(id.file);
         self.remove_lease(id, self.leases[id].lease.limit, Vec::new());
@@ -351,7 +350,6 @@ impl Catalog {
     /// Has a skipped lease sealed from chunk `from` on, since the chunks before that have been trimmed away.
     pub(super) fn drop_start_of_lease(&mut self, id: LeaseId, from: ChunkIndex) {
         self.forget_unrecorded_verdicts(id, from);
-        self.note_dropped_batches(id.file, self.leases[id].lease.unrecorded..from);
         let start = self.chunk_size().start_of(from);
         let grant = self.grant_mut(id);
         grant.lease.unrecorded = from;

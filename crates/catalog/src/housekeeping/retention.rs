@@ -200,7 +200,6 @@ impl Catalog {
                     self.note_gap_before(file, row.index);
                     self.note_trimmed_time(file, row.index, row.finished());
                     if self.is_lost(file, &row) {
-                        self.note_dropped_batches(file, row.index..row.index + 1);
                         self.note_loss(file);
                     }
                     let unaffected = self.consumers_past_first_chunk(file, &row);

@@ -43,12 +43,11 @@ impl Appender {
         if gone.is_empty() {
             return Ok(PartOutcome { offsets: offsets.into_iter().flatten().collect(), is_repeat: true });
         }
-        // The search can't tell a lost frame from one that a trim took while it ran.
+        // The search can't tell a lost frame from one that a trim took while it ran. A claim fails after such a trim.
         let unused = FirstRecord { writer: WriterId(runtime::random()), ..first };
         let again = self.claim(batch, None, unused, terms).await?.ok().map(|claimed| claimed.state);
-        if !matches!(again, Some(PartState::Damaged { look_back_to, .. }) if look_back_to == damage.look_back_to)
-        {
-            return Err(Error::Unavailable("the file was trimmed while the batch was looked for".to_owned()));
+        if !matches!(again, Some(PartState::Damaged { .. })) {
+            return Err(Error::Unavailable("the file changed while the batch was looked for".to_owned()));
         }
         runtime::cover("a numbered batch's lost records are appended again");
         let claimed = self.claim_replacement(batch, first, &gone, terms).await?;
@@ -68,14 +67,14 @@ impl Appender {
         frames: &[Frame],
     ) -> Result<Vec<Option<Offset>>, Error> {
         let lease = self.lease_of_bucket().await?;
-        // A lease that is still open has lost nothing, and what lies below the bound has been trimmed.
+        // A lease that is still open has lost nothing.
         let start = self.chunk_size().start_of(lease.first);
         let mut survivors =
             Vec::from_iter(offsets.iter().map(|offset| Some(*offset).filter(|it| start <= *it)));
         let (mut sought, mut sequence) = (Vec::new(), first.sequence);
         for (nth, frame) in frames.iter().enumerate() {
             let (records, payload_checksum) = (frame.records(), frame.payload_checksum);
-            if (bound..start).contains(&offsets[nth]) {
+            if offsets[nth] < start {
                 sought.push((nth, SoughtFrame { sequence, records, payload_checksum, bound }));
             }
             sequence = Sequence(sequence.0.saturating_add(records.into()));

@@ -82,7 +82,7 @@ pub enum Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Untraceable {
     #[error(
-        "this batch's records were acknowledged and have been trimmed, but the file had lost records before that"
+        "this batch's records were acknowledged, but the file has since lost records, and been trimmed where they may have been"
     )]
     Trimmed,
     #[error(

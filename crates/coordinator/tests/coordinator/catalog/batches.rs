@@ -66,19 +66,22 @@ impl Attempts {
         claim
     }
 
-    /// Whether a claim has the lost records stored again: as a new batch at level 2, and from then on after a search.
-    fn stores_again(&self, claim: Claim, writer: u64) -> bool {
+    /// Whether a claim takes the batch for lost. At level 2 it is then new. From then on it is looked for, unless it is trimmed.
+    fn takes_for_lost(&self, claim: Claim, writer: u64) -> bool {
         let start = self.log.file(self.lease.file).unwrap().start;
         match claim {
             Claim::Send { first: sent, .. } => self.log.level() == Level(2) && sent == first(writer),
-            Claim::Damaged { look_back_to, .. } => self.log.level() > Level(2) && look_back_to == start,
+            Claim::Damaged { look_back_to, .. } => {
+                self.log.level() > Level(2) && look_back_to == start && start == Offset(0)
+            }
+            Claim::Untraceable(_, Untraceable::Trimmed) => self.log.level() > Level(2) && start > Offset(0),
             _ => false,
         }
     }
 
-    fn is_stored_again(&mut self, writer: u64) -> bool {
+    fn is_taken_for_lost(&mut self, writer: u64) -> bool {
         let claim = self.claim(writer);
-        self.stores_again(claim, writer)
+        self.takes_for_lost(claim, writer)
     }
 
     /// Gives whether the writer may be used again.
@@ -158,7 +161,7 @@ fn a_batch_that_a_loss_may_have_touched_is_looked_for_and_after_a_trim_is_untrac
         it.claim(1);
         it.finish(1, true);
         it.log.apply(Command::NoteLoss(it.lease.file)).unwrap();
-        assert!(it.is_stored_again(2));
+        assert!(it.is_taken_for_lost(2));
     }
     let mut it = Attempts::new();
     it.claim(1);
@@ -167,6 +170,18 @@ fn a_batch_that_a_loss_may_have_touched_is_looked_for_and_after_a_trim_is_untrac
     it.log.apply(Command::NoteLoss(it.lease.file)).unwrap();
     it.log.trim_all(it.lease.file);
     assert_eq!(it.claim(2), Claim::Untraceable(Added, Untraceable::Trimmed));
+}
+
+/// The seal keeps the batch's first record and lacks its last.
+#[test]
+fn a_batch_that_is_partly_lost_and_then_trimmed_is_not_appended_again() {
+    let mut it = Attempts::new();
+    it.claim(1);
+    it.finish(1, true);
+    it.restart_and_seal(50);
+    assert!(matches!(it.claim(2), Claim::Damaged { .. }));
+    it.log.trim_all(it.lease.file);
+    assert_eq!(it.claim(3), Claim::Untraceable(Added, Untraceable::Trimmed));
 }
 
 #[test]
@@ -239,7 +254,7 @@ fn a_batch_is_still_stored_though_a_seal_lacks_a_later_one() {
         it.log.trim_all(it.lease.file);
         assert_eq!(it.claim(2), stored());
         let Ok(Answer::Claim(later)) = it.log.apply(claim(9)) else { panic!() };
-        assert!(it.stores_again(later, 9));
+        assert!(it.takes_for_lost(later, 9));
     }
 }
 
@@ -257,7 +272,7 @@ fn a_give_up_has_a_batch_sent_again_only_if_its_void_can_reach_the_batch() {
             }
             it.restart();
             assert!(
-                if is_kept { it.claim(2) == stored() } else { it.is_stored_again(2) },
+                if is_kept { it.claim(2) == stored() } else { it.is_taken_for_lost(2) },
                 "{chunk}, {length}"
             );
         }
@@ -274,7 +289,7 @@ fn a_batch_that_a_give_up_has_spared_is_sent_again_if_the_seal_ends_before_it() 
         it.restart_and_seal(50);
         it.log.apply(Command::NoteAcknowledgedLoss(Added, handle, ChunkDigest::default())).unwrap();
         it.log.trim_all(it.lease.file);
-        assert!(it.is_stored_again(2));
+        assert!(it.is_taken_for_lost(2));
     }
 }
 
@@ -310,7 +325,7 @@ fn a_lost_batch_stays_lost_however_many_marks_and_losses_follow() {
             (0..losses).for_each(|_| _ = it.log.apply(Command::NoteLoss(it.lease.file)).unwrap());
             it.restart();
             it.log.trim_all(it.lease.file);
-            assert!(it.is_stored_again(2), "{reports} reports, {losses} losses");
+            assert!(it.is_taken_for_lost(2), "{reports} reports, {losses} losses");
         }
     }
 }
