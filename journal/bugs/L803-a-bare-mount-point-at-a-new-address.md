@@ -15,8 +15,11 @@
 - **Cost.** At level 2, each disk takes one more byte in the catalog, and in a listing of servers.
 - **Test.** `test_resuming_a_server_leaves_the_disk_on_a_bare_mount_point_drained`, at both addresses.
 
-## What is left
+## Outcome
 
-A server at a new address with none of its disks mounted sends the same registration as a new server whose directory is on its root file system. So any rule that drained the first would drain the second, in plain use.
-`a_disk_on_a_bare_mount_point_begins_drained_at_a_new_address_with_no_known_disk` is marked for it.
+A server at a new address with none of its disks mounted sends the same registration as a new server whose directory is on its root file system. We first took that to mean that no rule could drain only the first.
+But the first has left a server behind that is down, and whose disk was mounted above that directory. From level 3 such a disk begins drained, with the usual alarm. A new server is mistaken for it only if it has a dead one's path without its mount, and the alarm prints the commands for that.
+`a_disk_on_a_bare_mount_point_begins_drained_at_a_new_address_with_no_known_disk` has lost its mark. It now records the old server as down, and also demands that a new server beside a running one is used.
+
+The disk is still used if its old address isn't recorded as down. That takes two heartbeats, and isn't done while most servers are silent.
 Level 0's frozen format has no mount points, so there the new disk counts as a replacement, and is used with no alarm.

@@ -49,7 +49,12 @@ impl Catalog {
     ) -> Vec<(DiskId, DiskNumber)> {
         let known =
             shown.iter().filter_map(|it| self.disk_number(it.disk)).filter(|disk| !self.is_destroyed(*disk));
-        let homes = known.filter_map(|disk| self.server(self.disk(disk).server));
+        let mut homes = BTreeSet::from_iter(known.map(|disk| self.disk(disk).server));
+        // With a new address and none of its disks, it may be any server that is down.
+        if homes.is_empty() && had.is_empty() && self.has(Feature::MovedStandIns) {
+            homes.extend(self.down_since().keys());
+        }
+        let homes = homes.into_iter().filter_map(|home| self.server(home));
         let had = BTreeSet::from_iter(homes.flat_map(|home| &home.disks).chain(had).copied());
         let is_missing = |disk: &&DiskNumber| shown.iter().all(|it| it.disk != self.disk(**disk).id);
         let is_new = |details: &&DiskDetails| {

@@ -341,6 +341,10 @@ pub enum Feature {
     /// The catalog knows how far the times of each file's records are ahead of their stamps (K8).
     #[error("searching for records whose times are ahead")]
     TimeLeads,
+
+    /// A disk on a bare mount point begins drained even if its server has a new address, and none of its disks.
+    #[error("keeping data off a moved server's bare mount points")]
+    MovedStandIns,
 }
 
 impl Feature {
@@ -408,6 +412,7 @@ impl Feature {
             | Self::OrderlyTrims
             | Self::EndedTopics
             | Self::TimeLeads
+            | Self::MovedStandIns
             | Self::KafkaConfigs
             | Self::TokenRenewals
             | Self::ProducerIdBlocks => Level(3),

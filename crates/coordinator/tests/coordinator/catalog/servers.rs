@@ -71,14 +71,24 @@ fn a_disk_on_a_bare_mount_point_begins_drained_at_a_new_address_too() {
 }
 
 #[test]
-#[should_panic(expected = "the bare mount point is used")] // Known bug L803
 fn a_disk_on_a_bare_mount_point_begins_drained_at_a_new_address_with_no_known_disk() {
-    let mut log = Log::new(0, 1);
-    for (id, point) in [(10, "/disk"), (11, "/")] {
-        let details = vec![mounted(id, "/disk/data", point)].into();
-        log.apply(Command::Register(Register { details, ..registration(id, id, &[id]) })).unwrap();
+    // A new server is no stand-in for one that is running, or if it has a mount of its own.
+    for (is_down, point, is_drained) in [(true, "/", true), (false, "/", false), (true, "/disk", false)] {
+        let mut log = Log::new(0, 1);
+        let register = |log: &mut Log, id, point| {
+            let details = vec![mounted(id, "/disk/data", point)].into();
+            log.apply(Command::Register(Register { details, ..registration(id, id, &[id]) })).unwrap();
+            log.disk_number(DiskId(id)).unwrap()
+        };
+        let old = register(&mut log, 10, "/disk");
+        let down_since = (log.disk(old).server, is_down.then(|| log.uptime()));
+        log.apply(Command::SetDownSince(vec![down_since])).unwrap();
+        let new = register(&mut log, 11, point);
+        assert_eq!(
+            (log.is_draining(new), *log.disk(new).stands_in_for),
+            (is_drained, is_drained.then_some(old))
+        );
     }
-    assert!(log.is_draining(log.disk_number(DiskId(11)).unwrap()), "the bare mount point is used");
 }
 
 #[test]
