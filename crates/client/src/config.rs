@@ -65,6 +65,8 @@ pub struct Config {
     /// The budget that large packs and consumers' batches are charged to. A reader that the budget
     /// refuses fails with [`Error::Unavailable`](crate::Error::Unavailable). By default there is none.
     pub reader_memory: Option<Arc<dyn ReaderMemory>>,
+    /// The most that a reader which allows repeats searches for a resent record's first copy, besides what it has read (S16).
+    pub look_back_bytes_max: u64,
     /// How long after its first send a record may be stored again. A trim to a cursor keeps what was written that long
     /// before the cursor's unread records, since their look-backs need it (W8). The default is two minutes. A window of at
     /// least that much is raised to cover the longest [`give_up_after`](crate::AppendOptions::give_up_after) of the file's
@@ -97,6 +99,7 @@ impl Default for Config {
             locate_chunks: 1024,
             finalize_timeout: Duration::from_secs(3),
             reader_memory: None,
+            look_back_bytes_max: 256 << 20,
             resend_window: protocol::messages::layout::DEFAULT_RESEND_WINDOW,
         }
     }

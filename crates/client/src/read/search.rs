@@ -25,8 +25,8 @@ struct Survey {
     first: ChunkIndex,
     concurrent: Vec<ConcurrentLease>,
     trimmed_to: Offset,
-    /// Each recorded chunk's start and length, in order.
-    chunks: Vec<(Offset, u32)>,
+    /// Each recorded chunk's start, length and lease, in order.
+    chunks: Vec<(Offset, u32, Version)>,
 }
 
 impl SourceFile {
@@ -70,10 +70,20 @@ impl SourceFile {
         if ranges.first().is_some_and(|range| range.end < self.chunk_size.start_of(first)) {
             runtime::cover("a look-back leaves out an overlapping lease");
         }
-        let horizon = horizon_of(&chunks, &ranges);
+        // A writer that lies can't then stop a reader that has read on into another lease.
+        for pair in chunks.windows(2).filter(|pair| pair[0].2 != pair[1].2 && delivered_from < pair[1].0) {
+            search.handle_lease_boundary(self.chunk_end(pair[0].0));
+        }
+        let mut horizon = horizon_of(&chunks, &ranges, SEARCH_BYTES_MAX);
+        // What this reader has passed doesn't count, or it would repeat honest records of a busy file.
+        if self.allows_repeats {
+            let unread = &chunks[..chunks.partition_point(|chunk| chunk.0 < delivered_from)];
+            horizon = horizon.max(horizon_of(unread, &ranges, self.client.config().look_back_bytes_max));
+        }
         search.handle_hole(Offset(0)..horizon);
-        for range in ranges {
-            Box::pin(self.show_offsets(range.start.max(horizon)..range.end, delivered_from, &mut search))
+        let from = horizon.max(self.chunk_start(trimmed_to));
+        for range in ranges.into_iter().filter(|range| from < range.end) {
+            Box::pin(self.show_offsets(range.start.max(from)..range.end, delivered_from, &mut search))
                 .await?;
         }
         Ok(search.finish(offsets))
@@ -112,7 +122,8 @@ impl SourceFile {
             }
             survey.trimmed_to = layout.trimmed_to;
             for chunk in &layout.chunks {
-                survey.chunks.push((self.chunk_size.start_of(chunk.handle.index), chunk.digest.length));
+                let start = self.chunk_size.start_of(chunk.handle.index);
+                survey.chunks.push((start, chunk.digest.length, chunk.handle.lease.version));
                 if chunk.handle.lease.version == lease {
                     survey.first = survey.first.min(chunk.handle.index);
                 }
@@ -213,13 +224,12 @@ fn summary_of(frame: &Frame) -> Option<(FrameSummary, Option<RecordNumber>)> {
 }
 
 /// The offset below which a search of these ranges would have read too much.
-fn horizon_of(chunks: &[(Offset, u32)], ranges: &[Range<Offset>]) -> Offset {
+fn horizon_of(chunks: &[(Offset, u32, Version)], ranges: &[Range<Offset>], bytes_max: u64) -> Offset {
     let mut bytes = 0;
-    let mut searched =
-        chunks.iter().rev().filter(|(start, _)| ranges.iter().any(|range| range.contains(start)));
-    let last_read = searched.find(|(_, length)| {
+    let mut searched = chunks.iter().rev().filter(|chunk| ranges.iter().any(|it| it.contains(&chunk.0)));
+    let last_read = searched.find(|(_, length, _)| {
         bytes += u64::from(*length);
-        bytes >= SEARCH_BYTES_MAX
+        bytes >= bytes_max
     });
-    last_read.map_or(Offset(0), |(start, _)| *start)
+    last_read.map_or(Offset(0), |(start, ..)| *start)
 }

@@ -3,7 +3,7 @@
 //! Its caller shows it every frame and every hole in [`Search::ranges`], in any order, once no seal can cut those. A primary
 //! stores no record twice (S8), so the frames' own lease isn't searched.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::marking::Mark;
@@ -42,6 +42,8 @@ pub struct Search {
     holes: Vec<Range<Offset>>,
     /// Where the highest hole that the caller has met ends. A loss beyond that says nothing of a frame that was put back.
     successors_end: Offset,
+    /// No lease has frames on both sides of any of these.
+    lease_boundaries: BTreeSet<Offset>,
 }
 
 type Origin = (ChunkIndex, Option<Version>);
@@ -63,6 +65,8 @@ struct Writer {
     /// The highest sequence number that comes before that candidate, in each order.
     newest_by_offset: Option<Sequence>,
     newest_by_number: Option<Sequence>,
+    /// Where the newest by offsets is.
+    newest_at: Offset,
 }
 
 impl Search {
@@ -90,6 +94,7 @@ impl Search {
             ranges: BTreeMap::new(),
             holes: scope.marking.losses().to_vec(),
             successors_end: Offset(0),
+            lease_boundaries: BTreeSet::new(),
         };
         search.handle_hole(Offset(0)..scope.trimmed_to);
         for (frame, number) in frames {
@@ -98,7 +103,8 @@ impl Search {
             let origin = scope.origin_of(mark);
             search.ranges.entry(origin).or_insert_with(|| scope.ranges_from(origin));
             search.by_record.entry((writer, frame.sequence)).or_default().push(index);
-            let unseen = Writer { first: index, newest_by_offset: None, newest_by_number: None };
+            let unseen =
+                Writer { first: index, newest_by_offset: None, newest_by_number: None, newest_at: Offset(0) };
             search.writers.entry(writer).or_insert(unseen);
             let frame = FrameSummary { writer, ..frame };
             search.candidates.push(Candidate {
@@ -150,7 +156,10 @@ impl Search {
         let Some(writer) = self.writers.get(&id) else { return };
         let [by_offset, by_number] = self.precedes(seen, number, &self.candidates[writer.first]);
         let writer = self.writers.get_mut(&id).expect("it was just found");
-        writer.newest_by_offset = writer.newest_by_offset.max(by_offset.then_some(seen.sequence));
+        if by_offset && writer.newest_by_offset <= Some(seen.sequence) {
+            writer.newest_by_offset = Some(seen.sequence);
+            writer.newest_at = seen.offset;
+        }
         writer.newest_by_number = writer.newest_by_number.max(by_number.then_some(seen.sequence));
 
         for &index in self.by_record.get(&(id, seen.sequence)).into_iter().flatten() {
@@ -169,6 +178,11 @@ impl Search {
     pub fn handle_hole(&mut self, offsets: Range<Offset>) {
         self.successors_end = self.successors_end.max(offsets.end);
         self.holes.push(offsets);
+    }
+
+    /// Notes that no lease has frames on both sides of this offset. A caller needn't, but a lie about a resend then stops more readers.
+    pub fn handle_lease_boundary(&mut self, offset: Offset) {
+        self.lease_boundaries.insert(offset);
     }
 
     /// The outcome of each marked frame so far, in the order in which they were given.
@@ -236,7 +250,8 @@ impl Search {
         }
         let follows_later_record = newest > Some(candidate.frame.sequence);
         let searched = self.ranges[&candidate.origin].iter();
-        let searched = searched.map(|range| range.start.max(candidate.mark.doubt_from)..range.end);
+        let doubt_from = candidate.mark.doubt_from.max(self.start_of_later_records_lease(candidate, writer));
+        let searched = searched.map(|range| range.start.max(doubt_from)..range.end);
         let searched = searched.chain(successors_from.map(|from| from..self.successors_end));
         let crossed = searched.flat_map(|range| {
             let holes =
@@ -250,6 +265,15 @@ impl Search {
             .max()
             .or(overtaken)
             .map_or(Outcome::Live, |gone_to| Outcome::Doubtful { follows_later_record, gone_to })
+    }
+
+    /// A lease that took an honest writer's later record took its outstanding ones first (S8). So if that lease has no hole and no
+    /// copy, the writer has lied, and no earlier hole matters. That holds neither for Kafka's retries nor around a reopened seal.
+    fn start_of_later_records_lease(&self, Candidate { frame, .. }: &Candidate, writer: &Writer) -> Offset {
+        let is_in_order =
+            frame.bound.is_some() && !frame.is_kafka && self.marking.reopened().next().is_none();
+        let start = self.lease_boundaries.range(..=writer.newest_at).next_back().copied();
+        start.filter(|_| is_in_order && writer.newest_by_offset > Some(frame.sequence)).unwrap_or_default()
     }
 }
 

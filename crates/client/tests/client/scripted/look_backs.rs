@@ -53,6 +53,77 @@ fn look_backs_into_gaps_do_not_make_a_reader_scan_what_lies_before_them() {
     });
 }
 
+/// A file of 100 records, for a client that looks back over 10 if it allows repeats.
+fn limit_look_backs(cluster: &mut FakeCluster) {
+    let config = Config { look_back_bytes_max: 10 * FRAME_BYTES, ..cluster.client.config().clone() };
+    cluster.client = Client::new(["coordinator:1".into()], config);
+    (0..10).for_each(|chunk| cluster.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
+}
+
+/// Gives the records, how many frames were fetched for them, and the place after them.
+async fn read_allowing_repeats(cluster: &FakeCluster, from: Start) -> (Vec<u64>, u64, Start) {
+    let served = cluster.script().bytes_served;
+    let options = ReadOptions { from, allow_repeats: true, ..Default::default() };
+    let mut reader = cluster.client.reader("/file", options).await.unwrap();
+    let (records, end) = drain(&mut reader).await;
+    end.unwrap();
+    (records, (cluster.script().bytes_served - served) as u64 / FRAME_BYTES, super::repeats::saved(&reader))
+}
+
+#[test]
+fn a_look_back_that_allows_repeats_is_limited_by_what_is_stored_and_not_by_gaps() {
+    on_fake_cluster(async |mut cluster| {
+        limit_look_backs(&mut cluster);
+        // Nobody could read this one, and an honest look-back would wait for it.
+        cluster.script().layout.chunks[0].provisional = true;
+        cluster.add_frames(1000, |_| {
+            let honest = super::repeats::frame(1, (99, Kind::Resent { look_back_to: offset_of(9, 9) }));
+            [resent_from((0..10).map(|chunk| offset_of(chunk, 0))), vec![honest]].concat()
+        });
+        let (records, frames, _) = read_allowing_repeats(&cluster, Start::Offset(offset_of(1000, 0))).await;
+        assert_eq!(records, [99; 10]);
+        assert!(frames <= 10 + 2 * 11, "{frames}");
+    });
+}
+
+#[test]
+fn a_writer_cannot_make_a_consumer_that_allows_repeats_scan_the_file_for_each_poll() {
+    on_fake_cluster(async |mut cluster| {
+        limit_look_backs(&mut cluster);
+        let mut from = super::repeats::saved(&cluster.reader(Start::End).await);
+        for nth in 0..10 {
+            let forged = |writer| (WriterId(writer), 99, resent(99).1, vec![99; 100]);
+            cluster.add_frames(10 + nth as u32, |_| vec![forged(10 + nth), forged(100 + nth)]);
+            let (records, frames, next) = read_allowing_repeats(&cluster, from).await;
+            assert_eq!(records, [99, 99]);
+            // The search ends with a whole chunk.
+            assert!(frames <= 2 + 10 + 8, "{frames}");
+            from = next;
+        }
+    });
+}
+
+#[test]
+fn a_writer_cannot_make_a_reader_of_the_last_records_scan_the_file_if_that_allows_repeats() {
+    on_fake_cluster(async |mut cluster| {
+        limit_look_backs(&mut cluster);
+        cluster.add_frames(10, |_| resent_from([Offset(0)]));
+        let (records, frames, _) = read_allowing_repeats(&cluster, Start::Last(1)).await;
+        assert_eq!(records, [99]);
+        // It counts them, and then reads them.
+        assert!(frames <= 2 * (1 + 10), "{frames}");
+    });
+}
+
+#[test]
+fn the_limit_on_look_backs_repeats_nothing_that_the_reader_has_given() {
+    on_fake_cluster(async |mut cluster| {
+        limit_look_backs(&mut cluster);
+        cluster.add_chunk(10, (0..101).map(resent).filter(|(sequence, _)| sequence % 25 == 0));
+        assert_eq!(read_allowing_repeats(&cluster, Start::Beginning).await.0, Vec::from_iter(0..101));
+    });
+}
+
 #[test]
 fn look_backs_that_step_through_trimmed_chunks_cost_requests_for_each_chunk_and_not_each_record() {
     on_fake_cluster(async |cluster| {
@@ -66,7 +137,7 @@ fn look_backs_that_step_through_trimmed_chunks_cost_requests_for_each_chunk_and_
             });
         }
         assert_eq!(cluster.read(Start::Seek(offset_of(1001, 0))).await, [99; 500]);
-        assert!(cluster.script().layouts_served < 20 * 15, "{}", cluster.script().layouts_served);
+        assert!(cluster.script().layouts_served < 20 * 10, "{}", cluster.script().layouts_served);
         cluster.checked_seek(offset_of(1001, 0)).await;
     });
 }

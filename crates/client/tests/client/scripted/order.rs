@@ -196,6 +196,19 @@ fn a_follower_goes_on_when_only_provisional_frames_were_cut() {
     });
 }
 
+/// The later record's lease begins with the void, so the hole may have had an honest first copy.
+#[test]
+fn a_hole_in_the_lease_of_a_writers_later_record_still_stops_a_reader_after_an_earlier_lease() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(0)]);
+        cluster.add_chunk(1, (1..3).map(first));
+        give_up_on(&cluster, 1, 0);
+        cluster.add_chunk(2, (1..4).map(resent));
+        let read = read_past(&cluster, Start::Beginning, Error::MayRepeat { offset: offset_of(2, 0) }).await;
+        assert_eq!(read, [[0, 2], [1, 3]]);
+    });
+}
+
 /// Below level 3, this is an honest writer whose record 2 was outstanding, and had its first copy trimmed.
 #[test]
 #[should_panic(expected = "OutOfOrder")] // Known bug X11
@@ -222,7 +235,6 @@ fn a_false_resend_stops_no_read_from_an_offset_of_a_trimmed_file() {
 }
 
 #[test]
-#[should_panic(expected = "called `Result::unwrap()`")] // Known bug X11
 fn a_writer_that_numbers_its_records_backwards_stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, [first(0)]);
