@@ -60,12 +60,16 @@ impl ClockDifferences {
         time_at(second, difference) + ROW_MARGIN
     }
 
-    /// When a file that is older than stamps had its last chunks without them recorded. The list begins as level 0 ends, and
-    /// that level's leases are handed over at once.
-    fn end_of_unstamped(&self, file_created: TimeOfDay) -> Option<Uptime> {
-        let &(second, difference) = self.0.first()?;
-        (second > 0 && file_created < time_at(second, difference))
-            .then(|| Uptime(Duration::from_secs(second + 1)))
+    /// Whether a file may have had chunks with no stamps. The list begins as level 0 ends.
+    fn is_older_than_stamps(&self, file_created: TimeOfDay) -> bool {
+        let first = self.0.first();
+        first
+            .is_some_and(|&(second, difference)| second > 0 && file_created < time_at(second + 1, difference))
+    }
+
+    /// Whether the cluster's time has gone back over `time`, so that a lease's stamps may be later than its successor's.
+    fn has_gone_back_over(&self, time: TimeOfDay) -> bool {
+        self.steps().any(|(_, from, to)| to < from && to < time + ROW_MARGIN && time < from + ROW_MARGIN)
     }
 
     /// The second of uptime of each step, with the times before and after it.
@@ -209,7 +213,11 @@ impl Catalog {
         let last_earlier = last_earlier.map(|row| row.index);
 
         let mut chunks = Vec::new();
+        // Otherwise every trimmed lease precedes the last earlier row's, and so can hold nothing back.
+        let mut may_follow_trimmed = last_earlier.is_none();
         if let Some(own) = last_earlier.and_then(|index| self.concurrent_record_at(file, index)) {
+            let first = self.untrimmed_rows(file, start).next().map(|row| row.lease);
+            may_follow_trimmed = own.lease.overlaps.iter().any(|other| Some(*other) <= first);
             let from = self.start_of_overlap(file, own.lease.chunks.start).max(start);
             let lower = self.concurrent_records(file, from).map(|record| &record.lease);
             let lower = lower.take_while(|lease| lease.version < own.lease.version);
@@ -221,17 +229,19 @@ impl Catalog {
                 chunks.push(first.max(start)..lease.chunks.end);
             }
         }
-        // Chunks with no stamps go by their rows, so they can hold a time back before earlier stamps. It stays there
-        // if they were trimmed before the file kept their times.
+        // A chunk with no stamps, or with stamps that were ahead, holds a time back before earlier stamps. If a trim has kept no
+        // stamp of it, nothing says whether it did.
         let created = self.node(self.source_of(file)).map_or(TimeOfDay(0), |node| node.created.into());
         let has_trimmed_later = !stored.newest_trimmed.is_none_or(was_earlier);
-        let is_held = !trimmed.is_complete
-            && !self.head.clock_differences.end_of_unstamped(created).is_none_or(was_earlier);
-        chunks.push(match last_earlier {
-            Some(index) => index + 1..ChunkIndex(u32::MAX),
-            None if is_held => start..start,
-            None => start..ChunkIndex(u32::MAX),
-        });
+        let differences = &self.head.clock_differences;
+        let first = last_earlier.map_or(start, |index| index + 1);
+        if !trimmed.is_complete
+            && may_follow_trimmed
+            && (differences.is_older_than_stamps(created) || differences.has_gone_back_over(time))
+        {
+            chunks.push(first..first);
+        }
+        chunks.push(first..ChunkIndex(u32::MAX));
 
         let first_provisional = self.provisional.first_of(file).map(|seal| seal.first);
         // A trim that left no time was made before the upgrade was finalized.

@@ -188,6 +188,7 @@ impl Client {
             give_up_after,
             allows_repeats: false,
             gaps: Gaps::default(),
+            splits_window: false,
             given_up: Default::default(),
             marking: Default::default(),
             known_amendment: None,

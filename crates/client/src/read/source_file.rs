@@ -27,6 +27,8 @@ pub struct SourceFile {
     /// It reads what a seal could still cut, waits only briefly for a verdict, and never fails for a copy that is gone.
     pub allows_repeats: bool,
     pub gaps: Gaps,
+    /// It is dividing a window into splits, which report a trim themselves, so a time that one may have moved is no error.
+    pub splits_window: bool,
     /// The offsets of the acknowledged records that were given up on. A scan stops at each, or names it.
     pub given_up: OffsetSet,
     pub marking: Marking,

@@ -120,7 +120,8 @@ impl Client {
         };
         check_window(&bounds.from, bounds.to.as_ref())?;
         let split = |opened: Opened, _| async move {
-            let source = self.source(opened.clone(), self.config().timeout);
+            let mut source = self.source(opened.clone(), self.config().timeout);
+            source.splits_window = bounds.is_window();
             let (window, loss) = source.offsets_between(since, until).await?;
             let mut splits = self.splits_within(&opened, &window, target_bytes).await?;
             splits.iter_mut().for_each(|split| split.follows_window = bounds.is_window());
@@ -190,7 +191,8 @@ impl Client {
         target_bytes: u64,
     ) -> Result<Vec<Split>, Error> {
         let split = |opened: Opened, path: String| async move {
-            let source = self.source(opened.clone(), self.config().timeout);
+            let mut source = self.source(opened.clone(), self.config().timeout);
+            source.splits_window = options.is_window();
             let since = if let Start::Time(time) = options.from { Some(time) } else { None };
             let until = options.until();
             let within = match since.or(until) {

@@ -204,15 +204,34 @@ impl SourceFile {
         bound: Bound,
         candidates: TimeCandidates,
     ) -> Result<Cut, Error> {
-        let TrimmedLeases { later, unknown, .. } = candidates.trimmed.0.clone().unwrap_or_default();
-        let cut = self.find_cut(time, bound, &candidates, [&later[..], &unknown].concat()).await?;
-        if !unknown.is_empty() && !self.allows_repeats {
-            let other = Box::pin(self.find_cut(time, bound, &candidates, later)).await?;
-            let layout = self.locate(ChunkIndex(0), 1).await?;
-            let first =
-                first_lease(&layout).map_or(Offset(u64::MAX), |(_, first)| self.chunk_size.start_of(first));
-            let moved = self.position_at(&other).passed().without(&self.position_at(&cut).passed());
-            if first < moved.end() {
+        let TrimmedLeases { later, unknown, is_complete } = candidates.trimmed.0.clone().unwrap_or_default();
+        let held_back = candidates.if_held_back();
+        let earliest = held_back.as_ref().unwrap_or(&candidates);
+        let cut = self.find_cut(time, bound, earliest, [&later[..], &unknown].concat()).await?;
+        let is_in_doubt = (held_back.is_some() && !self.splits_window) || !unknown.is_empty();
+        let unkept = candidates
+            .gone
+            .and_then(|it| it.later_trim)
+            .filter(|it| !(is_complete || it.is_undated || self.splits_window));
+        if self.allows_repeats || (!is_in_doubt && unkept.is_none()) {
+            return Ok(cut);
+        }
+        let passed = self.position_at(&cut).passed();
+        let passed_at = async |time, bound| {
+            let cut = Box::pin(self.find_cut(time, bound, &candidates, later.clone())).await?;
+            Ok::<_, Error>(self.position_at(&cut).passed())
+        };
+        let first = first_lease(&self.locate(ChunkIndex(0), 1).await?);
+        let first = first.map_or(Offset(u64::MAX), |(_, first)| self.chunk_size.start_of(first));
+        if is_in_doubt && first < passed_at(time, bound).await?.without(&passed).end() {
+            return Err(Error::WindowTrimmed);
+        }
+        // A resend's stamp is rounded down to its second, so the trimmed frames before it may be later than the time.
+        if let Some(trim) = unkept.filter(|_| first < passed.end() && time.whole_second() < time) {
+            let resends = passed_at(time.whole_second() + Duration::from_micros(1), Bound::Start).await?;
+            let resends = resends.without(&passed_at(time.whole_second(), Bound::Start).await?);
+            let may_follow_trim = |it: &&Range<Offset>| trim.was_wide || it.start <= first;
+            if resends.ranges().iter().filter(may_follow_trim).any(|it| !passed.contains(it.end)) {
                 return Err(Error::WindowTrimmed);
             }
         }

@@ -43,7 +43,8 @@ pub struct TimeCandidates {
     /// The leader's time of day.
     pub now: TimeOfDay,
     /// In order. Each but the last is the rest of a concurrent lease's range, and the last has no end.
-    /// But the last is empty if the time lies at the file's start, whatever the stamps there say.
+    /// But a leader of 0.3.0 makes the last empty if the time lies at the file's start, whatever the stamps there say.
+    /// Also see [`Self::if_held_back`].
     pub chunks: Vec<Range<ChunkIndex>>,
     /// The file's lowest chunk that a second seal could still shorten (S13).
     pub first_provisional: Option<ChunkIndex>,
@@ -51,6 +52,16 @@ pub struct TimeCandidates {
     pub gone: crate::level::Hint<2, Option<GoneRecords>>,
     /// `None` if the catalog doesn't keep the stamps of trimmed chunks.
     pub trimmed: crate::level::Hint<3, Option<TrimmedLeases>>,
+}
+
+impl TimeCandidates {
+    /// The candidates if a trimmed chunk whose stamp wasn't kept is later than the time, where that may be so. Level 2 has no
+    /// field for this, so the leader says it with an empty range at the start of the last.
+    pub fn if_held_back(&self) -> Option<Self> {
+        let [.., empty, last] = &self.chunks[..] else { return None };
+        (*empty == (last.start..last.start))
+            .then(|| Self { chunks: self.chunks[..self.chunks.len() - 1].to_vec(), ..self.clone() })
+    }
 }
 
 /// The leases whose trimmed frames aren't all from before some time. Version 0 stands for any that precede all that are left.

@@ -114,14 +114,26 @@ pub(crate) fn may_be_doubtful_at(cluster: &Cluster, id: FileId, number: RecordNu
     }
 }
 
-/// Whether a trim took a chunk that it couldn't read, on whose stamps this time may depend (T10).
+/// Whether a trim took a chunk whose stamps it couldn't read or keep, and this time may depend on those (T10).
 pub(crate) fn may_depend_on_unread_stamp(cluster: &Cluster, file: FileId, time: SystemTime) -> bool {
     let request =
         protocol::messages::places::FindTime { added: protocol::level::Added, file, time: time.into() };
-    let candidates =
+    let mut candidates =
         cluster.catalogs.all().into_iter().filter_map(|(_, it)| it.find_time(&request, request.time).ok());
-    cluster.wire_state.borrow().files[&file].released_below > Offset(0)
-        && candidates.filter_map(|it| it.trimmed.0).any(|trimmed| !trimmed.unknown.is_empty())
+    let (is_trimmed, resends) = {
+        let stored = &cluster.wire_state.borrow().files[&file];
+        (stored.released_below > Offset(0), Vec::from_iter(stored.stored_resends.keys().copied()))
+    };
+    let is_rounded_past = |offset: &Offset| {
+        header_at(cluster, file, *offset).and_then(|it| TimeOfDay::of(&it))
+            == Some(request.time.whole_second())
+    };
+    is_trimmed
+        && (candidates
+            .any(|it| it.if_held_back().is_some() || it.trimmed.0.is_some_and(|it| !it.unknown.is_empty()))
+            || (!cluster.are_trims_orderly()
+                && may_have_trimmed_since(cluster, file, time)
+                && resends.iter().any(is_rounded_past)))
 }
 
 /// No trim has reached a window of a narrow file, if a record from well before the window has never been released.

@@ -115,6 +115,8 @@ fn after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet() {
 fn records_from_before_the_upgrade_go_by_their_chunks_time_or_the_next_stamp() {
     stored("level-0-times").after(30 * SECOND).tell(async |cluster, client| {
         let mut times = StoredCluster::load("level-0-times").times;
+        // Such a chunk's time includes the election after the upgrade, which the noted times don't allow for.
+        times[1..].iter_mut().for_each(|time| *time += SECOND);
         append(cluster, &client, "j").await;
         sleep(8 * SECOND).await;
         times.push(quiet_moment().await);
@@ -139,10 +141,12 @@ fn trim_an_unstamped_lease_that_was_sealed_late(is_finalized: bool) {
             cluster.finalize().await.unwrap();
         }
         trim_the_first_chunk(&client).await;
-        match read_every_way(&client, middle, end, false).await {
-            Ok(second) => assert!((first + &second).ends_with("cde"), "stored records are in neither window"),
-            Err(error) => assert_eq!(error, Error::WindowTrimmed),
-        }
+        assert_eq!(first, "");
+        assert_eq!(read_every_way(&client, middle, end, false).await, Err(Error::WindowTrimmed));
+        assert_eq!(read_every_way(&client, middle, end, true).await.unwrap(), "cde");
+        let halves =
+            if is_finalized { Ok([String::new(), "cde".to_owned()]) } else { Err(Error::WindowTrimmed) };
+        assert_eq!(divide_at(&client, middle).await, halves);
         assert_eq!(read_every_way(&client, end, wall_time(), false).await.unwrap(), "");
     });
 }
@@ -153,9 +157,49 @@ fn a_trim_of_an_unstamped_lease_that_was_sealed_late_moves_no_record_into_a_wind
 }
 
 #[test]
-#[should_panic(expected = "stored records are in neither window")] // Known bug W920
 fn a_trim_of_an_unstamped_lease_moves_no_record_into_such_a_window_before_the_upgrade_is_finalized() {
     trim_an_unstamped_lease_that_was_sealed_late(false);
+}
+
+/// Reads up to a time and then from it, by offset and by number, and gives the outcome that they all have.
+async fn divide_at(client: &Client, time: SystemTime) -> Result<[String; 2], Error> {
+    let mut outcomes = Vec::new();
+    for number_order in [false, true] {
+        let both = ReadOptions { number_order, ..window(time, time) };
+        let until =
+            letters_of(client.reader(PATH, ReadOptions { from: Start::Beginning, ..both.clone() }).await)
+                .await;
+        let since = letters_of(client.reader(PATH, ReadOptions { to: None, ..both }).await).await;
+        assert_eq!(until.as_ref().err(), since.as_ref().err());
+        outcomes.push(until.and_then(|until| Ok([until, since?])));
+    }
+    assert_eq!(outcomes[0], outcomes[1]);
+    outcomes.remove(0)
+}
+
+/// "b" is stamped a minute ahead, and so holds "e" back after a time that is later than its stamp.
+#[test]
+fn below_level_3_a_trim_of_stamps_that_were_ahead_moves_no_record_in_silence() {
+    at_level_2(Settings::plain(CHUNK_BYTES)).tell(async |cluster, client| {
+        let began = wall_time();
+        append(cluster, &client, "a").await;
+        crate::wrong_clocks::step_every_clock(cluster, 60);
+        sleep(10 * SECOND).await;
+        let lease = append(cluster, &client, "b").await.0.id;
+        crate::wrong_clocks::step_every_clock(cluster, -60);
+        while cluster.leaders_catalog().lease(lease).is_some() {
+            sleep(SECOND / 100).await;
+        }
+        append(cluster, &client, "e").await;
+        let middle = quiet_moment().await;
+        sleep(20 * SECOND).await;
+        assert_eq!(read_window(&client, began, middle).await, "a");
+        trim_the_first_chunk(&client).await;
+        assert_eq!(read_every_way(&client, middle, wall_time(), false).await, Err(Error::WindowTrimmed));
+        assert_eq!(read_every_way(&client, middle, wall_time(), true).await.unwrap(), "e");
+        assert_eq!(divide_at(&client, middle).await, Err(Error::WindowTrimmed));
+        assert_eq!(divide_at(&client, middle + 10 * SECOND).await, Ok(["e".to_owned(), String::new()]));
+    });
 }
 
 type Sequences = BTreeMap<WriterId, Vec<Sequence>>;
@@ -354,9 +398,8 @@ fn below_level_3_a_window_is_told_of_a_resend_whose_first_copy_was_trimmed_with_
 }
 
 /// The resend of "c" keeps only its stamp's second, which begins before `middle`. The trimmed "b" was all that held it after.
-#[test]
-fn a_resend_with_a_rounded_stamp_hides_no_trim_from_its_window() {
-    usual().tell(async |cluster, client| {
+fn trim_before_a_resend_with_a_rounded_stamp(story: Story, halves: Result<[&'static str; 2], Error>) {
+    story.tell(async move |cluster, client| {
         let began = wall_time();
         let (_, [primary, ..]) = append(cluster, &client, "a").await;
         let appender = client.appender(PATH).await.unwrap();
@@ -380,14 +423,21 @@ fn a_resend_with_a_rounded_stamp_hides_no_trim_from_its_window() {
         assert_eq!(read_every_way(&client, middle, end, false).await, Err(Error::WindowTrimmed));
         assert_eq!(read_every_way(&client, middle, end, true).await.unwrap(), "c");
         assert_eq!(read_every_way(&client, next_second + SECOND, end, true).await.unwrap(), "");
-        // Reads with only one bound divide the file there too.
-        for number_order in [false, true] {
-            let both = ReadOptions { number_order, ..window(middle, middle) };
-            let until = ReadOptions { from: Start::Beginning, ..both.clone() };
-            assert_eq!(read_with(&client, until).await, (String::new(), None));
-            assert_eq!(read_with(&client, ReadOptions { to: None, ..both }).await, ("c".to_owned(), None));
-        }
+        assert_eq!(divide_at(&client, middle).await, halves.clone().map(|it| it.map(str::to_owned)));
     });
+}
+
+#[test]
+fn a_resend_with_a_rounded_stamp_hides_no_trim_from_its_window() {
+    trim_before_a_resend_with_a_rounded_stamp(usual(), Ok(["", "c"]));
+}
+
+#[test]
+fn below_level_3_a_resend_with_a_rounded_stamp_hides_no_trim_from_a_read_with_one_bound() {
+    trim_before_a_resend_with_a_rounded_stamp(
+        at_level_2(Settings::plain(CHUNK_BYTES)),
+        Err(Error::WindowTrimmed),
+    );
 }
 
 /// Nothing says any longer whether "ef" followed a frame with a later stamp.
