@@ -2781,3 +2781,18 @@ Eight tests now start from directories that 0.2.0 stored, in place of running it
 | `test_every_reader.py` | Before it forces a trim, it requires that the ordinary one kept every first copy, and on the narrow file that it kept nothing more. Its judge excuses `MayRepeat` only after a forced trim. It had also taken a native `MayRepeat` for a trim that overtook the reader, since both say "been trimmed" |
 | The simulator's check of a file at rest | It excused `OutOfOrder` after any trim, and now only after one that was forced or below level 3 |
 | The simulator's scan by windows | It left off its last window at any resend in a trimmed file, and now only where `MayRepeat` would be true |
+
+## The last marks of wrong answers at old levels
+
+These have had no independent check.
+
+| Test | Change |
+|---|---|
+| The marked tests of W301 and L18 | They assert what [the promises](../docs/promises.md#the-edge-of-the-fault-model) state, and have no mark |
+| The marked story of W920 | It has no mark, and demands one outcome where it allowed two |
+| The simulator's scan by windows | It accepts `WindowTrimmed` in [two more cases](bugs/W920-a-trim-moved-a-time.md#trims-at-level-2), both after a trim below level 3. The first takes the catalog's word |
+| The marked test of L803 | Its old server is now recorded as down, as a moved one is. It also demands that two harmless disks are used |
+| Three tests in `catalog/batches.rs` that trim a lost batch | At level 3 they demand the unknown outcome, where they demanded that it be appended again. In two, the seal had kept its first record |
+| `scripted/look_backs.rs`, and one test of X11 | [Three tests of the limit are back](bugs/X11-backward-numbers.md#outcome), for readers that allow repeats, and the mark is gone |
+| Two tests in `stopped_appends.rs` | Stricter. They no longer wait for the signal's handler before they go on |
+| `records_from_before_the_upgrade_go_by_their_chunks_time…` | It passed only if the first election took under about half a second, since that counts towards an old chunk's time, as the guide says. One that took 75 ms longer failed it. Its two inner boundaries are a second later, and each window must have the same records |

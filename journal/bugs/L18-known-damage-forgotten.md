@@ -32,7 +32,7 @@ That costs two syncs of directories for each find, one save at a time. `damage_i
 
 Damage has to be found again, by a reader or the scrubber, if the crash comes before that save has finished, or while the disk takes no writes. No fix can close that gap: a crash between the read and the next write
 or message leaves every disk as if the read had never happened. Only verifying every replica before `status` exits 0 would do, and that takes hours after each crash.
-`damage_outlasts_a_power_cut_that_comes_before_the_next_write` is marked for it.
+[The promises](../../docs/promises.md#the-edge-of-the-fault-model) state that, and `damage_has_to_be_found_again_after_a_power_cut_that_comes_before_the_next_write` asserts it.
 
 ## Review
 

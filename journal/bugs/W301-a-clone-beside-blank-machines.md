@@ -26,4 +26,4 @@ Appends wait 11.25 s after all three of a lease's servers reboot. A disk that wa
 Three clones are three fresh images, which is the case of [L55](L55-two-old-images-and-an-erased-log.md). In one history the power fails after record "b". In another, the disks are copied after "b", the originals are cut off and acknowledge "c", and the copies boot.
 Every node that the leader can reach has the same bytes in both, for as long as the cut lasts. So a rule that seals the first without an operator seals the second short.
 A machine's identity doesn't help, since a copy of a whole virtual machine can have the same one. Nor does a shorter lease, since "c" may be acknowledged at once.
-Only a fourth machine in every append, or an operator after every power cut, would tell them apart. `copies_of_all_three_do_not_seal_a_running_lease_short` is marked for it, and the probe `three_clones` reports it as a limit.
+Only a fourth machine in every append, or an operator after every power cut, would tell them apart. [The promises](../../docs/promises.md#the-edge-of-the-fault-model) state that, `copies_of_all_three_seal_a_running_lease_as_a_power_cut_would_at_the_time_of_copying` asserts it, and the probe `three_clones` reports it as a limit.

@@ -185,9 +185,9 @@ fn two_clones_and_a_blank_machine_do_not_seal_a_running_lease_short() {
     expect_an_error_until_the_originals_return(&[true, true, false]);
 }
 
+/// This is the edge of the fault model. The test of the originals' return shows the alarm that follows.
 #[test]
-#[should_panic(expected = "the clones have sealed the lease")] // Known bug W301
-fn copies_of_all_three_do_not_seal_a_running_lease_short() {
+fn copies_of_all_three_seal_a_running_lease_as_a_power_cut_would_at_the_time_of_copying() {
     usual().tell(async |cluster, client| {
         let (lease, originals) = append(cluster, &client, "a").await;
         let writer = cluster.world.machine("writer");
@@ -197,6 +197,8 @@ fn copies_of_all_three_do_not_seal_a_running_lease_short() {
             sleep(3 * SECOND + cluster.wait_after_reboot()).await;
         };
         futures::join!(writer.run(append_b_and_later_c(cluster.clone())), replacing);
-        assert!(cluster.leaders_catalog().lease(lease.id).is_some(), "the clones have sealed the lease");
+        assert!(cluster.leaders_catalog().lease(lease.id).is_none());
+        sleep(30 * SECOND).await;
+        assert_eq!(read(&client).await, ("ab".to_owned(), None));
     });
 }
