@@ -2796,3 +2796,4 @@ These have had no independent check.
 | `scripted/look_backs.rs`, and one test of X11 | [Three tests of the limit are back](bugs/X11-backward-numbers.md#outcome), for readers that allow repeats, and the mark is gone |
 | Two tests in `stopped_appends.rs` | Stricter. They no longer wait for the signal's handler before they go on |
 | `records_from_before_the_upgrade_go_by_their_chunks_time…` | It passed only if the first election took under about half a second, since that counts towards an old chunk's time, as the guide says. One that took 75 ms longer failed it. Its two inner boundaries are a second later, and each window must have the same records |
+| `finalizing_raises_every_directory…` | It raced the nodes that were joining its new cluster, and lost once the seed's draws moved. It waits a second before its first check, and demands the same |

@@ -67,6 +67,8 @@ fn finalizing_raises_every_directory_and_hands_the_open_leases_over() {
         append(cluster, &client, "abcde").await;
         let lease = || cluster.lease(cluster.files()[0].id).unwrap().id;
         let old_lease = lease();
+        // Some nodes may still be joining.
+        sleep(SECOND).await;
         assert_eq!(stored_levels(cluster), [Level::OLDEST_RUNNING].into());
 
         cluster.finalize().await.unwrap();
