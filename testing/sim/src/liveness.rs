@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, ReadOptions, Start};
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::coding::GetCoding;
 use protocol::messages::housekeeping::{
@@ -44,9 +44,6 @@ impl Cluster {
     pub async fn give_up(&self, client: &Client, frame: &UnreadableFrame) -> Result<(), Error> {
         let file = frame.handle.lease.file;
         self.wire_state.borrow_mut().file(file).given_up.insert(frame.offset);
-        if !self.level().has(Feature::Amendments) {
-            self.wire_state.borrow_mut().file(file).given_up_untold.insert(frame.offset);
-        }
         client.change(&frame.give_up()).await
     }
 
@@ -293,9 +290,6 @@ impl LivenessPhase<'_> {
 
     async fn is_coding_done(&self) -> Result<(), String> {
         let request = GetCoding { added: Added, path: FilePath::root() };
-        if !self.cluster.level().has(Feature::Coding) {
-            return Ok(());
-        }
         let info = self.client.call(&request).await.map_err(|error| error.to_string())?;
         let may_lack_servers = info.obstacle.is_some() && !self.cluster.permanent_faults.borrow().is_empty();
         let is_done = info.bytes_to_replicate == 0 && (info.bytes_to_code == 0 || may_lack_servers);

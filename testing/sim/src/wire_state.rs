@@ -66,8 +66,6 @@ pub(crate) struct FileWireState {
     pub released_below: Offset,
     /// The offsets of the frames that an operator has given up on.
     pub given_up: BTreeSet<Offset>,
-    /// Those that were given up on before the cluster had amendments, so that no reader can be told of them.
-    pub given_up_untold: BTreeSet<Offset>,
     /// Where each run of voids begins on the disks, once the liveness phase has read them.
     pub stored_voids: BTreeSet<Offset>,
     /// The amendments that readers have been told of, each with the first time that one was.

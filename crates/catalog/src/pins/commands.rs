@@ -75,11 +75,6 @@ impl Catalog {
         }
     }
 
-    /// The files that a snapshot was taken of.
-    pub fn snapshot_sources(&self, id: FileId) -> impl Iterator<Item = FileId> {
-        self.pins.of_snapshot(id).map(|(_, pin)| pin.source)
-    }
-
     /// Every file that is made later has a higher id.
     pub fn last_file_id(&self) -> FileId {
         self.head.last_file

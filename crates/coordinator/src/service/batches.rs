@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::level::Feature;
 use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch, IsSoleSender, RETRY_WINDOW};
 use protocol::messages::producers::{GetUptime, ProducerEpoch, RegisterProducer};
 use protocol::{Principal, Refusal, TokenId};
@@ -98,7 +97,6 @@ impl Leader {
         request: RegisterProducer,
         token: Option<TokenId>,
     ) -> Result<ProducerEpoch, Refusal> {
-        self.read(|catalog| catalog.require(Feature::ProducerEpochs))?;
         match self.propose(Command::RegisterProducer(request).by(token)).await? {
             Answer::ProducerEpoch(_, epoch) => Ok(epoch),
             _ => Err(Refusal::Invalid("that nonce was used for another request".to_owned())),

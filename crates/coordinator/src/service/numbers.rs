@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::LONG_POLL;
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, AwaitRuns, FindNumber, ListRuns, NumberOf, RunPage,
@@ -148,7 +148,7 @@ impl Leader {
             self.prune_judging();
             let wide_files = Vec::from_iter(self.number_waiters.orders.lock().keys().copied());
             wide_files.into_iter().for_each(|file| self.call_witnesses_of_order(file));
-            if self.require_checked_history().is_err() || !self.read(|it| it.has(Feature::Numbers)) {
+            if self.require_checked_history().is_err() {
                 continue;
             }
             let idle = self.idle_followed_files();

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use protocol::level::Feature;
 use protocol::messages::changes::Once;
 use protocol::messages::housekeeping::{
     EmptyTrash, GetRetention, ListTrash, ListTrashFiles, MeasureTrashFromAbove, RetentionInfo, SetRetention,
@@ -79,18 +78,8 @@ pub async fn set_retention(
     request: Once<SetRetention>,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    leader.change_once(request, token, |change| check_retention(&leader, change)).await.map(drop)
-}
-
-async fn check_retention(leader: &Leader, change: SetRetention) -> Result<Command, Refusal> {
-    let catalog = leader.read(Catalog::clone);
-    // At this level a gateway can't learn that the limit which it copies is suspended.
-    if !catalog.has(Feature::InheritedLimits)
-        && let Ok(Some(rule)) = retention_at(&catalog, &change.path)
-    {
-        rule.check_revives_no_limit(change.retention)?;
-    }
-    Ok(Command::Housekeeping(Housekeeping::SetRetention(change)))
+    let command = async |change| Ok(Command::Housekeeping(Housekeeping::SetRetention(change)));
+    leader.change_once(request, token, command).await.map(drop)
 }
 
 pub async fn get_retention(
@@ -162,18 +151,6 @@ pub async fn empty_trash(
     let catalog = leader.read(Catalog::clone);
     let named = entries.iter().filter(|key| catalog.was_removed_within(key.node, &within));
     let trash: Vec<_> = named.map(|key| (Uptime(key.expires), key.node)).collect();
-    let mut directories = trash.iter().filter_map(|(expires, id)| catalog.removed_with(*expires, *id));
-    let indivisible = directories
-        .next()
-        .filter(|_| !catalog.has(Feature::PurgesInsideTheTrash))
-        .map(|top| catalog.path_of(top));
     drop(catalog);
-    expiry::purge(&leader, &trash).await?;
-    indivisible.map_or(Ok(()), |directory| {
-        Err(Refusal::Invalid(format!(
-            "{within} can still be brought back, since it was removed with {directory}; run `tallyfs trash empty {}`, \
-             or try again after `tallyfs upgrade finalize`",
-            protocol::shell_word(&directory)
-        )))
-    })
+    expiry::purge(&leader, &trash).await
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::namespace::{Entry, Opened};
 use protocol::messages::numbers::AwaitNumbered;
 use protocol::messages::snapshots::{
@@ -27,25 +27,15 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<SnapshotInfo, Refusal> {
         let is_first_try = self.answer_to(request.nonce).is_none();
-        let mut awaited = if is_first_try { Some(self.await_files(&request).await?) } else { None };
-        let path = request.path.clone();
+        let awaited = if is_first_try { Some(self.await_files(&request).await?) } else { None };
         let nonce = request.nonce;
-        let command = match awaited.take_if(|_| self.read(|catalog| catalog.has(Feature::AwaitedSnapshots))) {
+        let command = match awaited {
             Some(awaited) => Command::CreateAwaitedSnapshot(Added, request, awaited),
             None => Command::CreateSnapshot(request),
         };
         let Answer::File(id) = self.propose_once(nonce, command.by(token)).await? else {
             return Err(nonce_reused());
         };
-        // Below level 2 the entry can't check this itself.
-        if awaited.is_some_and(|it| self.read(Catalog::clone).snapshot_sources(id).any(|file| it.lack(file)))
-        {
-            let why = format!(
-                "no snapshot was taken, since a file was moved into {path} at that moment; try again"
-            );
-            self.remove_snapshot(RemoveSnapshot { added: Added, path, id }).await?;
-            return Err(Refusal::Invalid(why));
-        }
         let removed = || Refusal::Invalid("the snapshot was taken, and has already been removed".to_owned());
         self.read(Catalog::clone).snapshot_info(id).ok_or_else(removed)
     }

@@ -153,7 +153,6 @@ impl Leader {
         request: SaveRoster,
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
-        self.read(|catalog| catalog.require(Feature::KafkaRosters))?;
         self.propose(Command::SaveRoster(request).by(token)).await.map(drop)
     }
 
@@ -170,7 +169,6 @@ impl Leader {
         request: ForgetGroup,
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
-        self.read(|catalog| catalog.require(Feature::KafkaRosters))?;
         self.propose_once(request.nonce, Command::ForgetGroup(request).by(token)).await.map(drop)
     }
 
@@ -180,7 +178,6 @@ impl Leader {
     ) -> Result<OpenedTopic, Refusal> {
         loop {
             let (node, files) = self.read(|catalog| {
-                catalog.require(Feature::Numbers)?;
                 catalog.resolve(&path).map(|node| (node, catalog.offsets_of_topic(&path, node)))
             })?;
             match files {
@@ -200,7 +197,6 @@ impl Leader {
         request: CreateTopic,
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
-        self.read(|catalog| catalog.require(Feature::Numbers))?;
         let nonce = request.creation.nonce;
         // Every producer of a new topic asks for it, and only the first needs a log entry.
         let under_way = self.creations.get((token, request.path.clone()));
@@ -216,7 +212,6 @@ impl Leader {
         request: AddPartitions,
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
-        self.read(|catalog| catalog.require(Feature::Numbers))?;
         self.propose_once(request.nonce, Command::AddPartitions(request).by(token)).await.map(drop)
     }
 }

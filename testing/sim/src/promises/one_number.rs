@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use coordinator::catalog::Catalog;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::numbers::{Leap, ListRuns, Run};
 use protocol::{ChunkIndex, ClusterId, FileId, Handle, LeaseId, Offset, RecordNumber, Version, WriterId};
 
@@ -51,7 +51,7 @@ impl Cluster {
     /// without ending the run, if numbering has yet to catch up.
     pub fn check_numbers(&self, file: FileId) -> Result<Vec<Leap>, String> {
         let catalog = self.leaders_catalog();
-        if !catalog.has(Feature::Numbers) || self.may_have_lost_history.get() {
+        if self.may_have_lost_history.get() {
             return Ok(Vec::new());
         }
         let (runs, leaps) = runs_from(&catalog, file, RecordNumber(0));

@@ -220,9 +220,7 @@ pub(crate) fn file_at_rest<'a>(cluster: &Cluster, file: FileId, contents: &'a Co
     let Exemptions { voids, trimmed_below, reopened, .. } = exemptions(cluster, file, contents);
     let bounds = cluster.wire_state.borrow_mut().file(file).stored_resends.clone();
     let reopened = reopened.into_iter().map(|(offsets, _)| offsets).collect();
-    let mut wire_state = cluster.wire_state.borrow_mut();
-    let FileWireState { stored_voids, given_up_untold, .. } = wire_state.file(file);
-    let losses = &*stored_voids - given_up_untold;
+    let losses = cluster.wire_state.borrow_mut().file(file).stored_voids.clone();
     FileAtRest {
         contents,
         bounds,

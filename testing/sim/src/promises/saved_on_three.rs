@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::coding::PIECES;
 use protocol::frame::{self, Kind};
-use protocol::level::Feature;
 use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
 
 use super::{Contents, frames, saved_as_pieces};
@@ -141,7 +140,6 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
 /// Whether some store may be leaving long extents in its log for good.
 pub(crate) fn has_found_flash(cluster: &Cluster) -> bool {
     cluster.settings.seek_time.is_zero()
-        && cluster.level().has(Feature::Shelf)
         && cluster.world.coverage().contains_key("a disk is found to be flash")
 }
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Client, Error, ReadOptions, RecordKind};
-use protocol::level::Feature;
 use protocol::{FileId, Offset, RecordNumber};
 
 use super::Run;
@@ -114,10 +113,8 @@ impl Run {
     }
 
     pub(super) async fn read_numbers(&self, client: &Client, file: &QueueFile) -> Result<(), Error> {
-        if self.cluster.level().has(Feature::Numbers) {
-            let options = ReadOptions { number_order: true, allow_gaps: true, ..ReadOptions::default() };
-            self.check_file(client, file, options, "a read by number").await?;
-        }
+        let options = ReadOptions { number_order: true, allow_gaps: true, ..ReadOptions::default() };
+        self.check_file(client, file, options, "a read by number").await?;
         Ok(())
     }
 

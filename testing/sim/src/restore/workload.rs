@@ -6,7 +6,6 @@ use bytes::Bytes;
 use client::{AppendOptions, Client, Compression, Error};
 use futures::future::join_all;
 use protocol::Offset;
-use protocol::level::Feature;
 use protocol::messages::coding::CodingRule;
 use protocol::messages::housekeeping::{Keep, Rebalance, Trim};
 
@@ -70,9 +69,7 @@ impl Run {
                 let Some(&below) = offsets.get(random.below(offsets.len())) else { return Ok(()) };
                 self.trim(client, &file, below).await
             }
-            2 | 3 if snapshots < 5 && cluster.level().has(Feature::Snapshots) => {
-                self.take_snapshot(client, &snapshots.to_string()).await
-            }
+            2 | 3 if snapshots < 5 => self.take_snapshot(client, &snapshots.to_string()).await,
             4 if snapshots > 0 && random.one_in(2) => {
                 self.remove_snapshot(client, &random.below(snapshots).to_string()).await
             }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use client::{Client, ConsumeOptions, Error};
 use protocol::Offset;
-use protocol::level::Feature;
 use protocol::messages::numbers::LeapCause;
 
 use super::readers::FileReader;
@@ -18,9 +17,7 @@ fn name_of(is_shared: bool) -> &'static str {
 
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     while !cluster.is_liveness_phase.get() {
-        if cluster.level().has(Feature::Consumers) {
-            cluster.consume_for_a_while(&client, &cluster.any_file(), cluster.random().one_in(2)).await;
-        }
+        cluster.consume_for_a_while(&client, &cluster.any_file(), cluster.random().one_in(2)).await;
         cluster.sleep_between_ms(50, 1500).await;
     }
 }

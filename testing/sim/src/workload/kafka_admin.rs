@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, TopicName,
 };
 use protocol::RecordNumber;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::topics::OpenTopic;
 
 use crate::kafka_client::{EARLIEST, LATEST};
@@ -27,7 +27,7 @@ const PARTITIONS_MAX: usize = 3;
 pub(super) async fn grow_topic(cluster: Rc<Cluster>) {
     while !cluster.is_liveness_phase.get() {
         let count = cluster.added_partitions.borrow().len() + 1;
-        if cluster.level().has(Feature::Numbers) && count <= PARTITIONS_MAX {
+        if count <= PARTITIONS_MAX {
             while !matches!(
                 runtime::timeout(any_patience(&cluster), grow_to(&cluster, count)).await,
                 Ok(Ok(true))
@@ -91,13 +91,9 @@ async fn note_partitions(cluster: &Cluster, count: usize) {
 
 pub(super) async fn delete_records(cluster: Rc<Cluster>) {
     while !cluster.is_liveness_phase.get() {
-        if cluster.level().has(Feature::Numbers) {
-            let file = cluster.random().pick(&cluster.partitions()).clone();
-            if let Ok(Ok(Err(error))) =
-                runtime::timeout(any_patience(&cluster), shorten(&cluster, &file)).await
-            {
-                kafka_topics::on_error("ListOffsets or DeleteRecords", error);
-            }
+        let file = cluster.random().pick(&cluster.partitions()).clone();
+        if let Ok(Ok(Err(error))) = runtime::timeout(any_patience(&cluster), shorten(&cluster, &file)).await {
+            kafka_topics::on_error("ListOffsets or DeleteRecords", error);
         }
         cluster.sleep_between_ms(200, 4000).await;
     }

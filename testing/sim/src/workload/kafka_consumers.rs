@@ -23,7 +23,6 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use protocol::RecordNumber;
-use protocol::level::Feature;
 
 use super::kafka_admin::any_patience;
 use crate::kafka_client::{EARLIEST, partition_of};
@@ -97,9 +96,7 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
         coordinator: None,
     };
     while !consumer.is_done() {
-        if cluster.level().has(Feature::Numbers)
-            && let Err(failure) = consumer.poll().await
-        {
+        if let Err(failure) = consumer.poll().await {
             consumer.handle(failure);
         }
         cluster.sleep_between_ms(50, 1000).await;

@@ -107,9 +107,7 @@ impl Topic<'_> {
         let mut consumer = None;
         loop {
             self.cluster.sleep_between_ms(50, 2000).await;
-            if self.cluster.level().has(Feature::Numbers) {
-                _ = runtime::timeout(any_patience(self.cluster), self.poll(&mut consumer)).await;
-            }
+            _ = runtime::timeout(any_patience(self.cluster), self.poll(&mut consumer)).await;
         }
     }
 

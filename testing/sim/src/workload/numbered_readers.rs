@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use client::{Error, ReadOptions, Reader, Start, Stop};
 use protocol::RecordNumber;
-use protocol::level::Feature;
 
 use super::readers::FileReader;
 use crate::promises::readers_agree::NumberedRead;
 
 impl FileReader<'_> {
     fn has_numbers(&self) -> bool {
-        self.cluster.level().has(Feature::Numbers) && !self.cluster.may_have_lost_history.get()
+        !self.cluster.may_have_lost_history.get()
     }
 
     pub async fn read_by_numbers(&self) -> Result<(), Error> {

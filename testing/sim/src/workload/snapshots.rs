@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use client::{Client, Error, ReadOptions, RecordKind};
-use protocol::level::Feature;
 use protocol::{FileId, Offset};
 
 use crate::history::RecordId;
@@ -27,7 +26,6 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
     while !cluster.is_liveness_phase.get() {
         cluster.sleep_between_ms(200, 8000).await;
         match (cluster.random().below(4), cluster.random().below(snapshots.len().max(1))) {
-            _ if !cluster.level().has(Feature::Snapshots) => {}
             (0 | 1, _) if snapshots.len() < 3 => snapshots.extend(Snapshot::take(&cluster, &client).await),
             _ if snapshots.is_empty() => {}
             (0, nth) => drop(client.remove_snapshot(DIRECTORY, &snapshots.remove(nth).name).await),
@@ -52,10 +50,8 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
     }
     // The liveness phase goes on to check that the disks are rid of all that only snapshots had.
     let remove_all = async || {
-        if cluster.level().has(Feature::Snapshots) {
-            for snapshot in client.list_snapshots(DIRECTORY).await? {
-                client.remove_snapshot_exactly(&snapshot).await?;
-            }
+        for snapshot in client.list_snapshots(DIRECTORY).await? {
+            client.remove_snapshot_exactly(&snapshot).await?;
         }
         Ok::<_, Error>(())
     };

@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 use checker::Read;
 use client::{Error, ReadOptions, Start, Stop};
 use protocol::Offset;
-use protocol::level::Feature;
 
 use super::readers::FileReader;
 use crate::history::RecordId;
@@ -44,9 +43,6 @@ impl FileReader<'_> {
         times: Vec<SystemTime>,
         should_stop: impl Fn() -> bool,
     ) -> Result<(), Error> {
-        if !self.cluster.level().has(Feature::Times) {
-            return Ok(());
-        }
         let read = self.begin(Read { name: "scan by windows of time", ..Read::FINAL });
         let reopenings = self.count_reopenings();
         // A reopened seal can move a time that an earlier window has used.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::chunkserver_control::{Fence, FenceLeases, FenceReply, NotifyLease, NotifyLeases};
 use protocol::{Addr, DiskId, LeaseId};
 use rpc::CallError;
@@ -83,10 +83,8 @@ impl Calls {
 
     /// Starts the calls that have been queued.
     pub fn send(&mut self, leader: &Arc<Leader>) {
-        let size =
-            if leader.read(|catalog| catalog.has(Feature::LeaseGroups)) { LEASES_PER_REQUEST_MAX } else { 1 };
         for ((addr, timeout), callers) in std::mem::take(&mut self.notifications) {
-            for callers in callers.chunks(size) {
+            for callers in callers.chunks(LEASES_PER_REQUEST_MAX) {
                 let leases = callers.iter().map(|it| it.lease).collect();
                 let call = announce(leader.clone(), addr.clone(), leases, timeout);
                 start(leader, callers.to_vec(), call, |slot, is_acknowledged| Event::Notified {
@@ -96,7 +94,7 @@ impl Calls {
             }
         }
         for ((addr, _), fences) in std::mem::take(&mut self.fences) {
-            for fences in fences.chunks(size) {
+            for fences in fences.chunks(LEASES_PER_REQUEST_MAX) {
                 let (callers, requests) = fences.iter().cloned().unzip();
                 start(leader, callers, fence(leader.clone(), addr.clone(), requests), fenced);
             }

@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use protocol::level::{Added, Feature};
+use protocol::level::Added;
 use protocol::messages::chunkserver_control::{ExamineRest, Rest, SetAside};
-use protocol::messages::heartbeat::DiskHealth;
 use protocol::messages::housekeeping::GiveUp;
-use protocol::messages::upgrade::GetLevel;
 use protocol::{Addr, Refusal};
 use rpc::CallError;
 
@@ -26,7 +24,8 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let set_aside =
         SetAside { log_position, disk, handle, after: prefix, is_dry_run: false.into(), committed_bytes };
     if !*frame.is_past_old_image {
-        check_can_set_aside(&leader, &frame.addr, number, &set_aside).await.map_err(|error| {
+        let dry_run = SetAside { is_dry_run: true.into(), ..set_aside.clone() };
+        chunkserver_calls::call(&leader, &frame.addr, number, &dry_run).await.map_err(|error| {
             let error = match error {
                 CallError::Refused(Refusal::Full) => "the disk is full; free some of its space".to_owned(),
                 error => error.to_string(),
@@ -43,10 +42,7 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     }
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     // A commit mark can show that the frame was acknowledged, but nothing can show that it wasn't.
-    let note = match leader.read(|catalog| catalog.has(Feature::Amendments)) {
-        true => Command::NoteAcknowledgedLoss(Added, handle, prefix),
-        false => Command::NoteLoss(handle.lease.file),
-    };
+    let note = Command::NoteAcknowledgedLoss(Added, handle, prefix);
     // What a seal never had leaves no void, and has no number to withdraw.
     leader.propose(if is_late { Command::NoteLoss(handle.lease.file) } else { note }).await?;
     let unfinished = |error: &dyn std::fmt::Display| {
@@ -81,22 +77,6 @@ async fn is_still_unreadable(
             Err(Refusal::Unavailable(format!("nothing was given up, since {addr} doesn't answer: {error}")))
         }
     }
-}
-
-async fn check_can_set_aside(
-    leader: &Arc<Leader>,
-    addr: &Addr,
-    disk: DiskNumber,
-    request: &SetAside,
-) -> Result<(), CallError> {
-    if leader.read(|catalog| catalog.has(Feature::GiveUpDryRuns)) {
-        let dry_run = SetAside { is_dry_run: true.into(), ..request.clone() };
-        return chunkserver_calls::call(leader, addr, disk, &dry_run).await;
-    }
-    if leader.registry.read().disk_report(disk).is_some_and(|report| report.health == DiskHealth::Full) {
-        return Err(CallError::Refused(Refusal::Full));
-    }
-    chunkserver_calls::call(leader, addr, disk, &GetLevel).await.map(drop)
 }
 
 fn refusal(GiveUp { handle, disk, .. }: &GiveUp, objection: Objection) -> Refusal {
