@@ -83,6 +83,15 @@ class Operator:
             log = self.stack.enter_context(open(self.dir / f"logs/{node['name']}.log", "a"))
             node["pid"] = self.stack.enter_context(running(node["argv"], stderr=log)).pid
 
+    @contextlib.contextmanager
+    def dead(self, *addrs):
+        self.stop(*addrs)
+        yield
+        self.start(*addrs)
+
+    def dead_nodes(self):
+        return [node["name"] for node in self.cluster.nodes if not is_alive(node["pid"])]
+
     def start_blank_coordinator(self):
         """Gives its address, which is a new one."""
         reserved = self.stack.enter_context(socket.socket())

@@ -12,6 +12,7 @@ LONG = (
     "test_blackbox.py::test_a_claim_of_the_documents_holds[snapshots]",
     "test_hostile_clients.py::test_a_tail_holds",
     "test_every_reader.py::test_each_reader_gives",
+    "test_main_job.py::test_every_reader",
     "test_blackbox.py::test_a_history_of_load",
     "test_consumers.py::test_workers_that_are_killed",
     "test_kafka_clients.py::test_kafkas_own_tools",

@@ -49,20 +49,13 @@ def readers(crowd, steady_gateway, checkpoints):
             yield Reader(f"{way} pool", partial(read, shared=True), crowd, file, is_ordered=False)
 
 
-@contextlib.contextmanager
-def dead(operator, *addrs):
-    operator.stop(*addrs)
-    yield
-    operator.start(*addrs)
-
-
 def fail_every_lease(operator, logs):
     """A paused secondary leaves records stored twice. Gives a plan for each file, to trim it between the copies."""
     earlier = {file: logs.newest(file) for file in WIDTHS}
     for file in WIDTHS:
         with operator.cluster.paused(logs.replicas(file)[-1]):
             logs.await_packs(5)
-    with dead(operator, *operator.servers):
+    with operator.dead(*operator.servers):
         time.sleep(0.5)
     return {file: logs.plan_trim(file, earlier[file]) for file in WIDTHS}
 
@@ -77,14 +70,14 @@ def disturb(operator, logs, crowd):
     with logs.busy():
         logs.rotate()
         plans = fail_every_lease(operator, logs)
-    with dead(operator, logs.replicas("narrow")[0]):
+    with operator.dead(logs.replicas("narrow")[0]):
         crowd.catch_up()
 
     # These trims are behind every reader that keeps a place, so none of those may stop with `Trimmed`.
     with logs.busy():
         trim(logs, plans)
         leader = eventually("there is a leader", lambda: operator.json("status").get("leader"))
-        with dead(operator, leader, *operator.cluster.addrs_of("gateway")):
+        with operator.dead(leader, *operator.cluster.addrs_of("gateway")):
             logs.rotate()
 
     # Between each reader's plan, or its saved place, and its next read, files are rotated, and two come and go.
@@ -101,7 +94,7 @@ def disturb(operator, logs, crowd):
             trim(logs, fail_every_lease(operator, logs))
 
     for file in WIDTHS:
-        with logs.busy(), dead(operator, logs.replicas(file)[0]):
+        with logs.busy(), operator.dead(logs.replicas(file)[0]):
             logs.rotate()
             logs.await_packs(5)
 
