@@ -63,7 +63,7 @@ A seal with a final mark isn't cut if a holder is silent or is a copy on another
 ## Awaited seals
 
 A `Locate` that shows a provisional chunk, or a wait for numbers, marks the file's seals as awaited. They skip the delay of 100 ms and the pause for failovers, have their own 64 places to start, and pass the other seals' copies at each disk.
-Nobody has measured this at a rack's death yet.
+[Measurements at a kill and at a rack's death](the-main-job-under-faults.md) showed that this cost writers time, so one that ends at its mark keeps the pause for failovers.
 
 ## Losses as ranges
 

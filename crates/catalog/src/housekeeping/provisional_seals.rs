@@ -55,7 +55,7 @@ impl Catalog {
     }
 
     /// Whether a provisional seal has frames that readers may not have yet.
-    fn ends_beyond_mark(&self, lease: LeaseId) -> bool {
+    pub fn ends_beyond_mark(&self, lease: LeaseId) -> bool {
         self.readable_mark(lease) < self.provisional_end(lease)
     }
 

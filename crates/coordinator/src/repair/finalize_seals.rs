@@ -40,20 +40,28 @@ const LONE_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| start(&leader, lease, false);
-    let mut gave_way: Option<runtime::Instant> = None;
     let mut seals = leader.seals.subscribe();
     loop {
         let provisional: Vec<_> = leader.read(|it| it.provisional_seals().map(|(lease, _)| lease).collect());
         provisional.into_iter().for_each(start);
         while let Ok(lease) = seals.recv().await {
-            if leader.leases.has_backlog() && gave_way.is_none_or(|at| at.elapsed() > GIVE_WAY_INTERVAL) {
-                let began = *gave_way.insert(runtime::now());
-                while leader.leases.has_backlog() && began.elapsed() < GIVE_WAY_MAX {
-                    runtime::sleep(leader.config.repair.finalize_delay.max(GIVE_WAY_MAX / 100)).await;
-                }
-            }
+            give_way_to_failovers(&leader).await;
             start(lease);
         }
+    }
+}
+
+async fn give_way_to_failovers(leader: &Leader) {
+    if !leader.leases.has_backlog() {
+        return;
+    }
+    let began = {
+        let mut gave_way = leader.repair.seals_gave_way.lock();
+        gave_way.take_if(|at| at.elapsed() > GIVE_WAY_INTERVAL);
+        *gave_way.get_or_insert_with(runtime::now)
+    };
+    while leader.leases.has_backlog() && began.elapsed() < GIVE_WAY_MAX {
+        runtime::sleep(leader.config.repair.finalize_delay.max(GIVE_WAY_MAX / 100)).await;
     }
 }
 
@@ -69,7 +77,7 @@ fn start(leader: &Arc<Leader>, lease: LeaseId, is_awaited: bool) {
     }
 }
 
-/// Somebody is waiting for this file's provisional seals, so they are finalized with no delay, and ahead of the others.
+/// Somebody is waiting for this file's provisional seals, so they are finalized ahead of the others.
 pub fn hurry_seals(leader: &Arc<Leader>, file: FileId) {
     for lease in leader.read(|catalog| Vec::from_iter(catalog.provisional_leases_of(file))) {
         start(leader, lease, true);
@@ -115,7 +123,13 @@ async fn keep_finalizing(leader: Arc<Leader>, lease: LeaseId) {
         };
         let permit = tokio::select! {
             biased;
-            () = awaited => leader.repair.starting_awaited_seals.acquire().await,
+            () = awaited => {
+                // Every follower looks its seal up, but passes one that ends at its mark without waiting (S16).
+                if !leader.read(|it| it.ends_beyond_mark(lease) || it.has_kafka_writers(lease.file)) {
+                    give_way_to_failovers(&leader).await;
+                }
+                leader.repair.starting_awaited_seals.acquire().await
+            }
             permit = in_turn => permit,
         };
         let mut finalizing = Box::pin(finalize_seal(leader.clone(), lease));

@@ -93,6 +93,8 @@ pub(crate) struct Repair {
     unlisted_copies: Mutex<finalize_seals::UnlistedCopies>,
     starting_seals: Semaphore,
     starting_awaited_seals: Semaphore,
+    /// When seals last began to give way to a backlog of failovers.
+    seals_gave_way: Mutex<Option<runtime::Instant>>,
     manager: Mutex<RepairManager>,
     manager_changed: Notify,
     /// The tasks whose demands the manager has yet to grant.
@@ -124,6 +126,7 @@ impl Repair {
             unlisted_copies: Mutex::default(),
             starting_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
             starting_awaited_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
+            seals_gave_way: Mutex::default(),
             manager: Mutex::new(RepairManager::new(limits)),
             manager_changed: Notify::new(),
             demanders: Mutex::default(),

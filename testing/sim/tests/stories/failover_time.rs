@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use runtime::sleep;
+use client::ReadOptions;
+use futures::future::join_all;
+use runtime::{Task, sleep};
+use sim_runtime::DiskLatency;
 use tallyfs_sim::{Settings, Stop, Story};
 
 use crate::hidden_losses::story::{PATH, SECOND, append};
@@ -26,5 +29,54 @@ fn an_append_across_the_kill_of_its_primary_waits_for_eight_syncs() {
         let killed = runtime::now();
         cluster.append(&appender, "c".into()).await.unwrap().await.unwrap();
         assert!(killed.elapsed() < 9 * SYNC, "the append took {:?}", killed.elapsed());
+    });
+}
+
+/// The killed server is in about 1,800 leases, so most of them wait for their turn to be failed over.
+#[test]
+fn the_seals_of_followers_that_have_read_everything_give_way_to_a_backlog_of_failovers() {
+    let mut settings = Settings { files: 2400, disks_by_server: vec![1; 4], ..Settings::plain(1 << 20) };
+    settings.disk.sync = SYNC / 20..=SYNC / 20;
+    Story::on(settings).run(async |cluster| {
+        let (client, files) = (cluster.client(), cluster.files());
+        let append_to = async |path: &str| {
+            let appender = client.appender(path).await.unwrap();
+            cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        };
+        for some in files.chunks(100) {
+            join_all(some.iter().map(|file| append_to(&file.path))).await;
+        }
+        let victim = cluster.servers[0].clone();
+        let mut leases = Vec::from_iter(files.iter().map(|file| (file, cluster.lease(file.id).unwrap())));
+        leases.retain(|(_, lease)| cluster.replicas(lease).iter().any(|it| it.name() == victim.name()));
+        let followed = &leases[..10];
+        let mut followers = Vec::new();
+        for (file, _) in followed {
+            let options = ReadOptions { follow: true, ..ReadOptions::default() };
+            let mut reader = client.reader(&file.path, options).await.unwrap();
+            reader.next().await.unwrap().unwrap();
+            followers.push(Task::spawn(async move { reader.next().await.unwrap().unwrap() }));
+        }
+        let slow = DiskLatency { sync: 2 * SYNC..=2 * SYNC, ..DiskLatency::default() };
+        cluster.coordinators.iter().flat_map(|it| it.volumes()).for_each(|it| it.set_latency(slow.clone()));
+        sleep(3 * SECOND).await;
+
+        victim.stop(Stop::Crash);
+        let mut has_seen_seal = false;
+        while let catalog = cluster.leaders_catalog()
+            && leases.iter().any(|it| catalog.lease(it.1.id).is_some_and(|it| it.stage.is_open()))
+        {
+            for (_, lease) in followed.iter().filter(|it| catalog.lease(it.1.id).is_none()) {
+                has_seen_seal = true;
+                assert!(
+                    catalog.provisional(lease.id).is_some(),
+                    "a seal was finalized ahead of the failovers"
+                );
+            }
+            sleep(SYNC / 2).await;
+        }
+        assert!(has_seen_seal);
+        join_all(followed.iter().map(|(file, _)| append_to(&file.path))).await;
+        join_all(followers).await;
     });
 }
