@@ -26,10 +26,11 @@ def installed(name: str) -> Path:
     return INSTALLED / name
 
 
-def java_tool(name: str, *arguments: object) -> list[str]:
+def java_tool(name: str, *arguments: object, classes: Path | None = None) -> list[str]:
     """The command line of one of Kafka's own tools, as its script in Kafka's bin/ would run it."""
     flags = [*JVM_FLAGS, "-Xmx512m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
-    return ["java", *flags, "-cp", f"{installed('tools')}/*", f"org.apache.kafka.tools.{name}", *map(str, arguments)]
+    class_path = f"{installed('tools')}/*" + (f":{classes}" if classes else "")
+    return ["java", *flags, "-cp", class_path, f"org.apache.kafka.tools.{name}", *map(str, arguments)]
 
 
 def output_of(argv: Iterable[object], input: bytes = b"") -> bytes:

@@ -6,13 +6,14 @@ kafka-clients/matrix/README.md describes the programs.
 import base64
 import collections
 import contextlib
+import json
 import os
 import subprocess
 import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 from harness import running
 from kafka_clients import JVM_FLAGS, installed
@@ -33,6 +34,13 @@ def command_of(client: str) -> list[object]:
     return ["node", built / "node/client.js"] if client == "kafkajs" else [built / "go-clients", client]
 
 
+class Delivery(NamedTuple):
+    partition: int
+    offset: int
+    # The group is known to have committed this offset by then.
+    committed: int
+
+
 class Load:
     """The topic and the group have the client's name. A record's key is its producer's role and a count."""
 
@@ -43,6 +51,10 @@ class Load:
         self.sent_max = self.sent.copy()
         self.send_interval = 0.002
         self.said: dict[str, list[list[str]]] = collections.defaultdict(list)
+        self.committed: dict[int, int] = {}
+        self.deliveries_by_process: list[list[Delivery]] = []
+        # For each acknowledged key, its producer's count of records at that moment.
+        self.sent_by_ack: dict[str, int] = {}
         self.ended = threading.Event()
 
     @contextlib.contextmanager
@@ -58,7 +70,15 @@ class Load:
                 thread.join()
 
     def is_idempotent(self, key: str) -> bool:
-        return key.startswith("idempotent") or self.client in IDEMPOTENT_BY_DEFAULT
+        return not key.startswith("default") or self.client in IDEMPOTENT_BY_DEFAULT
+
+    def append_natively(self, network: PrivateNetwork, partition: int, writer: str, count: int) -> None:
+        """Its acknowledgements give no offset."""
+        done = sum(words[0].startswith(f"{writer}:") for words in self.said["ack"].copy())
+        keys = [key_of(writer, done + nth) for nth in range(count)]
+        lines = "".join(json.dumps({"key": encoded(key.encode()), "data": encoded(random_value().encode())}) + "\n" for key in keys)
+        network.run("append", f"/queues/{self.client}/{partition}", "--format", "json", "--producer", writer, input=lines)
+        self.said["ack"].extend([key, str(partition), "-1"] for key in keys)
 
     def places(self, verb: str) -> set[tuple[int, int, str]]:
         """The partition, offset and key of each record for which a program has said `ack`, or `got`."""
@@ -82,18 +102,32 @@ class Load:
                     listener.join()
 
     def listen(self, output: IO[str]) -> None:
+        deliveries: list[Delivery] = []
+        self.deliveries_by_process.append(deliveries)
         for line in output:
             # A kill can cut the last line short.
             if line.endswith("\n") and (words := line.split()):
                 self.said[words[0]].append(words[1:])
+                if words[0] == "ack":
+                    self.sent_by_ack[words[1]] = self.sent[words[1].partition(":")[0]]
+                elif words[0] == "got":
+                    partition, offset = map(int, words[2:])
+                    deliveries.append(Delivery(partition, offset, self.committed.get(partition, 0)))
 
     def feed(self, process: subprocess.Popen[str], role: str) -> None:
         with contextlib.suppress(BrokenPipeError):
             while role in self.sent and process.poll() is None and not self.ended.wait(self.send_interval):
                 if self.sent[role] < self.sent_max[role]:
                     self.sent[role] += 1
-                    value = base64.b64encode(os.urandom(RECORD_BYTES * 3 // 4)).decode()
-                    print(key_of(role, self.sent[role]), value, file=process.stdin)
+                    print(key_of(role, self.sent[role]), random_value(), file=process.stdin)
+
+
+def random_value() -> str:
+    return encoded(os.urandom(RECORD_BYTES * 3 // 4))
+
+
+def encoded(data: bytes) -> str:
+    return base64.b64encode(data).decode()
 
 
 def key_of(role: str, count: int) -> str:

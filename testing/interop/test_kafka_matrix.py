@@ -1,10 +1,13 @@
-"""Kafka's clients on their defaults, while gateways come and go, servers fail and retention runs.
+"""Kafka's clients on their defaults, while gateways come and go, servers fail and retention trims narrow and wide files.
 
 kafka-clients/matrix/README.md says how to run more clients and faults.
 """
 
 import collections
+import concurrent.futures
+import itertools
 import json
+import math
 import os
 import signal
 import time
@@ -12,7 +15,7 @@ import types
 
 import pytest
 from harness import BINARY, TIMEOUT, eventually, running
-from kafka_matrix import CLIENTS, PYTHON_CLIENTS, Load, key_of
+from kafka_matrix import CLIENTS, PYTHON_CLIENTS, Delivery, Load, key_of
 from private_network import PrivateNetwork
 
 PARTITIONS = range(3)
@@ -21,7 +24,12 @@ COORDINATORS_PORTS, SERVERS_PORTS = "7400-7402", "7410-7414"
 # A producer gets at most this far ahead of its group's commits, so retention overtakes no group however slow the machine is.
 WINDOW_RECORDS = 1000
 RETENTION = "4MiB"
-WINDOWS_UNTIL_RETENTION = 4
+# Four windows of two producers pass the retention by a chunk in each partition.
+RECORDS_UNTIL_RETENTION = 8 * WINDOW_RECORDS
+WIDE_PARTITION, WIDTH = 2, 4
+# Each round of the native writers adds 2 MB to the wide partition, so from the fourth on, each gives retention an earlier round to trim.
+NATIVE_RECORDS = 250
+ROUNDS_UNTIL_RETENTION = 3
 
 
 def kafka_addr(gateway):
@@ -121,6 +129,16 @@ class Faults:
     def cut_gateway_from_all(self):
         self.site.cut("g2", "1-65535", 35)
 
+    def kill_servers_in_turn(self):
+        for name in SERVERS:
+            self.site.take_down(signal.SIGKILL, [name], 3)
+            time.sleep(2)
+
+    def kill_coordinators_in_turn(self):
+        for name in COORDINATORS:
+            self.site.take_down(signal.SIGKILL, [name], 4)
+            time.sleep(4)
+
     def pause_one_server(self):
         self.site.pause(SERVERS[:1], 65)
 
@@ -158,6 +176,20 @@ def open_window(load):
     load.sent_max = {role: count + WINDOW_RECORDS for role, count in load.sent.items()}
 
 
+def fill_wide_partitions(site, loads):
+    """Retention passes no open lease, so the earlier ones are ended. Native writers then fill new ones side by side."""
+
+    def fill(load):
+        path = f"/queues/{load.client}/{WIDE_PARTITION}"
+        site.network.run("width", path, "--min", "1", "--max", "1")
+        site.network.run("width", path, "--min", str(WIDTH), "--max", str(WIDTH))
+        list(pool.map(lambda nth: load.append_natively(site.network, WIDE_PARTITION, f"native{nth}", NATIVE_RECORDS), range(WIDTH)))
+        assert json.loads(site.network.run("width", path, "--json").stdout)["width"] > 1, f"{path} isn't wide"
+
+    with concurrent.futures.ThreadPoolExecutor(len(loads) * (1 + WIDTH)) as pool:
+        list(pool.map(fill, loads))
+
+
 def until_caught_up(site, loads):
     """Waits until each client has stored a record from after this call, and its group has committed all that came before."""
     sent = {load: load.sent.copy() for load in loads}
@@ -180,6 +212,7 @@ def until_caught_up(site, loads):
             return all(committed.get(partition, 0) >= end for partition, end in ends[load].items())
 
         wait_until(f"the group of {load.client} has committed {ends[load]}", has_committed)
+        load.committed = ends[load]
 
 
 def test_clients_on_their_defaults_miss_nothing_and_store_no_idempotent_record_twice(tmp_path_factory):
@@ -200,24 +233,31 @@ def test_clients_on_their_defaults_miss_nothing_and_store_no_idempotent_record_t
             network.run("consumer", "seek", path.split("/")[2], path, "--to-beginning", "--create")
         loads = [network.stack.enter_context(Load(network, client, bootstrap, logs).started()) for client in clients]
 
-        for _ in range(WINDOWS_UNTIL_RETENTION):
-            for load in loads:
+        while unfilled := [load for load in loads if sum(load.sent.values()) < RECORDS_UNTIL_RETENTION]:
+            for load in unfilled:
                 open_window(load)
             wait_until("the windows are full", lambda: all(load.sent == load.sent_max for load in loads))
             until_caught_up(site, loads)
+        narrow_ends = {f"/queues/{load.client}/{WIDE_PARTITION}": load.committed[WIDE_PARTITION] for load in loads}
+        for _ in range(ROUNDS_UNTIL_RETENTION):
+            fill_wide_partitions(site, loads)
+            until_caught_up(site, loads)
         for fault in faults:
-            print(time.strftime("%X"), fault)
+            print(time.strftime("%X"), fault, "with the wide partitions at", [site.numbers(path) for path in narrow_ends])
             for load in loads:
                 load.send_interval = 0.1
                 open_window(load)
+            fill_wide_partitions(site, loads)
             getattr(Faults(site), fault)()
             until_caught_up(site, loads)
 
         acked = {load: load.places("ack") for load in loads}
         until_caught_up(site, loads)
         wait_until("retention has trimmed every partition", lambda: all(site.numbers(path)[0] > 0 for path in paths))
+        wait_until("it has trimmed where they were wide", lambda: all(site.numbers(path)[0] > end for path, end in narrow_ends.items()))
     for load in loads:
-        print(load.client, "sent", load.sent, "and said", {verb: len(lines) for verb, lines in load.said.items()})
+        counts = {verb: len(lines) for verb, lines in load.said.items()}
+        print(load.client, "sent", load.sent, "and said", counts, "of which", counts["got"] - len(load.places("got")), "came again")
         judge(load, acked[load], load.places("got"))
 
 
@@ -237,6 +277,23 @@ def judge(load, acked, got):
             streams[partition, key.partition(":")[0]].append(key)
     expect_none("producers' records are out of order", [stream for stream, keys in streams.items() if keys != sorted(keys)])
 
+    # Any other producer's retry may be stored twice, but never after a record that was sent once it had been acknowledged.
+    highest, overtaken = collections.Counter(), []
+    for partition, offset, key in sorted(got):
+        role, _, count = key.partition(":")
+        if highest[partition, role] > load.sent_by_ack.get(key, math.inf):
+            overtaken.append((partition, offset, key))
+        highest[partition, role] = max(highest[partition, role], int(count))
+    expect_none("records were stored again after newer ones", overtaken)
+
+    # As on Kafka, a member may go back to what its group has had and not committed, and to nothing else.
+    counts = collections.Counter(it[:2] for deliveries in load.deliveries_by_process for it in deliveries)
+    for deliveries in load.deliveries_by_process:
+        by_partition = sorted(deliveries, key=lambda it: it.partition)
+        steps_back = [it for last, it in itertools.pairwise(by_partition) if it.partition == last.partition and it.offset <= last.offset]
+        expect_none("records were delivered after later ones", [it for it in steps_back if counts[it[:2]] == 1])
+        expect_none("committed records were delivered again", [it for it in deliveries if it.offset < it.committed and counts[it[:2]] > 1])
+
 
 @pytest.mark.parametrize(
     "acked, got, words",
@@ -246,11 +303,18 @@ def judge(load, acked, got):
         ({0: 1}, [(0, 1), (0, 2)], "two records"),
         ({0: 1}, [(0, 1), (1, 1)], "came twice"),
         ({0: 2, 1: 1}, [(0, 2), (1, 1)], "out of order"),
+        ({0: 1, 1: 2}, [(1, 2), (0, 1)], "after later ones"),
+        ({0: 1}, [(0, 1), (0, 1)], "delivered again"),
+        ({0: 1, 1: 2}, [(0, 1), (1, 2), (2, 1)], "after newer ones"),
     ],
 )
 def test_the_judge_finds_each_kind_of_fault(acked, got, words):
     def places(counts_by_offset):
-        return {(0, offset, key_of("idempotent", count)) for offset, count in counts_by_offset}
+        return {(0, offset, key_of("any", count)) for offset, count in counts_by_offset}
 
+    deliveries = [Delivery(0, offset, committed=nth) for nth, (offset, _) in enumerate(got)]
+    is_idempotent, sent_by_ack = words != "after newer ones", {key_of("any", 1): 1}
+    load = types.SimpleNamespace(client="any", is_idempotent=lambda _: is_idempotent, sent_by_ack={} if is_idempotent else sent_by_ack)
+    load.deliveries_by_process = [deliveries]
     with pytest.raises(AssertionError, match=words):
-        judge(types.SimpleNamespace(client="any", is_idempotent=bool), places(acked.items()), places(got))
+        judge(load, places(acked.items()), places(got))

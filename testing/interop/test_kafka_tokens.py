@@ -1,14 +1,17 @@
-"""Running clients of librdkafka, whose token is renewed or replaced."""
+"""Running clients of librdkafka and Java, whose token is renewed or replaced."""
 
+import contextlib
 import json
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from confluent_kafka import KafkaError, Producer
 from confluent_kafka.admin import AdminClient
-from harness import TIMEOUT, Cluster, eventually
-from kafka_clients import consumer, take
+from harness import TIMEOUT, Cluster, eventually, running, tool
+from kafka_clients import consumer, create_topic, installed, java_tool, take, write_properties
+from test_kafka_faults import PARTITIONS, Events, judge, slowly
 
 
 class Secured:
@@ -70,6 +73,59 @@ def test_a_producer_and_a_group_go_on_while_their_token_is_renewed_and_its_old_s
     refusals = []
     stranger = AdminClient(secured.settings(old, refusals))
     eventually("the old secret is refused", lambda: stranger.poll(0.1) and any("has been retired" in it.str() for it in refusals))
+
+
+def test_javas_producers_and_group_do_not_notice_renewals(secured, tmp_path):
+    token, events, secret = secured.token("create", "--rights", "read,append"), Events(tmp_path), tmp_path / "secret"
+    create_topic(secured.settings(token, []), "q", len(PARTITIONS))
+    secret.write_text(token["token"])
+    tool("javac", "-cp", f"{installed('tools')}/*", "-d", tmp_path, Path(__file__).parent / "kafka-clients/SecretFromFile.java")
+    settings = {
+        "security.protocol": "SASL_SSL",
+        "ssl.truststore.type": "PEM",
+        "ssl.truststore.location": secured.keys / "ca.pem",
+        "sasl.mechanism": "PLAIN",
+        "sasl.jaas.config": f'org.apache.kafka.common.security.plain.PlainLoginModule required file="{secret}";',
+        "sasl.client.callback.handler.class": "SecretFromFile",
+        # VerifiableProducer sets no retries, and this is the client's own default.
+        "retries": 2**31 - 1,
+    }
+    common = ["--topic", "q", "--bootstrap-server", secured.cluster.kafka, "--command-config", write_properties(tmp_path / "java", settings)]
+    with contextlib.ExitStack() as stack:
+
+        def start(name, program, *flags):
+            with (tmp_path / f"{name}.events").open("wb") as output:
+                return stack.enter_context(running(java_tool(program, *common, *flags, classes=tmp_path), stdout=output))
+
+        flags = ["--throughput", 200, "--repeating-keys", 20, "--value-prefix"]
+        producers = [start(f"producer{number}", "VerifiableProducer", *flags, number) for number in [1, 2]]
+        members = [start(f"member{number}", "VerifiableConsumer", "--group-id", "g", "--verbose") for number in [1, 2]]
+        eventually("both members have records", slowly(lambda: len(events["record_data"]) == len(members)))
+        events.until_all_move_on()
+        settled = {name: len(events.all(name)) for name in ["partitions_assigned", "partitions_revoked"]}
+        began_ms, had = time.time() * 1000, len(events.all("record_data"))
+
+        for _ in range(3):
+            token = secured.token("renew", token["id"])
+            (tmp_path / "new").write_text(token["token"])
+            (tmp_path / "new").replace(secret)
+            events.until_all_move_on()
+            secured.token("renew", token["id"], "--retire")
+            eventually("all have logged in again", slowly(lambda: {it[-1]["secret"] for it in events["login"].values()} == {secret.read_text()}))
+            events.until_all_move_on()
+
+        for producer in producers:
+            producer.terminate()
+            producer.wait(TIMEOUT)
+        events.until_committed(events.ends())
+        assert {name: len(events.all(name)) for name in settled} == settled, "the group rebalanced"
+        assert all(member.poll() is None for member in members)
+    assert not events.all("producer_send_error")
+    assert not [it for it in events.all("offsets_committed") if it["timestamp"] > began_ms and not it["success"]]
+    records = [(it["partition"], it["offset"]) for it in sorted(events.all("record_data"), key=lambda it: it["timestamp"])]
+    assert len(set(records[had:])) == len(records[had:]), "a record came twice"
+    cat = ["--credentials", secured.keys / "operator.pem", "cat"]
+    judge(events, {(it, n): line for it in PARTITIONS for n, line in enumerate(secured.cluster.run(*cat, f"/queues/q/{it}").decode().split())})
 
 
 def test_an_idempotent_producer_that_is_given_another_token_is_told_so_and_stores_nothing_more(secured):
