@@ -33,8 +33,12 @@ class System(abc.ABC):
     def launch(self, name: str) -> subprocess.Popen[bytes]: ...
 
     @abc.abstractmethod
-    def pause_leader(self, topic: str, broker: str) -> None:
-        """Pauses what orders the appends to a topic, whose leader clients take to be `broker`."""
+    def widen(self, topic: str) -> None:
+        """Only on a wide file does a search for the end wait for a seal."""
+
+    @abc.abstractmethod
+    def replicas(self, topic: str, leader: str) -> list[int]:
+        """The ids of three processes that take a topic's appends, with the one that orders them first. Clients send to `leader`."""
 
     def start(self, *names: str) -> None:
         self.running |= {name: self.launch(name) for name in names}
@@ -81,15 +85,17 @@ class Kafka(System):
         process: subprocess.Popen[bytes] = self.cluster.java(name, "kafka.Kafka", self.dir / f"{name}.properties")
         return process
 
-    def pause_leader(self, topic: str, broker: str) -> None:
-        self.running[broker].send_signal(signal.SIGSTOP)
+    def widen(self, topic: str) -> None:
+        """A partition has only one leader."""
+
+    def replicas(self, topic: str, leader: str) -> list[int]:
+        return [self.running[name].pid for name in sorted(BROKERS[:3], key=lambda name: name != leader)]
 
 
 class Tallyfs(System):
     def __init__(self, binary: Path) -> None:
         super().__init__("")
         self.binary, self.manifest = binary, self.dir / "cluster/cluster.json"
-        self.paused: list[int] = []
 
     def begin(self) -> None:
         self.start("cluster", *BROKERS[:3])
@@ -98,7 +104,7 @@ class Tallyfs(System):
     def launch(self, name: str) -> subprocess.Popen[bytes]:
         if name == "cluster":
             self.manifest.unlink(missing_ok=True)
-            argv = ["dev", "--dir", str(self.manifest.parent), "--coordinators", "1", "--chunk-size", "1MiB"]
+            argv = ["dev", "--dir", str(self.manifest.parent), "--coordinators", "1", "--servers", "9", "--chunk-size", "1MiB"]
         else:
             # Another root keeps out the gateway that `dev` starts.
             argv = ["gateway", "--listen", f"{HOST}:0", "--kafka", f"{HOST}:{self.ports[name]}", "--kafka-root", "/topics"]
@@ -114,17 +120,10 @@ class Tallyfs(System):
     def run(self, *arguments: str) -> bytes:
         return subprocess.check_output([self.binary, "--cluster", json.loads(self.manifest.read_text())["cluster"], *arguments])
 
-    def pause_leader(self, topic: str, broker: str) -> None:
-        """The file is made wide first, since only there does a search for the end wait for a seal."""
-        path = f"/topics/{topic}"
-        self.run("width", path, "--min", "2", "--max", "2")
-        time.sleep(5)
-        primary = [chunk for chunk in json.loads(self.run("locate", path, "--json"))["chunks"] if chunk["open"]][-1]["primary"]
-        [pid] = (node["pid"] for node in json.loads(self.manifest.read_text())["nodes"] if node["addr"] == primary)
-        os.kill(pid, signal.SIGSTOP)
-        self.paused.append(pid)
+    def widen(self, topic: str) -> None:
+        self.run("width", f"/topics/{topic}", "--min", "4", "--max", "4")
 
-    def close(self) -> None:
-        for pid in self.paused:
-            os.kill(pid, signal.SIGKILL)
-        super().close()
+    def replicas(self, topic: str, leader: str) -> list[int]:
+        chunk = [chunk for chunk in json.loads(self.run("locate", f"/topics/{topic}", "--json"))["chunks"] if chunk["open"]][-1]
+        pids = {node["addr"]: node["pid"] for node in json.loads(self.manifest.read_text())["nodes"]}
+        return [pids[addr] for addr in sorted(chunk["replicas"], key=lambda addr: addr != chunk["primary"])]
