@@ -25,3 +25,4 @@ Those starts, and Kafka's `latest`, are still the file's end at some moment duri
 ## The outcome
 
 In 0.4.0 a follower always starts at the lowest new number, and passes the older records above it. See [trims that change no answer](../trims-that-change-no-answer.md).
+Kafka's `latest` and a seek keep to their first list of leases too, and take the lowest number that is above every older record. See [the runs with real clients](../real-kafka-clients.md#latest-during-an-outage-w990).

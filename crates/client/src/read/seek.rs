@@ -45,9 +45,9 @@ impl SourceFile {
         }
     }
 
-    /// The same for a follower, which keeps to its first list. Beginning again after a wait for one lease would skip all that
+    /// The same for a start, which keeps to its first list. Beginning again after a wait for one lease would skip all that
     /// the others had acknowledged meanwhile.
-    async fn find_first_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
+    pub async fn find_first_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
         let (list, found) = loop {
             let list = self.call(&ListLeases { file: self.file }).await?;
             let asking =

@@ -89,7 +89,7 @@ pub async fn start_of(context: &Context, partition: &Partition) -> Result<Record
 async fn end_of(context: &Context, partition: &Partition) -> Result<RecordNumber, ResponseError> {
     let client = &context.session.client;
     let end =
-        client.end_number_of(partition.opened.clone()).await.map_err(|error| errors::for_topic(&error))?;
+        client.start_at_end_of(partition.opened.clone()).await.map_err(|error| errors::for_topic(&error))?;
     let start = start_of(context, partition).await?;
     Box::pin(live_end_among(client, partition, start..end)).await.map_err(|error| errors::for_topic(&error))
 }

@@ -10,6 +10,25 @@ use tallyfs_sim::{Settings, Stop, Story};
 
 use crate::hidden_losses::reopened_seals::{drain, following};
 use crate::hidden_losses::story::*;
+use crate::kafka_produce::tell_as;
+
+/// Makes the file two leases wide, and gives an appender of each. Both have appended.
+async fn widen(client: &Client) -> [Appender; 2] {
+    client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+    let mut appenders = std::collections::BTreeMap::new();
+    for bucket in Bucket::all() {
+        let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
+        let appender = client.appender_with(PATH, options).await.unwrap();
+        appenders.insert(appender.append("-").await.unwrap().await.unwrap(), appender);
+    }
+    [appenders.pop_first(), appenders.pop_last()].map(|it| it.unwrap().1)
+}
+
+async fn send(appender: &Appender, letters: &str) {
+    for letter in letters.bytes() {
+        appender.append(vec![letter]).await.unwrap().await.unwrap();
+    }
+}
 
 async fn open_followers(client: &Client, starts: &[(Start, bool)]) -> Vec<client::Reader> {
     let open = async |(from, number_order)| {
@@ -48,21 +67,9 @@ fn followers_of_a_wide_file_get_what_one_lease_takes_while_they_wait_for_the_sea
     for delay in [SECOND / 100, 7 * SECOND, 30 * SECOND] {
         let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(CHUNK_BYTES) };
         Story::on(settings).tell(async move |cluster, client| {
-            client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
-            let mut appenders = std::collections::BTreeMap::new();
-            for bucket in Bucket::all() {
-                let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
-                let appender = client.appender_with(PATH, options).await.unwrap();
-                appenders.insert(appender.append("-").await.unwrap().await.unwrap(), appender);
-            }
-            let send = async |appender: &Appender, letters: &str| {
-                for letter in letters.bytes() {
-                    appender.append(vec![letter]).await.unwrap().await.unwrap();
-                }
-            };
+            let [_, appender] = &widen(&client).await;
             let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
             let stopped = cluster.replicas(&leases[0].lease);
-            let appender = appenders.values().next_back().unwrap();
             stopped.iter().for_each(|server| server.stop(Stop::PowerCut));
             sleep(delay).await;
             send(appender, "-").await;
@@ -94,27 +101,18 @@ fn followers_of_a_wide_file_get_what_one_lease_takes_while_they_wait_for_the_sea
 fn a_follower_of_a_wide_file_gets_just_what_is_appended_after_its_start_however_short_its_wait() {
     let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(CHUNK_BYTES) };
     Story::on(settings).tell(async move |cluster, client| {
-        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
-        let mut appenders = std::collections::BTreeMap::new();
-        for bucket in Bucket::all() {
-            let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
-            let appender = client.appender_with(PATH, options).await.unwrap();
-            appenders.insert(appender.append("-").await.unwrap().await.unwrap(), appender);
-        }
-        let send = async |appender: Option<&Appender>, letter: &'static str| {
-            appender.unwrap().append(letter).await.unwrap().await.unwrap();
-        };
+        let [first, last] = &widen(&client).await;
         let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
         stop_reports(cluster, &cluster.replicas(&leases[0].lease)[0]);
-        send(appenders.values().next(), "-").await;
+        send(first, "-").await;
         let appending = async {
             sleep(SECOND / 2).await;
-            send(appenders.values().next_back(), "a").await;
+            send(last, "a").await;
             sleep(SECOND * 3 / 2).await;
             heal_and_lose_heartbeats(cluster);
         };
         let (mut followers, ()) = tokio::join!(open_followers(&client, &[(Start::End, true)]), appending);
-        send(appenders.values().next(), "b").await;
+        send(first, "b").await;
         for letter in ["a", "b"] {
             let from = Start::Cursor(followers[0].cursor().to_string().parse().unwrap());
             let options = ReadOptions { from, follow: true, ..ReadOptions::default() };
@@ -139,5 +137,54 @@ fn followers_that_start_during_a_failover_begin_at_the_failed_leases_end() {
         for (mut follower, expected) in followers.into_iter().zip(["d", "cd"].repeat(2)) {
             assert_eq!(drain(&mut follower).await, (expected.to_owned(), None));
         }
+    });
+}
+
+/// Neither can pass old records, so both begin just after the last of those.
+#[test]
+fn kafkas_latest_and_a_seek_skip_nothing_that_a_wide_file_takes_while_they_wait_for_a_seal() {
+    for delay in [SECOND / 100, 7 * SECOND] {
+        let settings = Settings { disks_by_server: vec![1; 9], clients: 2, ..Settings::plain(CHUNK_BYTES) };
+        tell_as(Story::on(settings), async move |cluster, client, [mut gateway, _]| {
+            let [_, appender] = &widen(&client).await;
+            let end = client.numbers(PATH).await.unwrap().end;
+            let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
+            let stopped = cluster.replicas(&leases[0].lease);
+            stopped.iter().for_each(|server| server.stop(Stop::PowerCut));
+            sleep(delay).await;
+            send(appender, "-").await;
+            let appending = async {
+                sleep(SECOND).await;
+                send(appender, "abc").await;
+                sleep(10 * SECOND).await;
+                stopped.iter().for_each(|server| server.restart());
+            };
+            let seeking = client.seek_consumer("late", PATH, Start::End, true);
+            let (latest, place, ()) = tokio::join!(gateway.0.list_offset(-1), seeking, appending);
+            assert_eq!((latest.unwrap(), place), (Ok(end + 1), Ok(end + 1)), "{delay:?}");
+            assert_eq!(gateway.consume(end.0 + 1, end.0 + 4).await.unwrap(), "abc");
+        });
+    }
+}
+
+/// No number divides the old records from the new, and a job that ends at `latest` must have all the old ones.
+#[test]
+fn kafkas_latest_is_above_an_old_record_that_is_numbered_after_a_new_one() {
+    let settings = Settings { disks_by_server: vec![1; 9], clients: 2, ..Settings::plain(CHUNK_BYTES) };
+    tell_as(Story::on(settings), async move |cluster, client, [mut gateway, _]| {
+        let [first, last] = &widen(&client).await;
+        let end = client.numbers(PATH).await.unwrap().end.0;
+        let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
+        stop_reports(cluster, &cluster.replicas(&leases[0].lease)[0]);
+        send(first, "o").await;
+        let appending = async {
+            sleep(SECOND / 2).await;
+            send(last, "n").await;
+            sleep(SECOND * 3 / 2).await;
+            heal_and_lose_heartbeats(cluster);
+        };
+        let (latest, ()) = tokio::join!(gateway.0.list_offset(-1), appending);
+        assert_eq!(latest.unwrap(), Ok(RecordNumber(end + 2)));
+        assert_eq!(gateway.consume(end, end + 2).await.unwrap(), "no");
     });
 }

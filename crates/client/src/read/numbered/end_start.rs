@@ -27,7 +27,7 @@ impl SourceFile {
             Err(error) if !error.is_transient() => return Err(error),
             _ => {}
         }
-        let (list, marks) = self.find_marks().await?;
+        let (list, marks) = self.find_first_marks().await?;
         let later_end = self.await_numbered_to(&list, marks.clone(), began).await?;
         let is_wide = list.leases.iter().any(|it| it.concurrent.is_some());
         let new = self.records_after(&self.end_of(list, marks)).await?;

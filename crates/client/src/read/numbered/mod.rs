@@ -58,8 +58,14 @@ impl Client {
         Ok(self.source(opened, self.config().timeout).locate(Default::default(), 1).await?.start)
     }
 
-    pub(crate) async fn start_at_end_of(&self, opened: Opened) -> Result<RecordNumber, Error> {
-        Ok(self.source(opened, self.config().timeout).start_at_end().await?.0)
+    /// The lowest number above all the records that had been acknowledged when the call began, however long it takes to learn that.
+    #[doc(hidden)]
+    pub async fn start_at_end_of(&self, opened: Opened) -> Result<RecordNumber, Error> {
+        let source = self.source(opened, self.config().timeout);
+        let (end, new) = source.start_at_end().await?;
+        let Some(new) = new else { return Ok(end) };
+        let (first_new, older) = source.start_with(&new, end).await?;
+        Ok(older.last().map_or(first_new, |last| last.end))
     }
 
     #[doc(hidden)]

@@ -1,0 +1,1 @@
+# Eight real Kafka clients
