@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::StrBytes;
+use protocol::messages::topics::RegisterGateway;
 use rpc::{ConnectionPermit, HANDSHAKE_TIMEOUT, Reservation};
+use runtime::Instant;
 use runtime::net::{ReadHalf, Stream, WriteHalf};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -40,6 +42,8 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
         reader: BufReader::new(stream.reader),
         login: Login::new(broker.certificate.is_some(), permit),
         in_flight: Arc::new(Semaphore::new(IN_FLIGHT_MAX as usize)),
+        last_read: runtime::now(),
+        last_read_in_tenure: broker.registry.latest_tenure(),
         context: Context {
             connected_in_tenure: broker.registry.latest_tenure(),
             broker,
@@ -51,6 +55,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             feeds: Arc::default(),
             failures: Arc::default(),
             has_timed_out_in_lapse: Arc::default(),
+            may_have_been_overtaken: false,
             has_excused_heartbeat: Arc::default(),
         },
     };
@@ -66,6 +71,8 @@ struct Requests {
     reader: BufReader<ReadHalf>,
     login: Login,
     in_flight: Arc<Semaphore>,
+    last_read: Instant,
+    last_read_in_tenure: u64,
     context: Context,
 }
 
@@ -82,9 +89,20 @@ impl Requests {
                 frame = self.read_frame() => frame?,
             };
             let place = self.in_flight.clone().acquire_owned().await.expect("it is never closed");
+            self.note_read();
             _ = owe.send((self.handle(frame, memory).await?, place));
         }
         Ok(())
+    }
+
+    /// K3: a gateway can't tell its own lapse from the coordinators' outage, but in the latter a busy client's requests keep coming.
+    fn note_read(&mut self) {
+        let registry = &self.context.broker.registry;
+        let was_silent = self.last_read.elapsed() >= RegisterGateway::TIMEOUT;
+        let has_lapsed = registry.names_only_others() || registry.latest_tenure() != self.last_read_in_tenure;
+        self.context.may_have_been_overtaken |= was_silent && has_lapsed;
+        self.last_read = runtime::now();
+        self.last_read_in_tenure = registry.latest_tenure();
     }
 
     async fn read_frame(&mut self) -> Result<(Bytes, Reservation), Hangup> {

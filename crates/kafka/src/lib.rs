@@ -126,6 +126,8 @@ pub struct Context {
     failures: Arc<produce::Failures>,
     /// A batch on its connection has timed out while the gateway was out of touch with the leader.
     has_timed_out_in_lapse: Arc<AtomicBool>,
+    /// Nothing was read from its connection for a while around a lapse, so its client may have gone on through another gateway.
+    may_have_been_overtaken: bool,
     /// Its connection's last heartbeat during a lapse was accepted.
     has_excused_heartbeat: Arc<AtomicBool>,
 }

@@ -169,6 +169,8 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
     let deadline = runtime::now() + timeout.clamp(TIMEOUT_MIN, TIMEOUT_MAX);
     let mut topics = Vec::with_capacity(request.topic_data.len());
     let mut files = BTreeSet::new();
+    let wants_response = request.acks != 0;
+    let mut has_stale_batch = false;
     for topic in &request.topic_data {
         // The name is copied, since a slice of the request would keep all its records in memory a second time.
         let name = TopicName(topic.name.to_string().into());
@@ -187,6 +189,11 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                 }
                 let batch =
                     parse(&context, &file, &binding, partition.records.clone().unwrap_or_default()).await?;
+                // K3: nothing would show that such a batch had been retried elsewhere, and followed by later ones.
+                if context.may_have_been_overtaken && batch.producer.is_none() && wants_response {
+                    has_stale_batch = true;
+                    return Err(ResponseError::NotLeaderOrFollower.into());
+                }
                 let records = batch.pack.records;
                 let (answer, outcome) = oneshot::channel();
                 let submission = Submission {
@@ -208,10 +215,14 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         }
         topics.push((name, outcomes));
     }
-    let wants_response = request.acks != 0;
     Ok(call.reply_if_any(async move {
         let _memory = memory;
         let response = respond(&context, topics).await;
+        if has_stale_batch {
+            return Err(Hangup::because(
+                "its batch may have waited while it went on through another gateway",
+            ));
+        }
         let mut partitions = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         if !wants_response && partitions.any(|partition| partition.error_code != 0) {
             return Err(Hangup::because("a batch has failed, and with acks=0 nothing else can say so"));

@@ -5,11 +5,11 @@ use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListO
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{ListOffsetsRequest, MetadataRequest, MetadataResponse};
 use runtime::sleep;
-use tallyfs_sim::Stop;
+use tallyfs_sim::{KafkaClaim, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::{topic, write_each};
-use crate::kafka_produce::{at, batch, tell};
+use crate::kafka_produce::{Gateway, at, batch, letters, tell};
 
 #[test]
 fn a_dead_gateway_leaves_the_metadata_but_an_election_drops_nobody() {
@@ -130,5 +130,36 @@ fn a_gateway_that_is_cut_off_hangs_up_on_a_producer_whose_batch_has_timed_out() 
         gateway.send(batch("c")).await;
         assert!(gateway.0.receive_produced().await.is_err(), "it keeps its producer");
         assert_eq!(other.produce(batch("c")).await, at(2));
+    });
+}
+
+#[test]
+fn a_batch_that_waited_at_a_paused_gateway_is_not_stored_after_its_retry_and_a_later_one() {
+    tell(async |cluster, _, [mut gateway, mut other]| {
+        assert_eq!(gateway.produce(letters(KafkaClaim::NONE, "a")).await, at(0));
+        cluster.clients[0].machine.pause();
+        gateway.send(letters(KafkaClaim::NONE, "b")).await;
+        sleep(5 * SECOND).await;
+        assert_eq!(other.produce(letters(KafkaClaim::NONE, "b")).await, at(1));
+        assert_eq!(other.produce(letters(KafkaClaim::NONE, "c")).await, at(2));
+        cluster.clients[0].machine.resume();
+        assert!(gateway.0.receive_produced().await.is_err(), "the first try is answered");
+        sleep(5 * SECOND).await;
+        assert_eq!(Gateway::open(cluster, 0).await.produce(letters(KafkaClaim::NONE, "d")).await, at(3));
+        assert_eq!(other.consume(0, 4).await.unwrap(), "abcd");
+    });
+}
+
+#[test]
+fn a_busy_producer_that_is_not_idempotent_keeps_its_connection_through_a_time_with_no_leader() {
+    tell(async |cluster, _, [mut gateway, _]| {
+        for nth in 0..20 {
+            assert_eq!(gateway.produce(letters(KafkaClaim::NONE, "a")).await, at(nth));
+            match nth {
+                1 => cluster.coordinators.iter().for_each(|it| it.machine.pause()),
+                9 => cluster.coordinators.iter().for_each(|it| it.machine.resume()),
+                _ => sleep(SECOND).await,
+            }
+        }
     });
 }
