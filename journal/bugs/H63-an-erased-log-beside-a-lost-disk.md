@@ -7,6 +7,8 @@ A reader got every record and then an error, and an alarm named `repair give-up`
 
 A [log device](../a-log-on-another-device.md) that is lost counts as an erased log, so two of those reach it too. The story `two_lost_log_devices_need_no_operator` is marked for that.
 
+The black box seems to reach it too. In one of thirteen runs on starved cores, `kill_all_and_damage` left one holder's log cut off and another's disk empty, and two seals waited at the end of the sound replica.
+
 ## Cause
 
 An erased log counts as the chunk's end only if both other disks deny the next frame. Here only one can.
