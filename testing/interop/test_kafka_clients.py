@@ -188,6 +188,21 @@ def test_a_consumer_with_an_offset_in_a_deleted_topic_gets_all_of_the_new_one_or
         assert reader.poll(TIMEOUT).error().code() == KafkaError.INVALID_RECORD
 
 
+def test_a_consumer_at_zero_reaches_the_end_of_an_empty_remade_topic(cluster):
+    cluster.run("append", "/queues/emptied", input=b"old")
+    kcat = ["kcat", "-q", "-b", cluster.kafka, "-t", "emptied", "-C", "-e", "-o", "0"]
+    assert tool(*kcat).split() == ["old"]
+    cluster.run("rm", "/queues/emptied")
+    cluster.run("append", "/queues/emptied", input=b"")
+    with consumer(cluster.settings | {"enable.partition.eof": True}, "emptied") as reader:
+        eventually("the gateway has the new file", lambda: reader.get_watermark_offsets(TopicPartition("emptied", 0), TIMEOUT)[0])
+        reader.assign([TopicPartition("emptied", 0, 0)])
+        end = reader.poll(TIMEOUT)
+        assert (end.error().code(), end.offset()) == (KafkaError._PARTITION_EOF, 10**12)
+        cluster.run("append", "/queues/emptied", input=b"new")
+        assert reader.poll(TIMEOUT).value() == b"new"
+
+
 def test_an_idempotent_producer_follows_its_topic_through_a_rotation(cluster):
     producer = Producer({**cluster.settings, "enable.idempotence": True})
     cluster.run("append", "/next", input=b"first")

@@ -4,6 +4,8 @@ use client::{Client, Error, ReadOptions, Start};
 use protocol::RecordNumber;
 use protocol::level::Added;
 use protocol::messages::numbers::ListRuns;
+use tracing::instrument::WithSubscriber;
+use tracing::subscriber::NoSubscriber;
 
 use super::log_start::end_of_orderly_trims;
 use crate::topics::Partition;
@@ -77,7 +79,9 @@ async fn end_of_doubtful_frames(
 ) -> Result<RecordNumber, Error> {
     for _ in 0..DOUBTFUL_FRAMES_MAX {
         let lenient = ReadOptions { allow_repeats: true, ..read_from(partition, number) };
-        number = end_of_first_frame(client, partition, lenient).await?.unwrap_or(number + 1);
+        // The reader would warn that it gives the record, but no consumer gets it.
+        let measuring = end_of_first_frame(client, partition, lenient).with_subscriber(NoSubscriber::new());
+        number = measuring.await?.unwrap_or(number + 1);
         let next = end_of_first_frame(client, partition, read_from(partition, number)).await;
         if !matches!(next, Err(Error::MayRepeat { .. } | Error::OutOfOrder { .. })) {
             break;
