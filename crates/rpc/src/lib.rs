@@ -1,6 +1,7 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
 mod callee;
+mod coalesce;
 mod connection;
 mod credentials;
 mod fair_queue;
@@ -29,6 +30,7 @@ mod weak_map;
 use protocol::{Addr, Refusal};
 
 pub use callee::Callee;
+pub use coalesce::Coalescer;
 pub use connection::{Connection, Pending};
 pub use credentials::{AuthorizationSource, Authorizer, Credentials, TransportSecurity};
 pub use fair_queue::{FairQueue, Turn};

@@ -16,6 +16,7 @@ macro_rules! on_both_networks {
     )*};
 }
 
+mod coalescing;
 mod failures;
 mod fairness;
 mod flow;
