@@ -119,6 +119,10 @@ impl Client {
                 let scanned_from = source.boundary_at_or_after(place);
                 let origin =
                     (offset > Offset(0)).then_some(Origin { scanned_from, delivered_from: Offset(0) });
+                if origin.is_some() && amended > Version(0) {
+                    let stop = to.as_ref().map_or(Offset(u64::MAX), |to| to.passed().end());
+                    Box::pin(source.pass_lost_histories(offset..stop)).await?;
+                }
                 Cursor { origin, ..cursor_at(Position::new(place)) }
             }
             Start::Number(_) => unreachable!("such a read is numbered"),

@@ -40,6 +40,13 @@ impl SourceFile {
         self.first_behind(given_up, self.histories_lost_since(cut).await?.pop(), number).await
     }
 
+    /// Stops at the first lost history among these offsets, or names them all. An offset doesn't say when its reader got there.
+    pub async fn pass_lost_histories(&self, offsets: Range<Offset>) -> Result<(), Error> {
+        let losses = self.losses_after(Version(0), AmendmentKind::LostHistory).await?.into_iter();
+        let mut crossed = losses.filter(|lost| offsets.start < lost.end && lost.start < offsets.end);
+        crossed.try_for_each(|lost| self.gaps.pass(super::Gap::Lost(lost)))
+    }
+
     /// A lost history that may have had records between two times. Nobody knows when one began, so only a frame that is stored
     /// before it, and is from the later time on, shows that it had none.
     pub async fn history_lost_between(

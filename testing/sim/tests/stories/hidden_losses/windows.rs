@@ -342,6 +342,38 @@ fn each_window_that_may_have_had_records_of_a_lost_history_fails() {
 }
 
 #[test]
+fn a_read_that_resumes_from_an_offset_is_told_of_a_lost_history_that_it_would_cross() {
+    usual().tell(async |cluster, client| {
+        append(cluster, &client, "abc").await;
+        sleep(3 * SECOND).await;
+        let lost = async {
+            sleep(100 * SECOND).await;
+            append(cluster, &client, "de").await;
+        };
+        roll_back(cluster, false, lost).await;
+        accept_loss(&client).await;
+        sleep(30 * SECOND).await;
+        append(cluster, &client, "AB").await;
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        let mut after = async || reader.next().await.unwrap().unwrap().offset + 1;
+        let [after_a, after_b, after_c, after_the_loss] =
+            [after().await, after().await, after().await, after().await];
+        let read = async |from, to, allow_gaps| {
+            let options = ReadOptions { from, to, allow_gaps, ..ReadOptions::default() };
+            letters_of(client.reader(PATH, options).await?).await
+        };
+        for (offset, left) in [(after_a, "bcAB"), (after_c, "AB")] {
+            let outcome = read(Start::Offset(offset), None, false).await;
+            assert!(matches!(outcome, Err(Error::Lost { .. })), "{outcome:?}");
+            assert_eq!(read(Start::Offset(offset), None, true).await.unwrap(), left);
+            assert_eq!(read(Start::Seek(offset), None, false).await.unwrap(), left);
+        }
+        assert_eq!(read(Start::Offset(after_a), Some(Stop::Offset(after_b)), false).await.unwrap(), "b");
+        assert_eq!(read(Start::Offset(after_the_loss), None, false).await.unwrap(), "B");
+    });
+}
+
+#[test]
 fn a_window_fails_for_a_loss_of_a_whole_chunk() {
     usual().tell(async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcde").await;
