@@ -2,10 +2,11 @@
 
 use client::Client;
 use kafka_protocol::ResponseError::*;
+use protocol::messages::width::WidthLimits;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, Stop};
 
-use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
+use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND, forget, read, while_down};
 use crate::kafka_produce::{at, batch, letters, replicas, tell};
 
 #[test]
@@ -85,5 +86,26 @@ fn no_record_of_a_retry_whose_batch_has_been_trimmed_gets_a_false_offset() {
         let response = other.0.call(&other.0.produce_request(batch("abc"))).await.unwrap();
         let answer = &response.responses[0].partition_responses[0];
         assert_eq!((answer.error_code, answer.base_offset), (0, -3));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a new record was acknowledged with no offset")] // Known bug H1066
+fn a_producer_gets_offsets_after_the_start_of_its_concurrent_lease_has_been_trimmed() {
+    tell(async |_, client, [mut gateway, _]| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        // There are enough producers for each lease to have some, and so to fill a chunk.
+        let mut produce_from_each = async |sequence| {
+            for id in 1..=12 {
+                let offset = gateway.produce(letters(KafkaClaim { id, epoch: 0, sequence }, "abc")).await;
+                assert!(offset.unwrap().is_some(), "a new record was acknowledged with no offset");
+            }
+        };
+        produce_from_each(0).await;
+        sleep(3 * SECOND).await;
+        let mut reader = client.reader(PATH, Default::default()).await.unwrap();
+        let second_chunk = reader.next().await.unwrap().unwrap().offset + u64::from(CHUNK_BYTES);
+        assert_eq!(crate::orderly_trims::force_trim(&client, second_chunk).await, second_chunk);
+        produce_from_each(3).await;
     });
 }

@@ -47,7 +47,7 @@ async fn keep_only(cluster: &Cluster, client: &Client, retention: Retention) {
     client.change(&SetRetention { path, node, retention: Some(retention) }).await.unwrap();
 }
 
-async fn force_trim(client: &Client, offset: Offset) -> Offset {
+pub(crate) async fn force_trim(client: &Client, offset: Offset) -> Offset {
     let mut trim = client.prepare_trim(PATH, &Stop::Seek(offset)).await.unwrap();
     trim.keep = Keep::OnlyFrom(Added, offset);
     client.change(&trim).await.unwrap()
