@@ -344,7 +344,9 @@ def separate_log(p):
         c.start()
         clean, (rc, got) = until(c.clean, 60 if count < 3 else 15), read(c, "/f")
         what = f"{case}. cat exits {rc} with {len(got)} of 20, and fsck is {'' if clean else 'not '}clean"
-        p.expect(98, got == list(range(20)) or count == 3 and rc in LOUD, what)
+        if rc == 3 and got == list(range(len(got))):  # While a seal waits, only repeats let a reader past the commit mark.
+            got = read(c, "/f", "--allow-repeats")[1]
+        p.expect(98, got == list(range(20)) or count == 3 and rc in LOUD, f"{what}. In all, {len(got)} can be read")
         p.expect(67, clean and rc == 0 or count == 3, what)
         if clean:
             fill(c, "/f", 1, 100)

@@ -136,7 +136,9 @@ def two_images(p, age, timeout=()):
     rc, got = read(c, "/f")
     case = f"two disks go back to images that are {age} s old while the third is away"
     p.expect(26, rc in LOUD, f"{case}. cat exits {rc} with {len(got)} of 20 acknowledged records")
-    p.expect(2, got == TWENTY[:10], f"{case}. Of the ten records that they have, cat gives {got}")
+    verified = read(c, "/f", "--allow-repeats")[1]
+    what = f"{case}. Of the ten records that they have, cat gives {got}, and with `--allow-repeats` {verified}"
+    p.expect(2, verified == TWENTY[:10] and got == verified[:len(got) if rc else 10], what)
     if rc == 0:
         return expect_late_records(p, c, f"{case}, and then it returns with ten more records", appender, c.start)
     c.start()
