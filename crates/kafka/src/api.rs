@@ -66,6 +66,8 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         {
             Err(Hangup::because("this gateway is cut off from the cluster"))
         }
+        // It may name the high watermark, and so take records that were produced after its retry.
+        ApiKey::DeleteRecords if call.context.may_have_been_overtaken => Err(Hangup::overtaken()),
         // Producing.
         ApiKey::Produce => crate::produce::produce(call).await,
         ApiKey::InitProducerId => call.answer(crate::produce::init_producer_id),
@@ -125,6 +127,10 @@ impl Encoded {
 pub struct Hangup(String);
 
 impl Hangup {
+    pub fn overtaken() -> Self {
+        Self::because("its request may have waited while it went on through another gateway")
+    }
+
     pub fn because(reason: impl Display) -> Self {
         Self(reason.to_string())
     }

@@ -219,9 +219,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         let _memory = memory;
         let response = respond(&context, topics).await;
         if has_stale_batch {
-            return Err(Hangup::because(
-                "its batch may have waited while it went on through another gateway",
-            ));
+            return Err(Hangup::overtaken());
         }
         let mut partitions = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         if !wants_response && partitions.any(|partition| partition.error_code != 0) {

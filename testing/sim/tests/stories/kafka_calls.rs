@@ -23,6 +23,12 @@ pub fn outcome(code: i16) -> Result<(), ResponseError> {
     ResponseError::try_from_code(code).map_or(Ok(()), Err)
 }
 
+pub fn deletion_below(offset: i64) -> DeleteRecordsRequest {
+    let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
+    let topics = vec![DeleteRecordsTopic::default().with_name(topic("0")).with_partitions(partitions)];
+    DeleteRecordsRequest::default().with_topics(topics)
+}
+
 impl Gateway {
     pub async fn produce_each(&mut self, letters: &str) {
         for nth in 0..letters.len() {
@@ -57,9 +63,7 @@ impl Gateway {
     }
 
     pub async fn delete_below(&mut self, offset: i64) -> Result<i64, ResponseError> {
-        let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
-        let topics = vec![DeleteRecordsTopic::default().with_name(topic("0")).with_partitions(partitions)];
-        let response = self.0.call(&DeleteRecordsRequest::default().with_topics(topics)).await.unwrap();
+        let response = self.0.call(&deletion_below(offset)).await.unwrap();
         let result = &response.topics[0].partitions[0];
         outcome(result.error_code).map(|()| result.low_watermark)
     }

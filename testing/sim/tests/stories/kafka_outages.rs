@@ -8,7 +8,7 @@ use runtime::sleep;
 use tallyfs_sim::{KafkaClaim, Stop};
 
 use crate::hidden_losses::story::{PATH, SECOND};
-use crate::kafka_calls::{topic, write_each};
+use crate::kafka_calls::{deletion_below, topic, write_each};
 use crate::kafka_produce::{Gateway, at, batch, letters, tell};
 
 #[test]
@@ -147,6 +147,22 @@ fn a_batch_that_waited_at_a_paused_gateway_is_not_stored_after_its_retry_and_a_l
         sleep(5 * SECOND).await;
         assert_eq!(Gateway::open(cluster, 0).await.produce(letters(KafkaClaim::NONE, "d")).await, at(3));
         assert_eq!(other.consume(0, 4).await.unwrap(), "abcd");
+    });
+}
+
+#[test]
+fn a_deletion_that_waited_at_a_paused_gateway_takes_no_record_that_followed_its_retry() {
+    tell(async |cluster, _, [mut gateway, mut other]| {
+        gateway.produce_each("a").await;
+        cluster.clients[0].machine.pause();
+        gateway.0.send(&deletion_below(-1)).await.unwrap();
+        sleep(5 * SECOND).await;
+        assert_eq!(other.delete_below(-1).await, Ok(0));
+        other.produce_each("bcdefghijklmnopqrstuvwxyz").await;
+        sleep(5 * SECOND).await;
+        cluster.clients[0].machine.resume();
+        sleep(20 * SECOND).await;
+        assert_eq!(other.watermarks().await, [0, 26]);
     });
 }
 
