@@ -7,25 +7,34 @@ const [role, bootstrap, topic] = process.argv.slice(2);
 const logCreator = () => ({ log }) => console.error(JSON.stringify(log));
 const kafka = new Kafka({ brokers: bootstrap.split(","), logCreator });
 
-// Each send takes the lines that came during the one before, since a wide file's acknowledgement can take a second.
+// A wide file's acknowledgement can take a second, so a send takes all the lines that wait for one partition. It takes no other's,
+// since KafkaJS retries a send to several brokers while some are still answering, and gives those records new sequence numbers.
 async function produce() {
-  const [partitionOf, waiting] = [Partitioners.DefaultPartitioner(), []];
-  // The reply has only each partition's first offset, so the messages must remember where they went.
-  const createPartitioner = () => (asked) => (asked.message.sentTo = partitionOf(asked));
+  const partitioner = Partitioners.DefaultPartitioner();
+  let partitionMetadata = [];
+  const createPartitioner = () => (asked) => {
+    partitionMetadata = asked.partitionMetadata;
+    return partitioner(asked);
+  };
   const producer = kafka.producer({ idempotent: role === "idempotent", createPartitioner });
   await producer.connect();
+  let waiting = [];
   let isOpen = true;
   readline
     .createInterface({ input: process.stdin })
     .on("line", (value) => waiting.push({ key: value.split(" ")[0], value }))
     .on("close", () => (isOpen = false));
   while (isOpen || waiting.length) {
-    const messages = waiting.splice(0, 200);
+    if (!waiting.length) {
+      await setTimeout(10);
+      continue;
+    }
+    const partitionOf = (message) => (partitionMetadata.length ? partitioner({ topic, partitionMetadata, message }) : message.key);
+    const messages = waiting.filter((it) => partitionOf(it) === partitionOf(waiting[0])).slice(0, 200);
+    waiting = waiting.filter((it) => !messages.includes(it));
     try {
-      for (const { partition, baseOffset } of messages.length ? await producer.send({ topic, messages }) : await setTimeout(10, [])) {
-        const sent = messages.filter(({ sentTo }) => sentTo === partition);
-        sent.forEach(({ key }, nth) => console.log(`ack ${key} ${partition} ${Number(baseOffset) + nth}`));
-      }
+      const [at] = await producer.send({ topic, messages });
+      messages.forEach(({ key }, nth) => console.log(`ack ${key} ${at.partition} ${Number(at.baseOffset) + nth}`));
     } catch (error) {
       messages.forEach(({ key }) => console.log("fail", key, error.message));
     }
