@@ -16,9 +16,9 @@ pub struct Config {
 
     /// How far a lease's limit is kept beyond its finished chunks, so that appends outlast an election.
     pub chunk_allowance_bytes: u64,
-    /// About how long until a lease is handed over. It gets up to ten times as long while neither it nor a lease above it
-    /// has finished a chunk.
-    pub rotation_interval: Duration,
+    /// A lease is handed over at a tenth of its file's retention, but within these bounds. The second one prevails.
+    pub lease_age_min: Duration,
+    pub lease_age_max: Duration,
     /// How long a server has to acknowledge a new lease. It gets longer if it has been failing leases.
     pub notify_timeout: Duration,
     /// How long a primary has to acknowledge a hand-over, before it is fenced. It then has three times as long to drain,
@@ -62,7 +62,8 @@ impl Default for Config {
             progress_interval: Duration::from_millis(100),
             uptime_interval: Duration::from_secs(30),
             chunk_allowance_bytes: 32 << 30,
-            rotation_interval: Duration::from_secs(60),
+            lease_age_min: Duration::from_secs(20),
+            lease_age_max: Duration::from_secs(60 * 60),
             notify_timeout: Duration::from_millis(300),
             hand_over_timeout: Duration::from_secs(5),
             early_close_delay_max: Duration::from_millis(50),

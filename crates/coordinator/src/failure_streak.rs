@@ -13,8 +13,7 @@ pub(crate) struct FailureStreak {
 }
 
 impl FailureStreak {
-    /// The number of failures in a row. It goes back to zero after a time with none, which outlasts a rotation
-    /// interval or two.
+    /// The number of failures in a row. It goes back to zero after a time with none.
     pub fn count(&self, now: Instant, config: &Config) -> u32 {
         let reset_delay = self.delay(0, config) + 2 * config.backoff_max;
         if self.last_failure.is_some_and(|last| now < last + reset_delay) { self.count } else { 0 }

@@ -197,7 +197,7 @@ impl ConfigRandomizer<'_> {
         config.backoff_max = self.time_ms(2000, 10_000);
         self.vary_ms(&mut config.progress_interval, 10, 1000);
         self.vary(&mut config.chunk_allowance_bytes, chunk_bytes, 64 * chunk_bytes);
-        self.vary_ms(&mut config.rotation_interval, 300, 10_000);
+        self.vary_ms(&mut config.lease_age_max, 300, 10_000);
         self.vary_ms(&mut config.notify_timeout, 100, 1000);
         self.vary_ms(&mut config.hand_over_timeout, 100, 5000);
         self.vary_ms(&mut config.early_close_delay_max, 1, 1000);

@@ -9,16 +9,20 @@ use protocol::ChunkSize;
 
 use crate::Config;
 
-/// A range for a lease of this rate. It lasts until the lease is rotated, and an idle one lasts through an election at
+/// A lease that ends early wastes the rest of its range, so none is given one for longer than this.
+const RANGE_TIME_MAX: Duration = Duration::from_secs(600);
+
+/// A range for a lease of this rate. It lasts for twice `age_limit`, and an idle one lasts through an election at
 /// several times the rate that would have it split.
 pub fn chunks_for(
     rate: u64,
     mean_disk_rate: f64,
+    age_limit: Duration,
     lease_duration: Duration,
     size: ChunkSize,
     config: &Config,
 ) -> u32 {
-    let until_rotation = rate as f64 * (2 * config.rotation_interval).as_secs_f64();
+    let until_rotation = rate as f64 * (2 * age_limit).min(RANGE_TIME_MAX).as_secs_f64();
     let surge_rate = 4.0 * config.balance.split_rate(mean_disk_rate);
     let through_election = (rate as f64).max(surge_rate) * lease_duration.as_secs_f64();
     let chunks = ((until_rotation + through_election) / f64::from(size.bytes())).ceil() as u32;

@@ -16,6 +16,9 @@ use super::hand_over::HandOverCause;
 use super::{Context, LeaseManager};
 use crate::catalog::{Command, ServerNumber, Stage};
 
+/// For how long new leases avoid a primary that a client couldn't reach.
+const UNREACHABLE_MEMORY: std::time::Duration = std::time::Duration::from_secs(600);
+
 const UNREACHABLE_PRIMARIES_MAX: usize = 32;
 /// A principal may move this many leases at once, as when its machines lose a rack, and then one in each interval.
 const MOVE_BURST: u32 = 100;
@@ -164,10 +167,10 @@ impl FailureReports {
         true
     }
 
-    /// Drops what has expired. An unreachable primary is remembered for many rotation intervals, or each hand-over
+    /// Drops what has expired. An unreachable primary is remembered for long, or each hand-over
     /// would stall the same client again.
     pub(super) fn prune(&mut self, cx: Context) {
         self.moves_refilled_at.retain(|_, at| *at > cx.now);
-        self.unreachable_primaries.retain(|_, (_, at)| cx.now < *at + 10 * cx.config.rotation_interval);
+        self.unreachable_primaries.retain(|_, (_, at)| cx.now < *at + UNREACHABLE_MEMORY);
     }
 }

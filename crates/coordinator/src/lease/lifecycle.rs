@@ -8,23 +8,16 @@
 //! Only the catalog moves a lease to `HandingOver` or `FailingOver`, whoever proposed that. A lease that is closed (W9)
 //! is handing over like any other, with an earlier deadline.
 
-use std::hash::BuildHasher;
-use std::time::Duration;
-
 use protocol::messages::admin::Reason;
-use protocol::{Incarnation, LeaseId, Offset};
+use protocol::{Incarnation, Offset};
 use runtime::Instant;
-use rustc_hash::FxBuildHasher;
 
 use super::announcement::{Announcement, Outcome};
 use super::failover::Failover;
 use super::hand_over::HandOverCause;
-use super::{Call, Context, Event, LeaseAction};
-use crate::catalog::{Command, Grant, Stage, Uptime};
+use super::{Call, Context, Event, LeaseAction, age};
+use crate::catalog::{Command, Grant, Stage};
 
-/// A lease stays for this many rotation intervals if neither it nor a lease above it finishes a chunk, so that a slow
-/// file isn't all short chunks.
-const SLOW_FILE_ROTATION_INTERVALS: u32 = 10;
 /// A primary that has acknowledged a hand-over has this many hand-over timeouts to drain. It reports any replica that
 /// falls silent meanwhile, and a fence would only have the writers send a slow one's backlog again. But the primary
 /// refuses readers while it drains.
@@ -58,11 +51,9 @@ enum Phase {
         is_inherited: bool,
     },
     Announcing(Announcement),
-    /// It is rotated at `check_at` if it or a lease above it has finished a chunk by then, or it has no more checks left.
+    /// It is rotated at `check_at`, if it is too [old](age) by then.
     Serving {
         check_at: Instant,
-        interval: Duration,
-        checks_left: u32,
     },
     /// It is failed over unless its primary releases it by the deadline.
     HandingOver {
@@ -174,17 +165,13 @@ impl Lifecycle {
         match &mut self.phase {
             Phase::New { .. } => {}
             Phase::Announcing(announcement) => announcement.handle_timeout(&mut self.actions),
-            Phase::Serving { check_at, interval, checks_left: checks_left @ 1.. }
-                if grant.lease.unrecorded == grant.lease.first
-                    && first_finished_chunk(grant, cx).is_none() =>
-            {
-                *check_at = cx.now + *interval;
-                *checks_left -= 1;
-            }
-            Phase::Serving { .. } => {
-                self.hand_over_cause.get_or_insert(HandOverCause::Rotation);
-                self.propose(grant, Command::hand_over(grant.lease.id));
-            }
+            Phase::Serving { check_at } => match age::next_check(grant, self.since, cx) {
+                Some(next) => *check_at = next,
+                None => {
+                    self.hand_over_cause.get_or_insert(HandOverCause::Rotation);
+                    self.propose(grant, Command::hand_over(grant.lease.id));
+                }
+            },
             Phase::HandingOver { .. } => {
                 runtime::cover("a hand-over is overdue");
                 self.propose_end(grant, Reason::HandOverOverdue, None);
@@ -205,7 +192,7 @@ impl Lifecycle {
         match &self.phase {
             Phase::New { .. } => None,
             Phase::Announcing(announcement) => announcement.poll_timeout(),
-            Phase::Serving { check_at, .. } => Some(*check_at),
+            Phase::Serving { check_at } => Some(*check_at),
             Phase::HandingOver { deadline } => Some(*deadline),
             Phase::Proposing { retry_at, .. } => *retry_at,
             Phase::FailingOver(failover) => failover.poll_timeout(),
@@ -254,9 +241,7 @@ impl Lifecycle {
             self.actions.push(LeaseAction::Call(Call::Notify { slot: 0, addr, timeout }));
             self.phase = Phase::HandingOver { deadline: cx.now + cx.config.hand_over_timeout };
         } else {
-            let interval = rotation_delay(grant, cx);
-            let checks_left = SLOW_FILE_ROTATION_INTERVALS - 1;
-            self.phase = Phase::Serving { check_at: cx.now + interval, interval, checks_left };
+            self.phase = Phase::Serving { check_at: age::first_check(grant.lease.id, cx) };
         }
     }
 
@@ -294,24 +279,4 @@ impl Lifecycle {
 fn drain_deadline(grant: &Grant, cx: Context) -> Instant {
     cx.now
         + cx.config.hand_over_timeout * if grant.is_closed { CLOSED_DRAIN_TIMEOUTS } else { DRAIN_TIMEOUTS }
-}
-
-/// How long until a lease is handed over, so that its file's chunks spread over the cluster.
-fn rotation_delay(grant: &Grant, cx: Context) -> Duration {
-    // An inherited lease is at least as old as that chunk, so elections can't keep putting this off.
-    let age =
-        first_finished_chunk(grant, cx).and_then(|finished| cx.uptime.since(finished)).unwrap_or_default();
-    let delay_max = (2 * cx.config.rotation_interval).saturating_sub(age);
-    jitter(cx.config.rotation_interval, grant.lease.id).min(delay_max)
-}
-
-/// When the lowest chunk in the lease's range, or above it, was finished. Chunks above count because the lease keeps them
-/// from being trimmed (W8), however little it takes itself.
-fn first_finished_chunk(grant: &Grant, cx: Context) -> Option<Uptime> {
-    cx.catalog.table().rows(grant.lease.id.file, grant.lease.first).next().map(|row| row.finished())
-}
-
-/// Three to five quarters of `mean`, by the lease's id, so that leases which start together drift apart.
-fn jitter(mean: Duration, lease: LeaseId) -> Duration {
-    mean * (768 + (FxBuildHasher.hash_one(lease) % 512) as u32) / 1024
 }

@@ -5,6 +5,7 @@
 //! The [`LeaseManager`] owns one for each lease. It takes events in `handle_*`, and gives out work from `poll_action` and
 //! `poll_timeout`, which `service::leases` carries out.
 
+pub(crate) mod age;
 mod announcement;
 mod assignments;
 mod failover;

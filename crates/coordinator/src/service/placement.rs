@@ -62,7 +62,15 @@ fn place(
     })?;
     let mean_disk_rate = leader.registry.read().mean_disk_rate();
     let chunk_allowance = if staying + count > 1 {
-        ranges::chunks_for(placement.rate, mean_disk_rate, lease_duration, chunk_size, &leader.config)
+        let age_limit = leader.read(|catalog| crate::lease::age::limit(file, catalog, &leader.config));
+        ranges::chunks_for(
+            placement.rate,
+            mean_disk_rate,
+            age_limit,
+            lease_duration,
+            chunk_size,
+            &leader.config,
+        )
     } else {
         leader.config.chunk_allowance(chunk_size)
     };

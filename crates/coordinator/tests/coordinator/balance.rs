@@ -212,8 +212,11 @@ fn a_round_has_only_so_many_of_the_watched_files_and_the_next_goes_on_from_there
 fn a_range_lasts_until_rotation_and_is_handed_over_with_an_election_to_spare() {
     let (config, lease_duration) = (tallyfs_coordinator::Config::default(), Duration::from_secs(10));
     let size = ChunkSize::try_from(4 << 20).unwrap();
-    let chunks =
-        |rate, mean_disk_rate| ranges::chunks_for(rate, mean_disk_rate, lease_duration, size, &config);
+    let range = |rate, mean_disk_rate, age_s| {
+        ranges::chunks_for(rate, mean_disk_rate, Duration::from_secs(age_s), lease_duration, size, &config)
+    };
+    assert_eq!(range(10 * MB, 0.0, 3600), range(10 * MB, 0.0, 300));
+    let chunks = |rate, mean_disk_rate| range(rate, mean_disk_rate, 60);
     assert_eq!(chunks(10 * MB, 0.0), 363);
     assert_eq!(chunks(0, 0.0), 77);
     assert_eq!(chunks(1000 * MB, 4e9), 8192);

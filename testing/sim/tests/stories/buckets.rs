@@ -66,7 +66,7 @@ fn a_buckets_records_stay_in_order_through_splits_merges_lapses_and_failovers() 
     for seed in 0..5 {
         sim_runtime::run(seed, move |world| async move {
             let mut settings = Settings::plain(16 << 10);
-            settings.coordinator.rotation_interval = 10 * SECOND;
+            settings.coordinator.lease_age_max = 10 * SECOND;
             let cluster = Cluster::start(&world, settings).await;
             runtime::sleep(3 * SECOND).await;
             cluster.operator.clone().run(tell(cluster)).await;

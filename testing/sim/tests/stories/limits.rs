@@ -31,8 +31,9 @@ fn a_burst_that_needs_more_chunks_than_a_lease_covers_is_still_appended() {
 fn a_hand_over_does_not_start_the_idle_time_afresh() {
     for seed in 0..8 {
         sim_runtime::run(seed, move |world| async move {
-            // As shipped, a rotation interval is as likely to end just before the idle time as just after it.
-            let settings = Settings::plain(1000);
+            // The lease is handed over in the middle of the idle time.
+            let mut settings = Settings::plain(1000);
+            settings.coordinator.lease_age_max = Duration::from_secs(70);
             let idle_timeout = settings.chunkserver.replication.idle_timeout;
             let cluster = Cluster::start(&world, settings).await;
             let operator = cluster.operator.clone();
@@ -54,7 +55,7 @@ fn an_idle_file_is_not_handed_from_lease_to_lease_for_ever() {
     sim_runtime::run(0, |world| async move {
         // Each lease is handed over long before it could go idle.
         let mut settings = Settings::plain(1000);
-        settings.coordinator.rotation_interval = Duration::from_millis(300);
+        settings.coordinator.lease_age_max = Duration::from_millis(300);
         let cluster = Cluster::start(&world, settings).await;
         let appender = cluster.client().appender("/queues/0").await.unwrap();
         cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();

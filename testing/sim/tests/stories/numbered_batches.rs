@@ -263,7 +263,7 @@ fn play_with<F: Future<Output = ()> + 'static>(
     story: fn(Rc<Cluster>) -> F,
 ) -> u64 {
     settings.coordinator.unpaced_batches = UNPACED_BATCHES;
-    settings.coordinator.rotation_interval = 5 * SECOND;
+    settings.coordinator.lease_age_max = 5 * SECOND;
     sim_runtime::run(seed, move |world| async move {
         let cluster = Cluster::start(&world, settings).await;
         runtime::sleep(3 * SECOND).await;

@@ -17,7 +17,9 @@ pub(super) const PATH: &str = "/queues/0";
 pub(super) const SECOND: Duration = Duration::from_secs(1);
 
 pub(super) fn usual() -> Story {
-    Story::on(Settings::plain(1 << 20))
+    let mut settings = Settings::plain(1 << 20);
+    settings.coordinator.lease_age_max = 75 * SECOND;
+    Story::on(settings)
 }
 
 pub(super) async fn roll_back(

@@ -28,7 +28,7 @@ async fn post(
 #[test]
 fn a_batch_that_a_hand_over_overtakes_needs_no_search() {
     let mut settings = Settings::plain(CHUNK_BYTES);
-    settings.coordinator.rotation_interval = SECOND / 100;
+    settings.coordinator.lease_age_max = SECOND / 10;
     Story::on(settings).damaging_disks().tell(async |cluster, client| {
         let (shipper, mut sent) = (shipper(&client).await, String::new());
         for number in 0..100 {

@@ -156,7 +156,7 @@ async fn under_load(cluster: &Cluster, faults: impl AsyncFnOnce()) -> Duration {
 #[test]
 fn no_writer_asks_the_leader_at_a_hand_over_a_reconnection_or_a_kill() {
     let mut settings = Settings::plain(1 << 20);
-    settings.coordinator.rotation_interval = SECOND / 20;
+    settings.coordinator.lease_age_max = SECOND / 2;
     Story::on(settings).tell(async |cluster, _| {
         under_load(cluster, async || {
             let first = lease_of(cluster).0.id.version;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use protocol::messages::housekeeping::Retention;
+
 use super::*;
 
 #[test]
@@ -16,9 +18,9 @@ fn a_lease_is_announced_rotated_and_released() {
     assert_eq!(leader.transcript(), ["announced"]);
 
     leader.log.report(progress(lease, 0, 1000));
-    leader.advance(44_999);
+    leader.advance(2_699_999);
     assert_eq!(leader.transcript(), NOTHING);
-    leader.advance(30_001);
+    leader.advance(900_001);
     assert_eq!(leader.transcript(), ["hand 1 over to 1"]);
     leader.hand_over(&[lease], 1);
     assert_eq!(leader.transcript(), ["notify 0"]);
@@ -28,12 +30,48 @@ fn a_lease_is_announced_rotated_and_released() {
 }
 
 #[test]
-fn a_lease_that_has_finished_no_chunk_stays_ten_times_as_long() {
+fn a_lease_lasts_for_a_tenth_of_its_files_retention_but_between_20_seconds_and_an_hour() {
+    for (retention_s, limit_s) in [(6, 20), (1000, 100), (86_400, 3600)] {
+        let (mut leader, [_]) = Leader::with_leases();
+        leader.log.retain("/f", Retention::new(Some(Duration::from_secs(retention_s)), None));
+        leader.advance(limit_s * 750 - 1);
+        assert_eq!(leader.transcript(), NOTHING);
+        leader.advance(limit_s * 250 + 1);
+        assert_eq!(leader.transcript(), ["hand 1 over to 1"]);
+    }
+}
+
+#[test]
+fn a_new_rule_applies_to_the_leases_that_are_open() {
     let (mut leader, [_]) = Leader::with_leases();
-    leader.advance(449_999);
-    assert_eq!(leader.transcript(), NOTHING);
-    leader.advance(300_001);
+    leader.advance(600_000);
+    leader.log.retain("/f", Retention::new(Some(Duration::from_secs(1000)), None));
+    leader.advance(20_000);
     assert_eq!(leader.transcript(), ["hand 1 over to 1"]);
+}
+
+#[test]
+fn a_lease_ends_once_it_holds_back_a_tenth_of_a_limit_on_size() {
+    for (limit_bytes, expected) in [(1 << 40, None), (5000, Some("hand 1 over to 1"))] {
+        let (mut leader, [lease]) = Leader::with_leases();
+        leader.log.retain("/f", Retention::new(None, Some(limit_bytes)));
+        leader.advance(60_000);
+        assert_eq!(leader.transcript(), NOTHING);
+        leader.log.report(progress(lease, 0, 1000));
+        leader.advance(20_000);
+        assert_eq!(leader.transcript(), Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn leases_that_begin_together_end_apart() {
+    let (mut leader, _) = Leader::with_leases::<16>();
+    let ends_each_minute = [(); 60].map(|()| {
+        leader.advance(60_000);
+        leader.transcript().len()
+    });
+    assert_eq!(ends_each_minute.iter().sum::<usize>(), 16);
+    assert!(ends_each_minute.iter().all(|count| *count <= 4), "{ends_each_minute:?}");
 }
 
 #[test]
