@@ -19,5 +19,5 @@ pub use crate::browsers::AllowedHosts;
 pub use crate::chunkserver::watch_chunkserver;
 pub use crate::consumers::describe_consumer;
 pub use crate::coordinator::watch_coordinator;
-pub use crate::scrape::{Scrape, resident_bytes};
+pub use crate::scrape::{DROPPED_LOG_LINES, Scrape, resident_bytes};
 pub use crate::space::describe_usage;

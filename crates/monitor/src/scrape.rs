@@ -1,6 +1,7 @@
 //! The metrics of one scrape.
 
 use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, prometheus_text};
@@ -11,6 +12,8 @@ use prometheus_client::registry::Registry;
 use protocol::messages::traffic::{AppendTally, LATENCY_BOUNDS};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
+
+pub static DROPPED_LOG_LINES: AtomicU64 = AtomicU64::new(0);
 
 /// Names are given without `tallyfs_` before them, or a counter's `_total` after.
 pub struct Scrape {
@@ -91,14 +94,24 @@ impl Scrape {
     fn describe_process(&mut self) {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         self.registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu.as_secs_f64()));
-        let open = std::fs::read_dir("/proc/self/fd").ok().map(|entries| entries.count() as u64);
+        let dropped = DROPPED_LOG_LINES.load(Ordering::Relaxed);
+        self.counter("dropped_log_lines", "Lines of the log that stderr didn't take", dropped);
+        self.counter("refused_threads", "Threads that couldn't be started", runtime::disk::refused_threads());
         for (name, help, value) in [
             ("process_resident_memory_bytes", "Memory in use", resident_bytes()),
-            ("process_open_fds", "Open files and sockets", open),
+            ("process_open_fds", "Open files and sockets", open_descriptors()),
             ("process_max_fds", "The limit on those", getrlimit(Resource::Nofile).current),
         ] {
             value.inspect(|value| self.registry.register(name, help, ConstGauge::new(*value as f64)));
         }
+    }
+}
+
+/// Listing tens of thousands would hold up a working thread. From Linux 6.2 their directory's size is their number.
+fn open_descriptors() -> Option<u64> {
+    match std::fs::metadata("/proc/self/fd").ok()?.len() {
+        0 => Some(std::fs::read_dir("/proc/self/fd").ok()?.count() as u64),
+        count => Some(count),
     }
 }
 

@@ -8,6 +8,7 @@ use tracing::field::{Field, Visit};
 use tracing::{Event, Subscriber};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
 use tracing_subscriber::registry::LookupSpan;
 
@@ -17,10 +18,19 @@ pub enum Format {
     Json,
 }
 
-pub fn start(default_filter: &str, format: Format) {
+/// A command writes its log in place, in order with what else it says.
+pub fn start_for_command(format: Format) {
+    start("error", format, BoxMakeWriter::new(std::io::stderr));
+}
+
+pub fn start_for_node(format: Format) {
+    start("info,openraft=off", format, BoxMakeWriter::new(|| crate::log_queue::LogWriter));
+}
+
+fn start(default_filter: &str, format: Format, writer: BoxMakeWriter) {
     let log = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_env("TALLYFS_LOG").unwrap_or_else(|_| default_filter.into()))
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .with_ansi(std::io::stderr().is_terminal())
         .log_internal_errors(false);
     match format {

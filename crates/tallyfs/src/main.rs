@@ -12,6 +12,7 @@ mod cursor_file;
 mod cursor_output;
 mod destination;
 mod exit;
+mod log_queue;
 mod logging;
 mod login;
 mod node;
@@ -24,7 +25,9 @@ mod spare_memory;
 mod stdout;
 mod units;
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::process::ExitCode;
+use std::thread;
 
 use clap::{CommandFactory, Parser};
 
@@ -66,22 +69,49 @@ fn main() -> ExitCode {
     local::process::die_with_launcher();
     local::process::raise_file_limit();
     let arguments = Arguments::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
-    let (is_node, log_format) = (arguments.command.is_node(), arguments.global.log_format);
-    let logs_failure = is_node && log_format == logging::Format::Json;
-    logging::start(if is_node { "info,openraft=off" } else { "error" }, log_format);
-
+    if arguments.command.is_node() {
+        return run_node(arguments);
+    }
+    logging::start_for_command(arguments.global.log_format);
     match config::complete(arguments).and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading has had enough, as `head` does.
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            match exit::explain(&error) {
-                reason if logs_failure => tracing::error!("{}", secrets::redact(&reason)),
-                reason => say!("tallyfs: {reason}"),
-            }
+            say!("tallyfs: {}", exit::explain(&error));
             exit::code_of(&error).into()
         }
     }
+}
+
+/// Not even a node's last words wait for the log's reader, since its other threads serve until the process has ended.
+fn run_node(arguments: Arguments) -> ExitCode {
+    if let Err(error) = log_queue::start().and_then(|()| runtime::disk::reserve_threads()) {
+        say!("tallyfs: can't start threads: {error}");
+        return exit::Exit::Failed.into();
+    }
+    std::panic::set_hook(Box::new(|panic| {
+        let backtrace = Backtrace::capture();
+        let is_captured = backtrace.status() == BacktraceStatus::Captured;
+        let backtrace = if is_captured { format!("\n{backtrace}") } else { String::new() };
+        log_queue::say_last(&format!(
+            "thread '{}' {panic}{backtrace}",
+            thread::current().name().unwrap_or("")
+        ));
+        log_queue::flush();
+        std::process::abort();
+    }));
+    let log_format = arguments.global.log_format;
+    logging::start_for_node(log_format);
+    let outcome = config::complete(arguments).and_then(run).inspect_err(|error| {
+        let reason = secrets::redact(&exit::explain(error));
+        match log_format {
+            logging::Format::Json => tracing::error!("{reason}"),
+            logging::Format::Text => log_queue::say_last(&format!("tallyfs: {reason}")),
+        }
+    });
+    log_queue::flush();
+    outcome.map_or_else(|error| exit::code_of(&error).into(), |()| ExitCode::SUCCESS)
 }
 
 fn run(Arguments { command, mut global }: Arguments) -> anyhow::Result<()> {

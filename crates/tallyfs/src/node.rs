@@ -115,16 +115,12 @@ pub fn connection_limits(usual: rpc::Limits, max_connections: Option<NonZero<usi
     limits
 }
 
-/// The size of tokio's blocking pool. Each disk bounds its own threads, and this must never be what stops them, or a few
-/// hung disks would leave none for the others.
-const DISK_THREADS_MAX: usize = 1 << 16;
-
 pub fn runtime_builder(threads: Option<NonZero<usize>>) -> tokio::runtime::Builder {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Some(threads) = threads {
         builder.worker_threads(threads.get());
     }
-    builder.max_blocking_threads(DISK_THREADS_MAX).enable_all();
+    builder.enable_all();
     builder
 }
 

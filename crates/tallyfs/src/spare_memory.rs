@@ -15,9 +15,8 @@ use runtime::Instant;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How often free memory goes back otherwise. The allocator does that about as often by itself, while it is busy.
 const PURGE_INTERVAL: Duration = Duration::from_secs(4);
-/// How often a thread that has work frees its heap's unused pages. A disk thread that has none does so by exiting, once
-/// it has been idle for this long, so this must be less than the time between an idle disk's pings.
-pub const HEAP_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a thread that has work frees its heap's unused pages. A disk thread that has none does so by exiting.
+const HEAP_INTERVAL: Duration = Duration::from_secs(2);
 
 static IS_PAST_BUDGET: AtomicBool = AtomicBool::new(false);
 

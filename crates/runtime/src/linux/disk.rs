@@ -9,16 +9,16 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::retry_on_intr;
-use tokio::task::JoinHandle;
+use tokio::sync::oneshot;
 
 use super::held_dirs::{Held, through};
-use super::{Linux, direct, mounts};
+use super::{Linux, direct, disk_threads, mounts};
 use crate::disk::{Disk, Entry, File, HeldDir, Io, Mode, Space};
 
 /// Tells this machine from others, whose devices have the same numbers.
@@ -41,27 +41,16 @@ pub(super) fn block_on(task: BoxFuture<'static, ()>) {
     futures::executor::block_on(tokio::task::unconstrained(task));
 }
 
-static AFTER_WORK: OnceLock<fn()> = OnceLock::new();
-
-/// Has every disk thread of this process call `hook` each time that it has finished a task or a call. Only the first hook counts.
-pub fn on_thread_done(hook: fn()) {
-    let _ = AFTER_WORK.set(hook);
-}
-
-/// Runs `work` on a disk thread.
-pub(super) fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
-    tokio::task::spawn_blocking(|| {
-        let output = work();
-        if let Some(hook) = AFTER_WORK.get() {
-            hook();
-        }
-        output
-    })
-}
-
 /// Makes a blocking call: in place on a disk thread, and by way of one from anywhere else.
 fn blocking<T: Send + 'static>(call: impl FnOnce() -> io::Result<T> + Send + 'static) -> Io<T> {
-    Box::pin(async { if MAY_BLOCK.get() { call() } else { spawn_blocking(call).await? } })
+    Box::pin(async {
+        if MAY_BLOCK.get() {
+            return call();
+        }
+        let (caller, outcome) = oneshot::channel();
+        disk_threads::spawn(|| drop(caller.send(call())));
+        outcome.await.map_err(|_| io::Error::other("a call to the disk panicked"))?
+    })
 }
 
 fn at_path<T: Send + 'static>(

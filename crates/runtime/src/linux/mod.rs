@@ -5,6 +5,7 @@
 mod admission;
 mod direct;
 mod disk;
+mod disk_threads;
 mod held_dirs;
 mod mounts;
 mod movable_socket;
@@ -21,7 +22,7 @@ use rand::TryRng;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::release_buffers;
-pub use self::disk::on_thread_done;
+pub use self::disk_threads::{on_thread_done, refused_threads, reserve_threads};
 pub use self::names::guard_look_ups_against_forks;
 pub use self::overflow::{overflow_from, wake_idle_overflow};
 use crate::{Clock, Host, Instant};
@@ -34,7 +35,7 @@ impl Host for Linux {
     }
 
     fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
-        disk::spawn_blocking(move || disk::block_on(task));
+        disk_threads::spawn(move || disk::block_on(task));
     }
 
     fn wake_later(&self, waker: &Waker) {

@@ -86,7 +86,7 @@ fn begin(addr: &str, ask: Ask) -> io::Result<(Arc<LookUp>, Option<Vec<SocketAddr
     let look_up =
         Arc::new(LookUp { began: Instant::now(), is_in_library: true.into(), answer: SetOnce::new() });
     let answered = look_up.clone();
-    std::thread::Builder::new().name("resolver".to_owned()).spawn(move || {
+    let work = move || {
         let answer = ask(&key.1);
         answered.is_in_library.store(false, SeqCst);
         let mut all = names();
@@ -97,7 +97,10 @@ fn begin(addr: &str, ask: Ask) -> io::Result<(Arc<LookUp>, Option<Vec<SocketAddr
         }
         drop(all);
         let _ = answered.answer.set(answer);
-    })?;
+    };
+    if let Err(refusal) = std::thread::Builder::new().name("resolver".to_owned()).spawn(work.clone()) {
+        super::disk_threads::give_to_reserve(work, refusal)?;
+    }
     name.under_way = Some(look_up.clone());
     Ok((look_up, name.last_answer.clone()))
 }

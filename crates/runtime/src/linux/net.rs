@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::movable_socket::MovableSocket;
 use super::{Linux, admission, names, overflow};
@@ -51,7 +51,7 @@ impl Net for Linux {
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
         let addr = addr.to_owned();
         Box::pin(async move {
-            let addr = lookup_host(addr).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let addr = *names::resolve(&addr).await?.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
             let socket = socket_for(addr)?;
             socket.set_reuseaddr(true)?;
             // Accepted sockets inherit this. Without it, a caller that lost power would keep its socket for good.

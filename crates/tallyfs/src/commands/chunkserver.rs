@@ -7,7 +7,7 @@ use protocol::{Addr, Role};
 use tokio::runtime::Handle;
 
 use crate::exit::Exit;
-use crate::spare_memory::{self, HEAP_INTERVAL, collect_own_heap};
+use crate::spare_memory::{self, collect_own_heap};
 use crate::{Global, node, signals, units};
 
 /// Enough for a gigabyte a second. More would mostly be busy waking each other.
@@ -84,7 +84,7 @@ impl Chunkserver {
         let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
         let builder = |threads| {
             let mut builder = node::runtime_builder(Some(threads));
-            builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(collect_own_heap);
+            builder.on_thread_park(collect_own_heap);
             builder
         };
         runtime::disk::on_thread_done(collect_own_heap);
