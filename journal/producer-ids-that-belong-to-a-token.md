@@ -57,7 +57,7 @@ It now takes the path of a forgotten producer: it is sent back once, and accepte
 |---|---|---|
 | An unknown producer in mid-sequence | Stored | Stored |
 | A retry in a topic that was deleted and made again | Stored again | Stored again |
-| A retry after `producer.id.expiration.ms` | Stored again | Not run, since our least expiry is 15 minutes |
+| A retry after `producer.id.expiration.ms` | Stored again | Still recognised 5 s after our least expiry, which is 15 minutes |
 
 ## Replaced tests
 

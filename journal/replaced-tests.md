@@ -2797,3 +2797,7 @@ These have had no independent check.
 | Two tests in `stopped_appends.rs` | Stricter. They no longer wait for the signal's handler before they go on |
 | `records_from_before_the_upgrade_go_by_their_chunks_time…` | It passed only if the first election took under about half a second, since that counts towards an old chunk's time, as the guide says. One that took 75 ms longer failed it. Its two inner boundaries are a second later, and each window must have the same records |
 | `finalizing_raises_every_directory…` | It raced the nodes that were joining its new cluster, and lost once the seed's draws moved. It waits a second before its first check, and demands the same |
+
+## The Kafka matrix
+
+Its changes are listed in [the runs with real clients](real-kafka-clients.md#replaced-tests). Nobody else has checked them.

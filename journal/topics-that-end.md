@@ -78,7 +78,7 @@ Each client was its group's only member, one broker coordinated all the groups, 
 | `control`: no fault | 20 | Both | 0 | 0 | 0 | 0 |
 
 Generations were compared only in the first four cases and the control. In `assign`, both systems let librdkafka's next commit replace the offset that an administrator had set.
-The `latest` case shows that Kafka has the behaviour, but it didn't provoke ours, which takes a longer wait for a seal. Why Sarama missed nothing here in `rejoin` wasn't looked into.
+The `latest` case shows that Kafka has the behaviour, but it didn't provoke ours, which takes a longer wait for a seal. [Later runs](real-kafka-clients.md) did. Why Sarama missed nothing here in `rejoin` wasn't looked into.
 
 How many records a member misses as it joins again depends on timing, so the stars are what compares.
 A retry in a topic that was made again (W880), and one after a producer has expired, are in [the producers' comparison](producer-ids-that-belong-to-a-token.md).
