@@ -57,4 +57,19 @@ Most of those followers weren't waiting at all, since a quiet file's seal ends a
 
 **Chosen:** an awaited seal that ends at its mark, in a file with no Kafka producers, keeps its place ahead of other seals but lets a backlog of failovers clear first, for up to a second. Consumers of such a file may wait that much longer for its next numbers.
 Not marking such seals as awaited was rejected, since their readers would then queue behind every seal of a dead rack.
-A story with 1,800 failovers checks the order, and fails without the change. The figures above are from before it, and its gain on real processes has yet to be measured.
+A story with 1,800 failovers checks the order, and fails without the change. The figures above are from before it.
+
+### At full size, on a quiet machine
+
+These runs have that change. They had 32 idle cores and tmpfs, and the same scenario with 20,000 files, 4,000 followers and 2 MB/s. Every run checked clean.
+
+| In ms, in three alternating runs | 0.3.0 | `a0fdabf0` |
+|---|---|---|
+| A server dies: the longest append | 653, 523, 598 | 629, 695, 722 |
+| Followers' lag | 185, 145, 75 | 179, 135, 208 |
+| The leader dies: the longest append | 1,137, 1,038, 1,093 | 1,104, 1,113, 1,114 |
+| A rack dies: the longest append | 2,311, 1,842, 1,843 | 2,549, 1,983, 1,932 |
+| Followers' lag | 2,000, 1,738, 1,671 | 1,631, 1,971, 2,111 |
+| One busy file, whose primary is killed (`scripts/bench kill --seconds 8`): the longest gap | 42, 37, 50 | 39, 53, 47 |
+
+So waiting for final seals costs followers little. With one file the stall is as it was. With 20,000 its median is 16% longer at a server's death, and 8% at a rack's, which three runs can't tell from noise.

@@ -73,7 +73,7 @@ So the typical append is within twice its limit under load, and **the p99 is at 
 1. **They waited for changes of lease that we made ourselves.** The leader ended 35 leases a second, so a writer changed lease about every 11 s. Of the 5,786 ends that its log shows, 4,610 were because "one of its disks is slower or busier".
    The moves bought nothing that we can see: the worst server had 4.8% of the remaining slow appends, and 4.2% of all. Each move sends a lease's writers to the leader and through a handshake, so clients opened about 4,400 connections a second in quiet times.
 2. **A storm began with no fault.** At 115 s the clients' new connections rose to 25,000 a second, the followers among the coordinators accepted 3,200 a second, and the leader's packets nearly doubled. Nearly every client machine had appends stall for a second or more, until about 125 s.
-   The leader's death set off a storm of the same size. We didn't trace what began the first.
+   The leader's death set off a storm of the same size. The leader's log shows what began the first: each lease of a merge counted all its successors' load again, so the mean rate leapt fivefold, and 277 leases were merged in half a second.
 3. **The very last were on starved client machines, which fed their own overload.** Machines 6 and 15 had 44 to 60% of their CPU stolen. Stalled clients there opened three times as many connections as others, and the machines' own CPU use rose by half.
    Machine 15 never caught up, though a plain exchange took it only 40 to 100 ms on average. These two made the longest appends after the server's and the rack's deaths. The faults themselves cost the middle machine 0.65 and 1.1 s.
 4. **A primary adds about 11 ms to the 4.7 that its exchange and write need.** That mean includes the slower of two secondaries, the spacing of syncs, and the wait for a batch. We haven't divided it among them.

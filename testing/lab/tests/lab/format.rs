@@ -247,7 +247,7 @@ fn the_report_tells_a_change_of_lease_from_a_slow_server() {
     let mut events = Vec::new();
     // Chunks 0 and 1 are of one lease.
     for (sequence, (index, lease, took_s)) in
-        (0..).zip([(0, 1, 0.01), (1, 1, 0.1), (2, 2, 0.3), (2, 2, 0.02)])
+        (0..).zip([(0, 1, 0.01), (1, 1, 0.2), (2, 2, 0.3), (2, 2, 0.02)])
     {
         let (due, label) = (f64::from(sequence + 4), Label { producer: 0, sequence });
         let offset = ChunkSize::DEFAULT.start_of(ChunkIndex(index)) + u64::from(sequence) * 1000;
@@ -265,7 +265,7 @@ fn the_report_tells_a_change_of_lease_from_a_slow_server() {
         Vec::from_iter(line.split('|').skip(2).take(3).map(str::trim))
     };
     assert_eq!(row("in a new lease"), ["25.0", "50.0", "300"]);
-    assert_eq!(row("1: server-1"), ["50.0", "100", "100"]);
+    assert_eq!(row("1: server-1"), ["50.0", "100", "200"]);
 }
 
 #[test]
