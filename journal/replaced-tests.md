@@ -2801,3 +2801,16 @@ These have had no independent check.
 ## The Kafka matrix
 
 Its changes are listed in [the runs with real clients](real-kafka-clients.md#replaced-tests). Nobody else has checked them.
+## The check of the promises, for 0.4.0
+
+Each of these probes expected a behaviour that the changelog says has changed.
+
+| Probe | Change |
+|---|---|
+| `duplicates` | It allowed an error or the right records after a first copy had gone, and now demands the right records. A plain trim must keep the first copy, and a forced one takes it. The range that has a rotten first copy must fail, and the next must not |
+| `borrowed_ids` | A resend that comes too late is refused. The probe then asks the leader as a client does, and demands that the record is found absent, stored and read |
+| `backward_numbers` | It is `UNCHECKED` unless the false resend was stored and the trim took its chunk. It used to look at neither |
+| `returning_unacknowledged` | It demands the alarm, that its command copies just that record, health afterwards, and exactly the first ten records in the file |
+| `three_clones` | Records aren't put back. Each acknowledged one must be in the file or in the alarms' copies, and `cat` must stop at the loss |
+| `two_new_images`, `two_old_images`, `two_images_with_timeout`, `separate_log` | While the seal waits, `cat` must give a prefix and fail. The records that it had to give must come with `--allow-repeats` |
+| `rolling_upgrade` | The new format that is refused before finalizing is a forced trim |

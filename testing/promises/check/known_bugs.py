@@ -18,6 +18,7 @@ UNFILED = {
     "slow scrubbing on a busy host": [78],
     "missed time limits on a starved machine": [12, 28, 29, 67, 89],
     "a Kafka producer's old id under another token": [101],
+    "an abort as a secured command exits": [51],
     "a forged Raft message": [90],
     "a wide file's cursor after a restore": [79],
     "no leases while the witnesses are down": [12],
