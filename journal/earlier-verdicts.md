@@ -143,6 +143,10 @@ Only seeds 101, 201, 301, 311, 314, 401 to 406 and 408, and the rows named "prob
 
 Seed 103 was planned for 3498403 too, and was not started for lack of time. The runs on 844e566 came after [two repairs to the check](replaced-tests.md#two-faults-in-the-check-of-the-promises).
 
+## The last check of 0.3.0, on a6c7048e
+
+[Every probe and a random run](../testing/promises/verdicts/a6c7048e.txt) had seed 1301, and broke promises 2, 12, 13, 26, 32, 67, 69, 89 and 186. It found [W986](bugs/W986-a-follower-began-at-old-records.md), and [two probes](../testing/promises/verdicts/2847be89-probes.txt) ran again on the fix.
+
 ## The first pass for 0.3.0, on 30a53895 and 3c28d3a7
 
 These were development builds. [A last run of every probe](../testing/promises/verdicts/3c28d3a7.txt) on 3c28d3a7 had seed 1205. Before it, [all 124 probes](../testing/promises/verdicts/30a53895-probes.txt) ran on 30a53895, with upgrades from 0.1.0. On 3c28d3a7 ran [the upgrades from 0.2.0](../testing/promises/verdicts/3c28d3a7-from-0.2.0.txt), [three changed probes](../testing/promises/verdicts/3c28d3a7-changed-probes.txt), and seeds
