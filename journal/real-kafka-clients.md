@@ -90,7 +90,7 @@ The faults were then run again in three parts, with every check. The first and t
 | Servers and coordinators are killed in turn, all servers are killed, most coordinators are paused, and `long_outage` | | **Failed, so no record was judged.** Every client went on after the first four, but kafka-python's producers didn't after the last |
 
 In that outage of 130 s, kafka-python's batches expired, and its request for a new producer id timed out, which it takes as fatal. It then failed every send aloud. It had gone on in the first run.
-A gateway answers in order, so that request can wait behind batches for their 30 s. We expect the same of Kafka, but haven't run it.
+A gateway answers in order, so that request can wait behind batches for their 30 s. On Kafka the same producer went on after all three brokers had been paused for 160 s, in one run. That fault differs, since our gateways still took connections, but this may be our bug, and it is open.
 
 ## What held
 
