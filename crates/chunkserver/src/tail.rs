@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::LONG_POLL;
@@ -13,6 +14,10 @@ use crate::driver::now;
 use crate::replica::Replica;
 use crate::server::Server;
 
+/// Under a crowd, a follower's request first waits for this many turns. On a busy lease a batch commits meanwhile, which spares
+/// the secondaries a bare confirmation, and one reply carries several batches.
+const FOLLOWER_TURNS: u32 = 6;
+
 pub(crate) async fn tail(
     server: Arc<Server>,
     request: Tail,
@@ -20,7 +25,8 @@ pub(crate) async fn tail(
 ) -> Result<(CommitMark, Bytes), Refusal> {
     let Tail { lease, from, max_bytes, wait } = request;
     let replica = server.leases.get(lease)?;
-    let mark @ CommitMark(commit, ..) = fresh_commit_mark(&replica, wait.then_some(from)).await?;
+    let delay = server.turn_interval().filter(|_| wait).map(|interval| FOLLOWER_TURNS * interval);
+    let mark @ CommitMark(commit, ..) = fresh_commit_mark(&replica, wait.then_some(from), delay).await?;
     let length = commit.0.saturating_sub(from.0).min(max_bytes.min(MAX_READ_BYTES).into()) as u32;
     let Some(_charge) = (length > 0).then(|| call.try_charge(length as usize)).flatten() else {
         return Ok((mark, Bytes::new()));
@@ -32,8 +38,16 @@ pub(crate) async fn tail(
     Ok((mark, bytes))
 }
 
-async fn fresh_commit_mark(replica: &Replica, wait_past: Option<Offset>) -> Result<CommitMark, Refusal> {
+async fn fresh_commit_mark(
+    replica: &Replica,
+    wait_past: Option<Offset>,
+    delay: Option<Duration>,
+) -> Result<CommitMark, Refusal> {
     let read = replica.driver.with(|shard| shard.begin_read(replica.lease))?;
+    let poll_ends = runtime::now() + LONG_POLL;
+    if let Some(delay) = delay {
+        runtime::sleep(delay).await;
+    }
     let wait = |wait_past| async move {
         loop {
             let woken = replica.readable.notified();
@@ -44,7 +58,7 @@ async fn fresh_commit_mark(replica: &Replica, wait_past: Option<Offset>) -> Resu
         }
     };
     if wait_past.is_some()
-        && let Ok(mark) = runtime::timeout(LONG_POLL, wait(wait_past)).await
+        && let Ok(mark) = runtime::timeout_at(poll_ends, wait(wait_past)).await
     {
         return mark;
     }
