@@ -2,7 +2,9 @@
 //! leader issues.
 
 mod client;
+mod discovery;
 mod file_tokens;
+mod front;
 mod members;
 mod servers;
 mod window;

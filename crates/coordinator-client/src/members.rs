@@ -1,16 +1,9 @@
 //! The coordinators that a caller knows of, and which of them to try next.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
-use protocol::messages::members::{GetMembers, MEMBERS_REFRESH_INTERVAL};
-use protocol::{Addr, Refusal};
-use rpc::{CallError, Pool};
+use protocol::Addr;
 
-/// It is long because a timeout may close a connection that other calls are waiting on.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 /// Searches that fail this often on the same members are taken to be in step with the calls between them.
 const SEARCHES_IN_STEP: u64 = 3;
 
@@ -81,38 +74,18 @@ impl Members {
         }
     }
 
-    pub fn any_but(&self, addr: &Addr) -> Option<Addr> {
-        let others: Vec<_> = self.known.iter().filter(|known| *known != addr).collect();
-        others.get(runtime::random_below(others.len().max(1) as u64) as usize).copied().cloned()
+    pub fn set_leader(&mut self, leader: &Addr) {
+        self.likely_leader = self.add(leader);
     }
-}
 
-/// Learns of members while the leader is there to ask. A caller that it always answers would otherwise know only the
-/// addresses that it was given, which may all be gone by the time that it needs another.
-pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>) {
-    let is_leader = async |addr: &Addr| {
-        let answer = pool.call(addr, &GetMembers, REFRESH_TIMEOUT).await;
-        if let Ok(addrs) | Err(CallError::Refused(Refusal::NotLeader { members: addrs, .. })) = &answer {
-            pool.note_advertised(addrs);
-            members.lock().learn(addrs);
-        }
-        answer.is_ok()
-    };
-    loop {
-        let likely_leader = members.lock().likely_leader().clone();
-        if !is_leader(&likely_leader).await {
-            // An idle caller doesn't notice that the leader has changed, and the one that it knew may be gone for good.
-            runtime::sleep(runtime::jitter(MEMBERS_REFRESH_INTERVAL)).await;
-            let other = members.lock().any_but(&likely_leader);
-            let is_idle = *members.lock().likely_leader() == likely_leader;
-            match other.filter(|_| is_idle) {
-                Some(other) if is_leader(&other).await => {
-                    members.lock().advance_leader(&likely_leader, Some(&other));
-                }
-                _ => continue,
-            }
-        }
-        runtime::sleep(runtime::jitter(MEMBERS_REFRESH_INTERVAL)).await;
+    pub fn any_but(&self, addr: &Addr) -> Option<Addr> {
+        self.any(|known| known != addr)
+    }
+
+    /// One of the wanted members, at random.
+    pub fn any(&self, is_wanted: impl Fn(&Addr) -> bool) -> Option<Addr> {
+        let wanted: Vec<_> = self.known.iter().filter(|known| is_wanted(known)).collect();
+        wanted.get(runtime::random_below(wanted.len().max(1) as u64) as usize).copied().cloned()
     }
 }
 

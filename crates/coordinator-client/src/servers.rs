@@ -38,6 +38,10 @@ impl Servers {
         }
     }
 
+    pub fn knows_any(&self) -> bool {
+        !self.known.is_empty()
+    }
+
     pub fn handle_leader_found(&mut self) {
         (self.ask_at, self.asking) = (None, None);
     }

@@ -47,6 +47,9 @@ impl Member {
         router.call(&refusal, async |refusal: Arc<Mutex<Option<Refusal>>>, Echo(number)| {
             refusal.lock().clone().map_or(Ok(number), Err)
         });
+        router.call(&refusal, async |refusal: Arc<Mutex<Option<Refusal>>>, _: Relayed<Echo>| {
+            Err(refusal.lock().clone().expect("only a follower is asked to relay"))
+        });
         let members = Arc::new(Mutex::new(Vec::new()));
         router.call(&members, async |members: Arc<Mutex<Vec<Addr>>>, GetMembers| Ok(members.lock().clone()));
         let listener = runtime::net::listen(&format!("{host}:0")).await.unwrap();

@@ -117,7 +117,7 @@ impl Coordinator {
         };
         let (consensus, listener) = rpc::reject_connections_during(listener, starting).await;
         let consensus = consensus?;
-        let service = Arc::new(CoordinatorService::new(consensus.clone(), &identity));
+        let service = CoordinatorService::new(consensus.clone(), &identity);
         service.add_routes(&mut router);
         router.check_reach_as(&identity);
         router.authorizer(service.clone()).limits(config.connections).share_threads().refuse_lower_levels();

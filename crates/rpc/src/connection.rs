@@ -137,6 +137,11 @@ impl Connection {
         Arc::ptr_eq(&self.shared, &other.shared)
     }
 
+    /// Whether it has another clone, or a call is waiting on it.
+    pub(crate) fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self._in_use) > 1 || !self.shared.calls.lock().waiting.is_empty()
+    }
+
     pub fn addr(&self) -> &Addr {
         &self.shared.addr
     }

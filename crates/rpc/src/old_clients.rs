@@ -13,7 +13,7 @@ use runtime::Instant;
 #[derive(Default)]
 pub(crate) struct OldClients(Mutex<BTreeMap<IpAddr, (Option<TokenId>, Instant)>>);
 
-/// Whether only a client sends this. Even an idle one keeps asking for the members.
+/// Whether only a client sends this. Even an idle one of the previous release keeps asking for the members.
 pub(crate) fn is_from_client<R: Request>(request: &R) -> bool {
     R::METHOD == GetMembers::METHOD || can_be_relayed(request)
 }

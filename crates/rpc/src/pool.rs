@@ -1,25 +1,33 @@
 //! One connection to each peer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::{Addr, Request};
-use runtime::Instant;
+use runtime::{Instant, Task};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{CallError, Callee, Connection, Identity};
 
 /// A pool drops a connection that nobody has asked for in this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A client closes a connection that it hasn't used for this long, since clients are too many for nodes to hold their idle ones.
+const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A leader opens thousands of connections at once, so not every new one has the pool searched for idle ones.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Each connection, and when it was last known to be in use.
+type Connections = Mutex<FxHashMap<Addr, (Connection, Instant)>>;
 
 /// Opens connections on demand, and replaces those that have closed.
 ///
 /// Calls on a connection wait behind one another, so each kind of traffic has a pool of its own.
 pub struct Pool {
     identity: Identity,
-    connections: Mutex<FxHashMap<Addr, (Connection, Instant)>>,
+    connections: Arc<Connections>,
+    /// Runs while a client has connections.
+    closing_idle: Mutex<Option<Task>>,
     sweep_at: Mutex<Instant>,
     /// The addresses that are known not to be aliases, though `identity` allows those.
     advertised: Mutex<FxHashSet<Addr>>,
@@ -29,7 +37,8 @@ impl Pool {
     pub fn new(identity: Identity) -> Self {
         Self {
             identity,
-            connections: Mutex::default(),
+            connections: Arc::default(),
+            closing_idle: Mutex::default(),
             sweep_at: Instant::BOOT.into(),
             advertised: Mutex::default(),
         }
@@ -60,6 +69,11 @@ impl Pool {
         let identity = if is_advertised() { identity.allowing_aliases(false) } else { identity };
         let connection = Connection::open(addr.clone(), identity);
         connections.insert(addr.clone(), (connection.clone(), now));
+        let closing_idle = &mut *self.closing_idle.lock();
+        let is_running = connections.len() > 1 && closing_idle.as_mut().is_some_and(Task::is_running);
+        if !self.identity.is_node && !is_running {
+            *closing_idle = Some(Task::spawn(close_idle(self.connections.clone())));
+        }
         connection
     }
 
@@ -91,5 +105,18 @@ impl Pool {
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
         self.get(addr).call(request, timeout).await
+    }
+}
+
+async fn close_idle(connections: Arc<Connections>) {
+    while !connections.lock().is_empty() {
+        runtime::sleep(CLIENT_IDLE_TIMEOUT / 2).await;
+        let now = runtime::now();
+        connections.lock().retain(|_, (connection, last_used)| {
+            if connection.is_in_use() {
+                *last_used = now;
+            }
+            !connection.is_closed() && now - *last_used < CLIENT_IDLE_TIMEOUT
+        });
     }
 }

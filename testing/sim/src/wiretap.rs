@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use protocol::level::{self, Level};
 use protocol::messages::data::Append;
+use protocol::messages::relay::{Hop, Relayed};
 use protocol::wire::{Envelope, Hello, decode_at, decode_request};
 use protocol::{FileId, Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
@@ -41,6 +42,14 @@ impl Exchange {
     pub fn granted<R: Request>(&self) -> Option<(R, R::Reply)> {
         let (request, reply) = self.decode::<R>()?;
         Some((request, reply.ok()?))
+    }
+
+    /// The same for an `R` that the leader has answered, whether or not a follower relayed it.
+    pub fn granted_by_leader<R: Request>(&self) -> Option<(R, R::Reply)> {
+        self.granted::<R>().or_else(|| {
+            let (Relayed { hop, request }, reply) = self.granted::<Relayed<R>>()?;
+            matches!(hop, Hop::ToLeader { .. }).then_some((request, reply))
+        })
     }
 
     /// The token that an `R` was sent under, if any.

@@ -1,63 +1,78 @@
-//! Passing a client's call on to the leader, when the client can't reach the leader itself.
-//!
-//! So a client never needs a leader to be replaced, and can't cause an election.
+//! Making calls on clients' behalf, over a few connections that they all share.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::relay::{Hop, Relayed};
 use protocol::{Addr, Principal, Refusal, Request};
-use rpc::{CallError, Connection, Identity, Pool};
-use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use rpc::{CallError, Connection, Identity, Pool, WeakMap};
+use runtime::Instant;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-/// How long the leader may take, beyond a long poll's own wait. The client gives up sooner, and tries again.
-const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often a relayed call checks whether this member still follows that leader.
-const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// The most that one principal's calls may take of the connections that all relayed calls share.
-const BYTES_PER_PRINCIPAL_MAX: usize = 4 << 20;
-/// The most that is out on one connection. That is within the leader's window for it, so no call waits there for another's answer.
-const LANE_BYTES: usize = 2 * BYTES_PER_PRINCIPAL_MAX;
+/// The most that a call counts for.
+const CALL_BYTES_MAX: usize = 4 << 20;
 /// What a call counts for beyond its request and its reply, so that the number of long polls is bounded too.
 const CALL_BYTES: usize = 2 << 10;
+/// A principal makes no more calls while this much is out for callers of its that have hung up.
+const ABANDONED_BYTES_MAX: usize = 4 << 20;
+/// The most that is out on one connection. That is within the callee's window for it, so no call waits there for another's answer.
+const LANE_BYTES: usize = 2 * CALL_BYTES_MAX;
+const LANE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Makes calls on clients' behalf.
 pub(crate) struct Relay {
     identity: Identity,
     /// Each but the first was added when the others were full, so the limits on clients' calls bound their number.
     lanes: Mutex<Vec<Lane>>,
-    shares: Mutex<FxHashMap<Principal, Arc<Semaphore>>>,
+    abandoned_bytes: WeakMap<Principal, watch::Sender<usize>>,
 }
 
 struct Lane {
     pool: Pool,
     room: Arc<Semaphore>,
+    last_used: Instant,
+}
+
+impl Lane {
+    fn is_empty(&self) -> bool {
+        self.room.available_permits() == LANE_BYTES
+    }
 }
 
 impl Relay {
     pub fn new(identity: Identity) -> Self {
-        Self { identity, lanes: Mutex::default(), shares: Mutex::default() }
+        Self { identity, lanes: Mutex::default(), abandoned_bytes: WeakMap::default() }
     }
 
     fn connection_with_room(&self, addr: &Addr, bytes: u32) -> (Connection, OwnedSemaphorePermit) {
-        let mut lanes = self.lanes.lock();
+        let (mut lanes, now) = (self.lanes.lock(), runtime::now());
+        if lanes.len() > 1 {
+            lanes.pop_if(|lane| lane.is_empty() && now - lane.last_used > LANE_IDLE_TIMEOUT);
+        }
         loop {
-            for lane in lanes.iter() {
+            for lane in lanes.iter_mut() {
                 if let Ok(room) = lane.room.clone().try_acquire_many_owned(bytes) {
+                    lane.last_used = now;
                     return (lane.pool.get(addr), room);
                 }
             }
             lanes.push(Lane {
                 pool: Pool::new(self.identity.clone()),
                 room: Arc::new(Semaphore::new(LANE_BYTES)),
+                last_used: now,
             });
         }
     }
 
-    /// Waits for room in the principal's share. A call that has been sent keeps that room until it is over, even if its
-    /// client hangs up, or hanging up would let a client queue calls without end.
+    /// The connections to `addr` on which calls may be waiting.
+    pub fn connections_in_use(&self, addr: &Addr) -> Vec<Connection> {
+        let lanes = self.lanes.lock();
+        let in_use = lanes.iter().filter(|lane| !lane.is_empty() && lane.pool.has(addr));
+        in_use.map(|lane| lane.pool.get(addr)).collect()
+    }
+
+    /// While its client waits, a call is bounded by that client's share of this node's memory. A call that has been sent goes on
+    /// if the client hangs up, and then counts here, or hanging up would let a client queue calls without end.
     pub async fn call<R: Request>(
         &self,
         addr: &Addr,
@@ -65,55 +80,26 @@ impl Relay {
         principal: Principal,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        let share = {
-            let mut shares = self.shares.lock();
-            shares.retain(|_, share| Arc::strong_count(share) > 1);
-            shares
-                .entry(principal)
-                .or_insert_with(|| Arc::new(Semaphore::new(BYTES_PER_PRINCIPAL_MAX)))
-                .clone()
-        };
+        let abandoned = self.abandoned_bytes.get(principal);
+        drop(abandoned.subscribe().wait_for(|bytes| *bytes < ABANDONED_BYTES_MAX).await);
         let request_bytes = postcard::experimental::serialized_size(&request).expect("it can be encoded");
-        let bytes = (request_bytes + request.reply_bytes() + CALL_BYTES).min(BYTES_PER_PRINCIPAL_MAX);
-        let permit = share.acquire_many_owned(bytes as u32).await.expect("it is never closed");
+        let bytes = (request_bytes + request.reply_bytes() + CALL_BYTES).min(CALL_BYTES_MAX);
         let (connection, room) = self.connection_with_room(addr, bytes as u32);
-        let (reply, outcome) = oneshot::channel();
+        let (mut reply, outcome) = oneshot::channel();
         runtime::spawn(async move {
-            let _ = reply.send(connection.call(&request, timeout).await);
-            drop((permit, room));
+            let mut calling = pin!(connection.call(&request, timeout));
+            tokio::select! {
+                biased;
+                () = reply.closed() => {
+                    abandoned.send_modify(|total| *total += bytes);
+                    drop(calling.await);
+                    abandoned.send_modify(|total| *total -= bytes);
+                }
+                outcome = &mut calling => drop(reply.send(outcome)),
+            }
+            drop(room);
         });
         outcome.await.unwrap_or(Err(Refusal::InDoubt.into()))
-    }
-
-    /// `not_leader` gives this member's current refusal, which names the leader that it follows.
-    pub async fn forward<R: Request>(
-        &self,
-        leader: &Addr,
-        request: R,
-        principal: Principal,
-        retired: Option<u32>,
-        not_leader: impl Fn() -> Refusal,
-    ) -> Result<R::Reply, Refusal> {
-        let follows = || matches!(not_leader(), Refusal::NotLeader { leader: Some(it), .. } if it == *leader);
-        if !follows() {
-            return Err(not_leader());
-        }
-        runtime::cover("a follower relays a call");
-        let relayed = Relayed { hop: Hop::ToLeader { principal, retired: retired.into() }, request };
-        let deposed = async {
-            while follows() {
-                runtime::sleep(LEADER_CHECK_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            outcome = self.call(leader, relayed, principal, RELAY_TIMEOUT) => outcome.map_err(|error| match error {
-                CallError::Refused(refusal) => refusal,
-                CallError::Unreachable { .. } => not_leader(),
-                CallError::Lost { .. } => Refusal::InDoubt,
-            }),
-            () = deposed => Err(Refusal::InDoubt),
-        }
     }
 }
 
@@ -124,6 +110,7 @@ mod tests {
     use rpc::Router;
 
     use super::*;
+    use crate::service::front::RELAY_TIMEOUT;
 
     #[test]
     fn a_flood_of_abandoned_calls_takes_one_share_and_holds_nobody_else_up() {

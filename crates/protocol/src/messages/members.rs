@@ -18,7 +18,7 @@ requests! {
     809: GetAbsence => Absence, |_| Operator, waits Duration::from_secs(1), repeatable "it changes nothing";
 }
 
-/// How often a client asks who the members are.
+/// How often a client that is making calls asks who the members are.
 pub const MEMBERS_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Asks which member leads. A leader that its quorum confirms gives its own address, and other members refuse with a

@@ -1,4 +1,4 @@
-//! Client to leader, by way of a follower: for a client that can't reach the leader itself.
+//! Client to leader, by way of a follower, so that the leader needn't hold a connection for each client.
 
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ pub struct Relayed<R> {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hop {
-    /// Refused with `NotLeader` unless the member follows that leader.
+    /// Refused with `NotLeader` unless the member follows that leader. A refusal that names that very leader leaves the
+    /// call to it, so the client sends it there itself.
     ToFollower { leader: Addr },
     /// The follower has checked the caller's credentials. If they were a token, the leader checks its rights again.
     ToLeader {

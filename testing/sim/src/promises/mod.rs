@@ -69,8 +69,9 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 /// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     let is_about_new_records =
-        [Heartbeat::METHOD, Replicate::METHOD, ReplicateBundle::METHOD, Append::METHOD, FindRecords::METHOD]
-            .contains(&exchange.method);
+        [Heartbeat::METHOD, Replicate::METHOD, ReplicateBundle::METHOD, Append::METHOD]
+            .contains(&exchange.method)
+            || [FindRecords::METHOD, Relayed::<FindRecords>::METHOD].contains(&exchange.method);
     if cluster.settings.restores_backup || (cluster.settings.stored.is_some() && !is_about_new_records) {
         if let Some((_, reply)) = exchange.granted::<Heartbeat>() {
             one_history::on_heartbeat_reply(cluster, exchange, &reply);
@@ -105,10 +106,8 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
             never_false::on_acknowledgement(cluster, exchange, append.lease, offset, frame);
         }
         saved_on_three::on_acknowledgement(cluster, append.lease, &reply.offsets);
-    } else if let Some((request, findings)) = exchange.granted::<FindRecords>() {
+    } else if let Some((request, findings)) = exchange.granted_by_leader::<FindRecords>() {
         never_false::on_findings(cluster, &request, &findings);
-    } else if let Some((relayed, findings)) = exchange.granted::<Relayed<FindRecords>>() {
-        never_false::on_findings(cluster, &relayed.request, &findings);
     } else if let Some((tail, mark)) = exchange.granted::<Tail>() {
         same_bytes::on_commit_mark(cluster, exchange, tail.lease, mark.0);
     } else if let Some((read, ())) = exchange.granted::<Read>() {
@@ -122,9 +121,9 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
         read_once::on_amendments(cluster, request.file, amendments);
     } else if let Some((relayed, amendments)) = exchange.granted::<Relayed<ListAmendments>>() {
         read_once::on_amendments(cluster, relayed.request.file, amendments);
-    } else if let Some((request, Claimed::Range(numbers))) = exchange.granted::<ClaimRange>() {
+    } else if let Some((request, Claimed::Range(numbers))) = exchange.granted_by_leader::<ClaimRange>() {
         commit_once::on_claim(cluster, exchange, &request, numbers);
-    } else if let Some((request, ())) = exchange.granted::<CommitRange>() {
+    } else if let Some((request, ())) = exchange.granted_by_leader::<CommitRange>() {
         commit_once::on_range_committed(cluster, &request);
     } else if let Some((adopt, true)) = exchange.granted::<Adopt>() {
         same_bytes::on_adoption(cluster, exchange, &adopt);

@@ -226,7 +226,7 @@ fn a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_el
         let members = cluster.with_client(|client| async move { client.call(&ListMembers).await });
         assert_eq!(members.await.unwrap().len(), 3);
 
-        // Once it can, it goes straight to the leader again.
+        // It stays with that follower even once it could reach the leader.
         cluster.world.network().heal();
         let mut relayed = Vec::new();
         for _ in 0..10 {
@@ -234,6 +234,6 @@ fn a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_el
             cluster.status().await;
             relayed.push(cluster.world.coverage()["a follower relays a call"]);
         }
-        assert_eq!(relayed[7], relayed[9]);
+        assert_eq!(relayed[7] + 2, relayed[9]);
     });
 }

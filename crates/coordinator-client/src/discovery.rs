@@ -1,0 +1,197 @@
+//! Leaving a coordinator that is silent or that leads, and learning of new members.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::messages::members::{FindLeader, GetMembers, MEMBERS_REFRESH_INTERVAL};
+use protocol::{Addr, Refusal};
+use rpc::{CallError, Connection};
+
+use crate::client::{Caller, RETRY_BACKOFF};
+
+/// How long an answer may take before the other members are asked.
+pub(crate) const DISCOVERY_DELAY: Duration = Duration::from_millis(400);
+/// How long a client that has two slow handshakes under way waits before it begins a third.
+const CROWD_PATIENCE: Duration = Duration::from_secs(2);
+/// It is long because a timeout may close a connection that other calls are waiting on.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A lone command has ended by then, and so makes no second handshake.
+const LEAVE_DELAY: Duration = Duration::from_millis(100);
+/// An idle client would be lost only if the coordinators and the chunkservers that it knows were all replaced in this time.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+
+enum Role {
+    Leader,
+    Follower {
+        leader: Addr,
+    },
+    /// It knows of no leader.
+    Stray,
+}
+
+impl Caller {
+    /// Asks the front for the members while calls are being made. An idle client relies on the chunkservers that it has met
+    /// to tell it of new members, and goes on asking only if it has met none.
+    pub async fn keep_checking_front(self: Arc<Self>) {
+        loop {
+            let is_working = self.check_front().await;
+            runtime::sleep(runtime::jitter(MEMBERS_REFRESH_INTERVAL)).await;
+            if is_working && self.servers.lock().knows_any() {
+                let _ = runtime::timeout(runtime::jitter(IDLE_CHECK_INTERVAL), self.calling.notified()).await;
+            }
+        }
+    }
+
+    async fn check_front(&self) -> bool {
+        let (front, began) = (self.front_route().0, runtime::now());
+        match self.ask_for_members(&front).await {
+            Some(Role::Follower { leader }) => self.front.lock().handle_hint(&front, Some(leader)),
+            Some(Role::Leader) => self.leave_leader(&front).await,
+            Some(Role::Stray) => {
+                self.front.lock().handle_refusal(&front, began, runtime::now());
+                return false;
+            }
+            None => {
+                self.front.lock().leave(&front);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Moves to a follower, once one has answered. Calls that are waiting at the leader go on.
+    async fn leave_leader(&self, front: &Addr) {
+        runtime::sleep(LEAVE_DELAY).await;
+        let mut asked = vec![front.clone()];
+        while let Some(member) = { self.members.lock().any(|it| !asked.contains(it)) } {
+            match self.ask_for_members(&member).await {
+                Some(Role::Follower { leader }) => {
+                    runtime::cover("a client leaves the leader for a follower");
+                    self.front.lock().replace(front, member, Some(leader));
+                    return self.pool.forget(front);
+                }
+                // The front's address may be an alias of this one.
+                Some(Role::Leader) => self.pool.forget(&member),
+                Some(Role::Stray) | None => {}
+            }
+            asked.push(member);
+        }
+    }
+
+    async fn ask_for_members(&self, member: &Addr) -> Option<Role> {
+        let answer = self.pool.call(member, &GetMembers, CHECK_TIMEOUT).await;
+        self.role_in(answer.map(|members| self.learn_members(&members)))
+    }
+
+    fn role_in(&self, answer: Result<(), CallError>) -> Option<Role> {
+        match answer {
+            Ok(()) => Some(Role::Leader),
+            Err(CallError::Refused(Refusal::NotLeader { leader, members })) => {
+                self.learn_members(&members);
+                Some(leader.map_or(Role::Stray, |leader| Role::Follower { leader }))
+            }
+            Err(CallError::Refused(_)) => Some(Role::Stray),
+            Err(CallError::Unreachable { .. } | CallError::Lost { .. }) => None,
+        }
+    }
+
+    /// Pings a front while a call waits, on the connection that it has, and replaces it if it is silent while another member
+    /// answers. A front answers pings by itself, so a leader that is slow or gone costs a client no handshake.
+    ///
+    /// One call pings on behalf of all, and the closing of the connection aborts the others too.
+    pub async fn watch_front(&self, front: &Connection) -> Infallible {
+        let watching = self.watching.lock().await;
+        while !front.is_closed() {
+            runtime::sleep(DISCOVERY_DELAY / 2).await;
+            let answered = front.answered();
+            tokio::select! {
+                biased;
+                _ = Box::pin(front.call(&FindLeader, CHECK_TIMEOUT)) => {}
+                (member, leader) = Box::pin(self.find_another_front(front.addr())) => {
+                    if front.answered() == answered {
+                        runtime::cover("a client leaves a silent front");
+                        front.close(&format!("it is silent, so the call was taken to {member}"));
+                        self.front.lock().replace(front.addr(), member, leader);
+                    }
+                }
+            }
+        }
+        drop(watching);
+        std::future::pending().await
+    }
+
+    async fn find_another_front(&self, front: &Addr) -> (Addr, Option<Addr>) {
+        runtime::sleep(DISCOVERY_DELAY / 2).await;
+        loop {
+            let began = runtime::now();
+            let member = self.members.lock().any(|it| it != front && self.may_call(it));
+            if let Some(member) = member {
+                match self.ask_for_leader(&member).await.and_then(|answer| self.role_in(answer.map(drop))) {
+                    Some(Role::Follower { leader }) => return (member, Some(leader)),
+                    Some(Role::Leader) => return (member, None),
+                    Some(Role::Stray) | None => {}
+                }
+            }
+            runtime::sleep_until(began + runtime::jitter(DISCOVERY_DELAY / 4)).await;
+        }
+    }
+
+    async fn ask_for_leader(&self, member: &Addr) -> Option<Result<Addr, CallError>> {
+        let answer =
+            runtime::timeout(DISCOVERY_DELAY / 2, self.pool.get(member).send(&FindLeader, &[])).await;
+        Some(answer.ok()?.map(|(leader, _)| leader))
+    }
+
+    /// Asks the other members for a new leader, since one that is paused or cut off says nothing. The calls to it are
+    /// aborted as soon as it has a successor, and no sooner, since it may only be slow.
+    pub async fn discover_leader(&self, unresponsive: &Connection) -> Infallible {
+        let discovering = self.discovering.lock().await;
+        let any_other = || self.members.lock().any_but(unresponsive.addr());
+        let mut asked = any_other();
+        while let Some(member) = asked.filter(|_| !unresponsive.is_closed()) {
+            let began = runtime::now();
+            let answer = if self.may_call(&member) { self.ask_for_leader(&member).await } else { None };
+            asked = match answer {
+                // Only a member that names itself counts: another address might be an alias of the unresponsive one.
+                Some(Ok(leader)) if leader == member => {
+                    runtime::cover("a caller leaves a silent leader for its successor");
+                    self.members.lock().advance_leader(unresponsive.addr(), Some(&leader));
+                    unresponsive
+                        .close(&format!("it is silent, so the call was taken to the leader, {leader}"));
+                    break;
+                }
+                Some(Err(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. })))
+                    if leader != *unresponsive.addr() =>
+                {
+                    runtime::sleep(RETRY_BACKOFF.delay(0)).await;
+                    Some(leader)
+                }
+                // The member is in touch with it, so it is probably just behind, and every caller is asking this.
+                Some(Err(CallError::Refused(Refusal::NotLeader { leader: Some(_), .. }))) => {
+                    runtime::sleep_until(began + runtime::jitter(self.window.timeout() / 10)).await;
+                    any_other()
+                }
+                _ => {
+                    runtime::sleep_until(began + runtime::jitter(DISCOVERY_DELAY / 4)).await;
+                    any_other()
+                }
+            };
+        }
+        drop(discovering);
+        std::future::pending().await
+    }
+
+    fn may_call(&self, member: &Addr) -> bool {
+        self.pool.has(member) || !self.is_in_a_crowd()
+    }
+
+    /// Whether to wait for the handshakes that are under way, and begin no other. One slow member may be paused, but when
+    /// two are slow, a crowd is probably connecting to all of them, and further handshakes would slow every one. Two may
+    /// be paused all the same, so each further member is tried after a longer wait.
+    pub fn is_in_a_crowd(&self) -> bool {
+        let ages = self.pool.handshake_ages();
+        let patience = CROWD_PATIENCE * ages.len().saturating_sub(1) as u32;
+        self.is_client && ages.iter().any(|age| *age < patience)
+    }
+}

@@ -1,0 +1,159 @@
+//! A follower's work for clients: passing their calls on to the leader, and sending equal reads only once.
+//!
+//! So the leader holds no client's connection, and a client never needs a leader to be replaced.
+
+use std::any::Any;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use protocol::level::Level;
+use protocol::messages::namespace::Open;
+use protocol::messages::relay::{Hop, Relayed};
+use protocol::messages::upgrade::GetLevel;
+use protocol::wire::{decode_at, encode_at};
+use protocol::{Addr, Principal, Refusal, Request};
+use rpc::{CallError, Coalescer, Identity, WeakMap};
+use runtime::Task;
+use tokio::sync::SetOnce;
+
+use super::relay::Relay;
+
+/// How long the leader may take, beyond a long poll's own wait. The client gives up sooner, and tries again.
+pub(super) const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often this member checks that it still follows a leader for which calls are waiting.
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A connection to the leader that brings nothing for this long after a ping is replaced.
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a call waits for the successor of a leader that is out of reach, so that clients ask less often in an election.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub(crate) struct Front {
+    identity: Identity,
+    relay: Relay,
+    /// Gives this member's current refusal, which names the leader that it follows.
+    not_leader: Box<dyn Fn() -> Refusal + Send + Sync>,
+    /// One task watches a leader for all the calls that are waiting on it.
+    watches: WeakMap<Addr, OnceLock<LeaderWatch>>,
+    /// By the leader, the method and the encoded request, which includes its principal.
+    reads: Coalescer<(Addr, u16, Vec<u8>), Bytes>,
+}
+
+struct LeaderWatch {
+    deposed: Arc<SetOnce<()>>,
+    _task: Task,
+}
+
+impl Front {
+    pub fn new(identity: Identity, not_leader: impl Fn() -> Refusal + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self {
+            relay: Relay::new(identity.clone()),
+            identity,
+            not_leader: Box::new(not_leader),
+            watches: WeakMap::default(),
+            reads: Coalescer::default(),
+        })
+    }
+
+    /// A read shares only a call that is sent after it has arrived, so its answer is as new as the leader's own would be (W5).
+    pub async fn forward<R: Request>(
+        self: &Arc<Self>,
+        leader: Addr,
+        request: R,
+        principal: Principal,
+        retired: Option<u32>,
+    ) -> Result<R::Reply, Refusal> {
+        let is_shared = is_prompt_read(&request);
+        let relayed = Relayed { hop: Hop::ToLeader { principal, retired: retired.into() }, request };
+        // The client may have heard of a new level before this member has.
+        let Ok(encoded) = encode_at(self.identity.level(), &relayed) else {
+            return Err((self.not_leader)());
+        };
+        if !is_shared {
+            return self.send(&leader, relayed, principal).await;
+        }
+        let (front, key) = (self.clone(), (leader.clone(), R::METHOD, encoded.to_vec()));
+        let sending = async move {
+            let outcome = front.send(&leader, relayed, principal).await;
+            Bytes::from(encode_at(Level::NEWEST, &outcome).expect("the newest level can encode any reply"))
+        };
+        let outcome = self.reads.fresh(key, sending).await;
+        decode_at(Level::NEWEST, &outcome).expect("it has just been encoded")
+    }
+
+    async fn send<R: Request>(
+        self: &Arc<Self>,
+        leader: &Addr,
+        relayed: Relayed<R>,
+        principal: Principal,
+    ) -> Result<R::Reply, Refusal> {
+        if !self.follows(leader) {
+            return Err((self.not_leader)());
+        }
+        runtime::cover("a follower relays a call");
+        let watch = self.watches.get(leader.clone());
+        let deposed = &watch.get_or_init(|| self.watch(leader)).deposed;
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.relay.call(leader, relayed, principal, RELAY_TIMEOUT) => outcome,
+            _ = deposed.wait() => return Err(Refusal::InDoubt),
+        };
+        match outcome {
+            Ok(reply) => Ok(reply),
+            Err(CallError::Refused(refusal)) => Err(refusal),
+            Err(CallError::Lost { .. }) => Err(Refusal::InDoubt),
+            Err(CallError::Unreachable { .. }) => {
+                let _ = runtime::timeout(SUCCESSOR_TIMEOUT, deposed.wait()).await;
+                // Naming this leader would send every client to it.
+                Err(match (self.not_leader)() {
+                    Refusal::NotLeader { leader: named, members } => {
+                        Refusal::NotLeader { leader: named.filter(|it| it != leader), members }
+                    }
+                    other => other,
+                })
+            }
+        }
+    }
+
+    fn follows(&self, leader: &Addr) -> bool {
+        matches!((self.not_leader)(), Refusal::NotLeader { leader: Some(it), .. } if it == *leader)
+    }
+
+    /// After a partition, TCP's back-off would keep a connection dead long after a new one would work. So one is closed when
+    /// its leader is lost, or when it falls silent.
+    fn watch(self: &Arc<Self>, leader: &Addr) -> LeaderWatch {
+        let (front, leader, deposed) = (self.clone(), leader.clone(), Arc::new(SetOnce::new()));
+        let is_deposed = deposed.clone();
+        let task = Task::spawn(async move {
+            let following = async {
+                runtime::sleep(LEADER_CHECK_INTERVAL).await;
+                while front.follows(&leader) {
+                    runtime::sleep(LEADER_CHECK_INTERVAL).await;
+                }
+            };
+            let pinging = async {
+                loop {
+                    runtime::sleep(PING_TIMEOUT / 2).await;
+                    let connections = front.relay.connections_in_use(&leader);
+                    join_all(connections.iter().map(|it| it.call(&GetLevel, PING_TIMEOUT))).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = following => {}
+                () = pinging => {}
+            }
+            front.watches.remove(&leader);
+            front.relay.connections_in_use(&leader).iter().for_each(|it| it.close("it no longer leads"));
+            let _ = is_deposed.set(());
+        });
+        LeaderWatch { deposed, _task: task }
+    }
+}
+
+/// A long poll isn't shared, since it might wait for the one under way and then be held itself.
+fn is_prompt_read<R: Request>(request: &R) -> bool {
+    let is_look_up = (request as &dyn Any).downcast_ref().is_some_and(|it: &Open| it.create.is_none());
+    R::MAX_WAIT.is_zero() && (R::IS_READ_ONLY || is_look_up)
+}
