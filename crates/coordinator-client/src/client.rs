@@ -312,6 +312,10 @@ impl Caller {
                 return leader.is_some() && leader == relay_to;
             }
             (_, Some(CallError::Refused(Refusal::InDoubt))) => front.handle_delay(addr, due),
+            (Route::Front { relay_to: None, .. }, None) => {
+                self.members.lock().set_leader(addr);
+                front.handle_answer(addr);
+            }
             (_, Some(CallError::Refused(_)) | None) => front.handle_answer(addr),
             _ if is_slow => front.handle_delay(addr, due),
             (Route::Leader(_), _) => self.members.lock().advance_leader(addr, None),
@@ -328,17 +332,17 @@ impl Caller {
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
         let discovery = async {
-            if let Route::Front { .. } = route {
-                // A user is stalled for as long as one of these lasts. Other long polls may wait with nothing wrong.
-                if ![AwaitLease::METHOD, CommitRange::METHOD, ChangeConsumer::METHOD].contains(&R::METHOD) {
-                    runtime::sleep(R::MAX_WAIT).await;
-                }
-                return Box::pin(self.watch_front(connection)).await;
+            // A user is stalled for as long as one of these lasts. Other long polls may wait with nothing wrong.
+            if ![AwaitLease::METHOD, CommitRange::METHOD, ChangeConsumer::METHOD].contains(&R::METHOD)
+                && request.access() != Access::Chunkserver
+            {
+                runtime::sleep(R::MAX_WAIT).await;
             }
-            match request.access() {
+            match (route, request.access()) {
+                (Route::Front { .. }, _) => return Box::pin(self.watch_front(connection)).await,
                 // A new leader gives a server only a moment to activate a lease, which it does by a heartbeat.
-                Access::Chunkserver => runtime::sleep(DISCOVERY_DELAY / 4).await,
-                _ => runtime::sleep(R::MAX_WAIT + DISCOVERY_DELAY).await,
+                (_, Access::Chunkserver) => runtime::sleep(DISCOVERY_DELAY / 4).await,
+                _ => runtime::sleep(DISCOVERY_DELAY).await,
             }
             Box::pin(self.discover_leader(connection)).await
         };
