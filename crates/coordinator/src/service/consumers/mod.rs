@@ -2,6 +2,7 @@
 
 mod claim_deadlines;
 mod lag;
+mod pacing;
 mod reached;
 mod steps;
 
@@ -25,12 +26,13 @@ pub(super) struct Consumers {
     steps: StepQueue,
     deadlines: Mutex<ClaimDeadlines>,
     stamps: lag::StampCache,
+    counts: reached::Counts,
 }
 
 impl Consumers {
     pub fn new(elected: Instant) -> Self {
         let deadlines = Mutex::new(ClaimDeadlines::new(elected));
-        Self { steps: StepQueue::default(), deadlines, stamps: Mutex::default() }
+        Self { steps: StepQueue::default(), deadlines, stamps: Mutex::default(), counts: Default::default() }
     }
 }
 

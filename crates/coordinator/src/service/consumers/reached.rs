@@ -2,17 +2,41 @@
 //!
 //! The catalog takes any number that a live lease has reserved (T4), since only the primary knows how many it has used.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::TailViaLeader;
-use protocol::{FileId, LeaseId, RecordNumber, Refusal};
-use std::sync::Arc;
-use std::time::Duration;
+use protocol::{FileId, LeaseId, Principal, RecordNumber, Refusal};
+use rpc::Coalescer;
+use rustc_hash::FxHashMap;
 
 use crate::catalog::Catalog;
 use crate::service::Leader;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const COUNTS_MAX: usize = 1 << 16;
+
+/// What primaries have said of their leases' records, so that a file's consumers share one question.
+#[derive(Default)]
+pub(super) struct Counts {
+    /// The highest that each has given. A lease's count never falls.
+    known: Mutex<FxHashMap<LeaseId, u64>>,
+    asking: Coalescer<LeaseId, Result<Option<u64>, Refusal>>,
+}
+
+impl Counts {
+    fn note(&self, lease: LeaseId, count: u64) {
+        let mut known = self.known.lock();
+        if known.len() >= COUNTS_MAX {
+            known.clear();
+        }
+        let highest = known.entry(lease).or_default();
+        *highest = count.max(*highest);
+    }
+}
 
 impl Leader {
     /// A lease that has ended takes no more records, and its seal lowers any place that is beyond it.
@@ -27,11 +51,24 @@ impl Leader {
             let lease = LeaseId { file, version: live.lease };
             Some((live.base, TailViaLeader { lease, from: catalog.lease(lease)?.commit, wait: false }))
         };
-        let deadline = runtime::now() + LONG_POLL;
+        let (counts, deadline) = (&self.consumers.counts, runtime::now() + LONG_POLL);
+        // An earlier answer can show that the number has been reached. Only one to a later question can show that it hasn't.
+        let mut needs_fresh = false;
         while let Some((base, request)) = self.read(question) {
-            let asking = self.clone().tail_via_leader(request, Self::caller());
+            let lease = request.lease;
+            if counts.known.lock().get(&lease).is_some_and(|count| number <= base + *count) {
+                break;
+            }
+            let counting = self.clone().count_records(request, Self::caller());
+            let asking = async {
+                match needs_fresh {
+                    true => counts.asking.fresh(lease, counting).await,
+                    false => counts.asking.join(lease, |_| Duration::ZERO, counting).await,
+                }
+            };
             match runtime::timeout_at(deadline, asking).await.unwrap_or(Err(Refusal::InDoubt)) {
-                Ok(CommitMark(_, count, ..)) if count.is_none_or(|count| number <= base + count) => break,
+                Ok(count) if count.is_none_or(|count| number <= base + count) => break,
+                Ok(_) if !needs_fresh => needs_fresh = true,
                 Ok(_) => {
                     return Err(Refusal::Invalid(format!("number {number} is beyond the end of the file")));
                 }
@@ -40,5 +77,15 @@ impl Leader {
             }
         }
         Ok(())
+    }
+
+    async fn count_records(
+        self: Arc<Self>,
+        request: TailViaLeader,
+        caller: Principal,
+    ) -> Result<Option<u64>, Refusal> {
+        let lease = request.lease;
+        let CommitMark(_, count, ..) = self.clone().tail_via_leader(request, caller).await?;
+        Ok(count.inspect(|count| self.consumers.counts.note(lease, *count)))
     }
 }

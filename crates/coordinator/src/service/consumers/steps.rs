@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::level::Added;
-use protocol::messages::consumers::CLAIM_TIMEOUT;
+use protocol::messages::consumers::{CLAIM_TIMEOUT, ClaimRange, CommitRange};
 use protocol::{Principal, RecordNumber, Refusal};
 use tokio::sync::{Notify, oneshot};
 
+use super::pacing::Pacing;
 use crate::catalog::{Answer, Catalog, Command, ConsumerStep};
 use crate::service::Leader;
 
@@ -32,6 +33,9 @@ struct Waiter {
 pub struct StepQueue {
     waiting: Mutex<Waiting>,
     has_waiters: Notify,
+    pacing: Mutex<Pacing>,
+    /// Told of a step that ends the wait between two entries.
+    is_hurried: Notify,
 }
 
 impl StepQueue {
@@ -81,8 +85,13 @@ impl Waiting {
 impl Leader {
     pub(super) async fn propose_step(&self, step: ConsumerStep, caller: Principal) -> Outcome {
         let (reply, outcome) = oneshot::channel();
-        self.consumers.steps.waiting.lock().push(Waiter { caller, step, reply });
-        self.consumers.steps.has_waiters.notify_one();
+        let queue = &self.consumers.steps;
+        let (ConsumerStep::Commit(CommitRange { consumer, .. }) | ConsumerStep::Claim(ClaimRange { consumer, .. }, _)) = step;
+        queue.waiting.lock().push(Waiter { caller, step, reply });
+        queue.has_waiters.notify_one();
+        if queue.pacing.lock().handle_step(consumer.id, runtime::now()) {
+            queue.is_hurried.notify_one();
+        }
         outcome.await.unwrap_or(Err(Refusal::InDoubt))
     }
 
@@ -101,7 +110,12 @@ impl Leader {
             if waiters.is_empty() {
                 queue.has_waiters.notified().await;
             } else {
+                let (began, is_full) = (runtime::now(), waiters.len() == STEPS_PER_ENTRY);
                 self.propose_entry(waiters).await;
+                let next_at = began + queue.pacing.lock().interval();
+                if runtime::now() < next_at && !is_full {
+                    let _ = runtime::timeout_at(next_at, queue.is_hurried.notified()).await;
+                }
             }
         }
     }
