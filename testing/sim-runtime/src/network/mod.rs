@@ -163,6 +163,11 @@ impl Network {
         tcp.retransmit();
     }
 
+    /// The numbers of the connections that `caller` has opened to `callee`, and that `callee` still holds.
+    pub fn connections(&self, caller: &Machine, callee: &Machine) -> Vec<u64> {
+        self.tcp().held_connections(caller.hardware.id, callee.hardware.id)
+    }
+
     /// Resets one in so many of the machine's connections.
     pub fn reset_connections(&self, machine: &Machine, one_in: usize) {
         self.tcp().reset_some(machine.hardware.id, one_in);

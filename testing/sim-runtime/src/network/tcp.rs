@@ -297,6 +297,11 @@ impl TcpState {
         self.retransmit();
     }
 
+    pub fn held_connections(&self, caller: MachineId, callee: MachineId) -> Vec<u64> {
+        let is_held = |[from, to]: &[End; 2]| from.machine == caller && to.machine == callee && to.halves > 0;
+        self.connections.iter().filter(|(_, ends)| is_held(ends)).map(|(number, _)| *number).collect()
+    }
+
     pub fn reset_some(&mut self, machine: MachineId, one_in: usize) {
         for id in self.ends_on(machine) {
             if self.timeline.random.one_in(one_in) {

@@ -19,6 +19,7 @@ mod failover_limits;
 mod failover_time;
 mod failure_detection;
 mod failures;
+mod fronts;
 mod hidden_losses;
 mod hung_disks;
 mod kafka_calls;

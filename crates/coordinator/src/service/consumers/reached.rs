@@ -84,6 +84,7 @@ impl Leader {
         request: TailViaLeader,
         caller: Principal,
     ) -> Result<Option<u64>, Refusal> {
+        runtime::cover("the leader asks a primary for its count of records");
         let lease = request.lease;
         let CommitMark(_, count, ..) = self.clone().tail_via_leader(request, caller).await?;
         Ok(count.inspect(|count| self.consumers.counts.note(lease, *count)))
