@@ -12,7 +12,7 @@ use protocol::level::OUTDATED_CLUSTER;
 use protocol::messages::consumers::{ChangeConsumer, ClaimRange, CommitRange};
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::FindLeader;
-use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
+use protocol::messages::relay::{Hop, RELAYED_METHOD_BASE, Relayed, can_be_relayed};
 use protocol::{Access, Addr, Refusal, Request};
 use rpc::{CallError, Connection, Identity, Pool};
 use runtime::{Backoff, Instant, Task};
@@ -176,6 +176,7 @@ impl Caller {
         let (mut followed_hint, mut is_past_deadline) = (false, false);
         // Such a long poll may be held with nothing wrong, and would keep other calls out meanwhile.
         let is_idle_poll = (R::IS_READ_ONLY || R::METHOD == ClaimRange::METHOD) && !R::MAX_WAIT.is_zero();
+        let has_front = self.is_client && is_from_client && R::METHOD < RELAYED_METHOD_BASE;
         let mut is_left_to_leader = false;
         loop {
             let _slot = if is_from_client && !is_idle_poll && !is_past_deadline {
@@ -191,7 +192,7 @@ impl Caller {
             } else {
                 None
             };
-            let route = if self.is_client && is_from_client && !mem::take(&mut is_left_to_leader) {
+            let route = if has_front && !mem::take(&mut is_left_to_leader) {
                 let (member, relay_to) = self.front_route();
                 Route::Front { member, relay_to }
             } else {
@@ -311,7 +312,7 @@ impl Caller {
                 front.handle_refusal(addr, due, runtime::now());
                 return leader.is_some() && leader == relay_to;
             }
-            (_, Some(CallError::Refused(Refusal::InDoubt))) => front.handle_delay(addr, due),
+            (_, Some(CallError::Refused(Refusal::InDoubt))) => front.handle_refusal(addr, due, runtime::now()),
             (Route::Front { relay_to: None, .. }, None) => {
                 self.members.lock().set_leader(addr);
                 front.handle_answer(addr);

@@ -76,7 +76,7 @@ impl Front {
         }
     }
 
-    /// Notes that the front has passed an attempt on to no leader.
+    /// Notes that the front has brought no answer from a leader.
     pub fn handle_refusal(&mut self, from: &Addr, since: Instant, now: Instant) {
         self.handle_delay(from, since);
         if !self.has_known_leader || self.failing_since.is_some_and(|since| now - since >= PATIENCE) {

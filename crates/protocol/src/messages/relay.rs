@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::level::Hint;
 use crate::{Access, Addr, Principal, Request};
 
+/// What a [`Relayed`] request adds to the number of its method.
+pub const RELAYED_METHOD_BASE: u16 = 10_000;
+
 /// A request on its way to the leader through another member. Its reply is the request's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relayed<R> {
@@ -46,7 +49,7 @@ pub fn can_be_relayed<R: Request>(request: &R) -> bool {
 
 impl<R: Request> Request for Relayed<R> {
     type Reply = R::Reply;
-    const METHOD: u16 = 10_000 + R::METHOD;
+    const METHOD: u16 = RELAYED_METHOD_BASE + R::METHOD;
     const MAX_WAIT: Duration = R::MAX_WAIT;
     const IS_READ_ONLY: bool = R::IS_READ_ONLY;
     const IS_CANCELLABLE: bool = R::IS_CANCELLABLE;

@@ -152,7 +152,11 @@ fn a_follower_shares_equal_reads_but_none_that_it_sent_before_the_caller_asked()
             let before = relayed();
             let healing = async {
                 sleep(SECOND / 50).await;
-                network.heal_link_with_back_off(&cluster.leader().machine, &followers[0].machine, Duration::ZERO);
+                network.heal_link_with_back_off(
+                    &cluster.leader().machine,
+                    &followers[0].machine,
+                    Duration::ZERO,
+                );
             };
             let (found, ()) = futures::join!(join_all((0..20).map(|_| reader.stat("/new"))), healing);
             assert!(found.iter().all(Result::is_ok), "a read missed a change that was made before it began");
@@ -199,7 +203,8 @@ fn a_crowd_of_consumers_shares_log_entries_and_questions_to_the_primary() {
         let mut consumers = join_all((0..CONSUMERS).map(open)).await;
         let longest = Cell::new(Duration::ZERO);
         let mut commit_within_a_second = async || {
-            let batches = join_all(consumers.iter_mut().map(async |it| it.next().await.unwrap().unwrap())).await;
+            let batches =
+                join_all(consumers.iter_mut().map(async |it| it.next().await.unwrap().unwrap())).await;
             let commits = batches.iter().zip(0..).map(async |(batch, nth)| {
                 sleep(SECOND * nth / CONSUMERS).await;
                 let began = runtime::now();

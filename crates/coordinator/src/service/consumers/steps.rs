@@ -86,7 +86,8 @@ impl Leader {
     pub(super) async fn propose_step(&self, step: ConsumerStep, caller: Principal) -> Outcome {
         let (reply, outcome) = oneshot::channel();
         let queue = &self.consumers.steps;
-        let (ConsumerStep::Commit(CommitRange { consumer, .. }) | ConsumerStep::Claim(ClaimRange { consumer, .. }, _)) = step;
+        let (ConsumerStep::Commit(CommitRange { consumer, .. })
+        | ConsumerStep::Claim(ClaimRange { consumer, .. }, _)) = step;
         queue.waiting.lock().push(Waiter { caller, step, reply });
         queue.has_waiters.notify_one();
         if queue.pacing.lock().handle_step(consumer.id, runtime::now()) {
