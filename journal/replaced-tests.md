@@ -2814,3 +2814,12 @@ Each of these probes expected a behaviour that the changelog says has changed.
 | `three_clones` | Records aren't put back. Each acknowledged one must be in the file or in the alarms' copies, and `cat` must stop at the loss |
 | `two_new_images`, `two_old_images`, `two_images_with_timeout`, `separate_log` | While the seal waits, `cat` must give a prefix and fail. The records that it had to give must come with `--allow-repeats` |
 | `rolling_upgrade` | The new format that is refused before finalizing is a forced trim |
+
+## Clients call followers
+
+These have had no independent check. [The journal](followers-as-fronts.md) has the change.
+
+| Test | Change |
+|---|---|
+| `a_slow_primary_sends_no_client_to_the_followers` | It is now `…_to_a_second_coordinator`. Its client starts at a follower in place of the leader, and must still open exactly one connection |
+| `a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_election` | Once the partition heals, it demands that every call is still relayed, where it demanded that none was |

@@ -312,7 +312,9 @@ impl Caller {
                 front.handle_refusal(addr, due, runtime::now());
                 return leader.is_some() && leader == relay_to;
             }
-            (_, Some(CallError::Refused(Refusal::InDoubt))) => front.handle_refusal(addr, due, runtime::now()),
+            (_, Some(CallError::Refused(Refusal::InDoubt))) => {
+                front.handle_refusal(addr, due, runtime::now())
+            }
             (Route::Front { relay_to: None, .. }, None) => {
                 self.members.lock().set_leader(addr);
                 front.handle_answer(addr);

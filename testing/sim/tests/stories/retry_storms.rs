@@ -350,14 +350,15 @@ async fn connections_to_coordinators(world: &World, work: impl Future<Output = (
 }
 
 #[test]
-fn a_slow_primary_sends_no_client_to_the_followers() {
+fn a_slow_primary_sends_no_client_to_a_second_coordinator() {
     sim_runtime::run(0, move |world| async move {
         let crowd = Crowd::without_clients(&world).await;
         let members = crowd.members();
         let asking = async move { Client::connect(members).await.unwrap().call(&FindLeader).await.unwrap() };
         let leader = world.machine("asker").run(asking).await;
         let appending = async move {
-            let appender = Client::connect([leader]).await.unwrap().appender("/queue").await.unwrap();
+            let follower = crowd.members().into_iter().find(|member| *member != leader);
+            let appender = Client::connect(follower).await.unwrap().appender("/queue").await.unwrap();
             appender.append("prompt").await.unwrap().await.unwrap();
             for server in &crowd.servers {
                 let sync = SECOND * 7 / 10;

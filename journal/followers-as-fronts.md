@@ -1,0 +1,33 @@
+# Followers as fronts
+
+## The choice
+
+A client sends its calls to one follower, which relays them. It closes the connection after 10 idle seconds. A crowd of consumers shares log entries.
+
+## The problem
+
+In [the run at full size](where-the-time-goes.md) the leader held a descriptor for each client, and refused any beyond 13,125. Each client asked it for the members every 5 s.
+When the leader died, every client searched the other four for its successor, which made 8,000 handshakes a second and stalls of 4.6 s.
+
+## How it works, and why
+
+- **No message is new.** A client's first call is plain. A follower refuses it and names the leader, and the client sends it again as `Relayed` on the same connection. That costs a round trip where it used to cost a handshake, and 0.3.0's coordinators understand it.
+- **The leader doesn't refuse clients,** as the design had it. A client may know only the leader's address, and a lone command would pay for a second handshake. The client leaves 100 ms later, once a follower has answered it.
+- **A client pings its own front,** which answers without the leader. So only a silent front sends it to other members. It stays for 1.5 s with one that has no leader, which outlasts an election.
+- **A follower's refusal of a token isn't final,** since it may be behind. It names the leader that the client named, and the client takes that one call there. Rights over a file are always left to the leader, since a follower hears of a new file up to 100 ms late.
+- **Equal reads share a call only if it is sent after they arrive** (W5). Long polls aren't shared, since one could wait for the poll under way and then be held itself.
+- **The relay's limits had been sized for a rare path.** A token had 4 MiB at each follower, which is 2,048 long polls, 14 `Locate` calls or one `ListFiles`. Now only calls whose clients have hung up count against that. Each waiting call also had a timer of 20 ms, and now they share one.
+- **An idle client isn't wholly silent.** One that has met no chunkserver still asks for the members every 5 s, since nobody else could tell it of their replacements. Any other asks every ten minutes.
+- **The rule for crowds stays,** which the design deleted. A client with two slow handshakes waits before a third, and nothing else bounds them when every coordinator is behind.
+
+## What failed
+
+- At first a client stayed with a follower that answered `InDoubt`, taking that for the leader's answer. A follower that dropped large packets then kept its clients for good.
+- At first only a silent front was noticed within 400 ms. A call that was left to a paused leader took 1.4 s.
+
+## Consumers
+
+The leader remembers the highest count that each lease's primary has given, and asks again only beyond it. Entries of commits are spaced by 0.1 ms for each recent consumer over 32, up to 40 ms.
+A fixed 50 ms would have held a lone consumer with a backlog to twenty batches a second. For the same reason, a consumer's fifth commit in quick succession ends the wait.
+
+A pool's `ClaimRange` is a long poll that isn't read-only, so it held one of the 16 places that a client's window has after an election. It now takes none.
