@@ -1,6 +1,6 @@
 # The steady state: draining from memory, and writing once on flash
 
-**Chosen:** a spinning disk drains from memory in long writes, and flash leaves long extents in its log. [The format's reference](../docs/reference/chunk-format.md#writing-once-on-flash) has the rules.
+**Chosen:** a spinning disk drains from memory in long writes, and flash leaves long extents in its log. [The format's reference](../docs/reference/chunk-format.md#writing-once) has the rules.
 
 ## The problem
 

@@ -345,6 +345,10 @@ pub enum Feature {
     /// A disk on a bare mount point begins drained even if its server has a new address, and none of its disks.
     #[error("keeping data off a moved server's bare mount points")]
     MovedStandIns,
+
+    /// A disk's log keeps a pool of files that are all filler, and its sectors' checksums outlast a restart.
+    #[error("a pool of segments")]
+    FilledSegments,
 }
 
 impl Feature {
@@ -413,6 +417,7 @@ impl Feature {
             | Self::EndedTopics
             | Self::TimeLeads
             | Self::MovedStandIns
+            | Self::FilledSegments
             | Self::KafkaConfigs
             | Self::TokenRenewals
             | Self::ProducerIdBlocks => Level(3),

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -17,12 +17,13 @@ use crate::identity::Identity;
 use crate::layout::{CHUNKS, ReplicaName};
 use crate::lengths::Lengths;
 use crate::scan::LogPasses;
-use crate::state::{self, Access, Backoff, Class, Damage, Grant, Liveness};
+use crate::state::{self, Access, Backoff, Chore, Class, Damage, Grant, Liveness};
 use crate::{Config, StoreError};
 
 pub type State = state::State<oneshot::Sender<Turn>>;
 
 pub struct Disk {
+    this: Weak<Self>,
     pub dir: PathBuf,
     /// The directory that has `log/`. It is `dir`, unless the log is on another device.
     pub log_home: PathBuf,
@@ -65,8 +66,11 @@ pub struct Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.disk.state().queue.finish_turn(self.grant, self.began, runtime::now());
-        if self.grant.is_run {
+        let mut state = self.disk.state();
+        state.queue.finish_turn(self.grant, self.began, runtime::now());
+        let may_have_held_appends = state.queue.takes_turns();
+        drop(state);
+        if may_have_held_appends {
             crate::append::submit(&self.disk);
         }
         self.disk.give_turns();
@@ -127,8 +131,9 @@ impl Disk {
         state: State,
         lengths: Lengths,
         claims: Vec<Claim>,
-    ) -> Self {
-        Self {
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
             dir: dir.to_owned(),
             log_home,
             config,
@@ -148,7 +153,7 @@ impl Disk {
             reread_backoff: Backoff::new(runtime::now()).into(),
             log_passes: LogPasses::default(),
             claims,
-        }
+        })
     }
 
     pub fn has_separate_log(&self) -> bool {
@@ -326,16 +331,21 @@ impl Disk {
         self.state().watchdog.busy_time
     }
 
-    pub fn give_turns(self: &Arc<Self>) {
+    pub fn give_turns(&self) {
+        let Some(disk) = self.this.upgrade() else { return };
         loop {
             let mut state = self.state();
             let Some((waiter, grant)) = state.queue.poll_turn(runtime::now()) else { return };
             if waiter.is_closed() {
                 state.queue.finish_turn(grant, None, runtime::now());
+                if state.queue.takes_turns() {
+                    drop(state);
+                    crate::append::submit(&disk);
+                }
                 continue;
             }
             drop(state);
-            let _ = waiter.send(Turn { disk: self.clone(), grant, began: None });
+            let _ = waiter.send(Turn { disk: disk.clone(), grant, began: None });
         }
     }
 
@@ -389,7 +399,16 @@ impl Disk {
 
     /// Makes every create, rename and removal of a replica so far durable.
     pub async fn sync_chunks_directory(&self) -> Result<(), StoreError> {
-        self.directory_syncs.share(self.write(disk::sync_dir(&self.dir.join(CHUNKS)))).await
+        self.directory_syncs.share_in_turn(self.chore_turn(Chore::Sync), self.sync_chunks_unshared()).await
+    }
+
+    /// The same, for a caller that has its turn.
+    pub async fn sync_chunks_directory_at_once(&self) -> Result<(), StoreError> {
+        self.directory_syncs.share(self.sync_chunks_unshared()).await
+    }
+
+    async fn sync_chunks_unshared(&self) -> Result<(), StoreError> {
+        self.write(disk::sync_dir(&self.dir.join(CHUNKS))).await
     }
 
     /// Durably removes the files that a locked replica's own has replaced. The log no longer has their bytes, so none may

@@ -126,6 +126,7 @@ pub async fn inspect_frames_from(
         position,
         length: length.saturating_sub(position),
         place: Place::File { has_gap: false },
+        seek_bytes: 0,
     };
     inspect_replica(
         ReplicaLayout { name, path: path.to_owned(), length, extents: Vec::new(), spans: vec![span] },

@@ -22,6 +22,10 @@ pub const INCOMING: &str = "incoming-";
 pub(crate) const SUMS: &str = "sums";
 pub(crate) const OLD_SUMS: &str = "before";
 pub(crate) const FREE: &str = "free";
+/// Ends the name of a file in the pool.
+pub(crate) const FILLED: &str = ".filled";
+/// The file that is being made for the pool.
+pub(crate) const FILLING: &str = "draft.filled";
 pub(crate) const LIST: &str = ".extents";
 pub(crate) const TENANTS: &str = ".tenants";
 const PARTIAL: &str = ".partial";
@@ -134,6 +138,10 @@ impl fmt::Display for SegmentId {
 
 pub(crate) fn list_path(dir: &Path, handle: Handle) -> PathBuf {
     dir.join(LOG).join(format!("{handle}{LIST}"))
+}
+
+pub(crate) fn pool_path(dir: &Path, salt: u64) -> PathBuf {
+    dir.join(LOG).join(format!("{salt:016x}{FILLED}"))
 }
 
 pub fn identity_path(dir: &Path) -> PathBuf {

@@ -15,7 +15,7 @@ use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard};
 use crate::error::is_out_of_space;
 use crate::layout::{LENGTHS, ReplicaName};
-use crate::state::{Access, Replica};
+use crate::state::{Access, Chore, Replica};
 
 /// What is in the directory of lengths. A replica that has no record counts as having one of 0.
 #[derive(Default)]
@@ -215,7 +215,7 @@ async fn sync(disk: &Disk) -> Result<(), StoreError> {
         }
         synced
     };
-    disk.lengths_syncs.share(disk.write(syncing)).await?;
+    disk.lengths_syncs.share_in_turn(disk.chore_turn(Chore::Sync), disk.write(syncing)).await?;
     disk.lengths.lock().await.unsynced.retain(|_, change| *change > covered);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! The replicas on one disk. `docs/reference/chunk-format.md` has the layout.
 //!
 //! Every append goes into one log, in commit groups that all the disk's replicas share, and is drained into its
-//! replica's own file unless the disk is flash. A replica's handle and version are in its file's name. The store knows
+//! replica's own file unless reads would gain little by that. A replica's handle and version are in its file's name. The store knows
 //! nothing of leases or of other servers: it is told what to append, which version to take and what to delete, and it
 //! says that a thing is done only once a power cut could no longer undo it.
 //!
@@ -9,12 +9,13 @@
 //! |---|---|---|
 //! | Formats | `layout`, `identity`, `log` | What the bytes and names on the disk mean |
 //! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
-//! | The owner | `disk` | Holds that state, and gives each call its turn |
+//! | The owner | `disk`, `chores` | Holds that state, and gives each call its turn |
 //! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `pieces`, `quarantine`, `damage_list`, `lengths`, `stamp`, `log_home`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
 mod append;
+mod chores;
 mod config;
 mod damage_list;
 mod directory_sync;

@@ -13,7 +13,7 @@ use protocol::{ClusterId, DiskId};
 use runtime::disk::{self, BLOCK_BYTES, Mode, Mount};
 
 use crate::identity::Identity;
-use crate::layout::{FREE, LIST, LOG, QUARANTINE, RESERVE, SUMS, SegmentId, TENANTS};
+use crate::layout::{FILLED, FREE, LIST, LOG, QUARANTINE, RESERVE, SUMS, SegmentId, TENANTS};
 use crate::log::LEAD_BYTES;
 use crate::{OpenError, Owner, check_owner, stamp};
 
@@ -276,8 +276,9 @@ async fn copy_log(from: &Path, to: &Path) -> io::Result<()> {
         disk::sync_dir(&to.join(QUARANTINE)).await?;
     }
     clear(to).await?;
-    let is_needed =
-        |name: &&String| !name.starts_with(SESSION_PREFIX) && !name.ends_with(FREE) && !name.ends_with(SUMS);
+    let is_needed = |name: &&String| {
+        !name.starts_with(SESSION_PREFIX) && ![FREE, SUMS, FILLED].iter().any(|it| name.ends_with(it))
+    };
     for name in names_in_log(from).await?.iter().filter(is_needed) {
         if let Err(error) = copy_file(&from.join(LOG).join(name), &to.join(LOG).join(name)).await {
             // The other disks need the room.

@@ -256,6 +256,12 @@ async fn link_unreadable_segments(disk: &Disk, guard: &ReplicaGuard<'_>) -> Resu
         unreadable.map(|segment| (segment.id, segment.path.clone())).chain(shelved).collect()
     };
     for (id, path) in segments {
+        // Without its checksums the file is never recycled, even after a restart.
+        match disk::remove(&id.sums_path(&disk.log_home)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(disk.write_failed(&error)),
+            Ok(()) => disk.write_log(disk.sync_log_directory()).await?,
+        }
         disk.write_unsynced(disk::hard_link(&path, &lasting_path(&disk.log_home, id))).await?;
         if disk.has_separate_log() {
             disk.write(disk::sync_dir(&disk.log_home.join(QUARANTINE))).await?;

@@ -173,7 +173,8 @@ pub async fn read_runs(
             let replica = state.replicas.get(handle).expect("it has an extent");
             if shares.contains_key(&handle) || chooses(&state, replica) {
                 let place = Place::Log { segment: segment.path.clone(), offset: extent.offset };
-                spans.push_back(Span { handle, position: extent.position, length: extent.length, place });
+                let (position, length, seek_bytes) = (extent.position, extent.length, state.log.seek_bytes);
+                spans.push_back(Span { handle, position, length, place, seek_bytes });
                 shares
                     .entry(handle)
                     .or_insert(Share { generation: replica.generation, pieces: VecDeque::new() });

@@ -52,6 +52,8 @@ pub struct Span {
     pub position: u32,
     pub length: u32,
     pub place: Place,
+    /// On a disk that seeks, a gap of up to this size is quicker to read than to skip.
+    pub seek_bytes: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -110,7 +112,8 @@ impl Span {
     /// How many bytes lie between this span and the next, if one read can fetch them both.
     fn gap_to(&self, next: &Self) -> Option<usize> {
         let gap = next.offset().checked_sub(self.offset() + self.length as usize)?;
-        (Arc::ptr_eq(self.segment()?, next.segment()?) && gap <= GAP_BYTES_MAX).then_some(gap)
+        (Arc::ptr_eq(self.segment()?, next.segment()?) && gap <= GAP_BYTES_MAX.max(self.seek_bytes))
+            .then_some(gap)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The disk's stamp, which keeps rising, so that the catalog can tell an old image of the disk from the disk itself (S10).
 //!
-//! It has a file of its own, which is overwritten in place by one durable write. No append waits for that.
+//! It has a file of its own, which is overwritten in place. No append waits for that.
 
 use std::io;
 use std::path::Path;
@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::disk::Disk;
 use crate::layout::STAMP;
+use crate::state::Chore;
 
 const RECORD_BYTES: usize = 28;
 /// Each copy has a block to itself, so that no one bad sector has both.
@@ -82,7 +83,10 @@ impl Stamper {
                     runtime::sleep(RETRY_DELAY).await;
                 }
             }
-            runtime::sleep(REST_MAX.min(began.elapsed() * REST_FACTOR)).await;
+            // Turns leave the disk time enough, and a rest for the waits for them would make the stamps rarer.
+            if !disk.state().queue.has_chores_take_turns(runtime::now()) {
+                runtime::sleep(REST_MAX.min(began.elapsed() * REST_FACTOR)).await;
+            }
         }
     }
 }
@@ -113,18 +117,29 @@ async fn save(disk: Arc<Disk>, stamp: Stamp, is_name_durable: bool) -> io::Resul
     if disk.has_separate_log() {
         write(&disk.log_home, id, stamp, is_name_durable).await?;
     }
-    write(&disk.dir, id, stamp, is_name_durable).await
+    let Some(turn) = (if is_name_durable { disk.chore_turn(Chore::Seek).await } else { None }) else {
+        return write(&disk.dir, id, stamp, is_name_durable).await;
+    };
+    // The seek and the sync each get a turn.
+    let file = disk::open(&disk.dir.join(STAMP), Mode::WriteThrough).await?;
+    file.write_at(0, vec![encode_file(id, stamp)]).await?;
+    drop(turn);
+    disk.sync_in_turn(&*file).await
 }
 
 pub async fn write(dir: &Path, id: DiskId, stamp: Stamp, is_name_durable: bool) -> io::Result<()> {
-    let mut block = encode(id, stamp);
-    block.resize(BLOCK_BYTES, 0);
     let file = disk::open(&dir.join(STAMP), Mode::WriteDirect).await?;
-    file.write_at(0, vec![Bytes::from(block.repeat(COPIES))]).await?;
+    file.write_at(0, vec![encode_file(id, stamp)]).await?;
     if !is_name_durable {
         disk::sync_dir(dir).await?;
     }
     Ok(())
+}
+
+fn encode_file(id: DiskId, stamp: Stamp) -> Bytes {
+    let mut block = encode(id, stamp);
+    block.resize(BLOCK_BYTES, 0);
+    block.repeat(COPIES).into()
 }
 
 fn encode(id: DiskId, stamp: Stamp) -> Vec<u8> {

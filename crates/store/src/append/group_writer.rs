@@ -25,6 +25,9 @@ use crate::state::Run;
 const SHORT_GROUP_BYTES: usize = (16 << 10) + PARITY_BYTES;
 const FILLER_BYTES_MAX: usize = 256 << 10;
 
+/// At most one part in this many of a segment is padding.
+const PADDING_DIVISOR: u64 = 32;
+
 type Outcome = Result<(), StoreError>;
 
 /// How long a segment may grow.
@@ -42,6 +45,9 @@ pub struct GroupWriter {
     file_bytes: u64,
     /// Where the filler that has been written ends.
     filled_bytes: u64,
+    /// How much of the file was ready for commit groups when the segment began, and whether the last one has padded that out.
+    prepared_bytes: u64,
+    is_padded: bool,
     /// What the file held before, if it is a recycled one.
     old_sums: Option<Arc<SectorSums>>,
     /// Of the groups that have been written. `None` if one was at a level that has no recycling.
@@ -58,6 +64,8 @@ impl GroupWriter {
             file,
             file_bytes: 0,
             filled_bytes: 0,
+            prepared_bytes: 0,
+            is_padded: false,
             old_sums: None,
             sums: Some(Arc::default()),
             last: Table::default(),
@@ -65,14 +73,47 @@ impl GroupWriter {
         }
     }
 
-    /// For a file that has filler for its lead, and otherwise what `old_sums` describe.
+    /// For a file that has what `old_sums` describe.
     pub fn over(segment: SegmentId, file: Arc<dyn File>, old_sums: SectorSums) -> Self {
         Self {
             file_bytes: old_sums.covered_bytes(),
-            filled_bytes: LEAD_BYTES as u64,
+            prepared_bytes: old_sums.covered_bytes(),
             old_sums: Some(old_sums.into()),
             ..Self::new(segment, file)
         }
+    }
+
+    /// For a file that has this much of the segment's filler, durably.
+    pub fn over_filler(segment: SegmentId, file: Arc<dyn File>, bytes: u64) -> Self {
+        Self { file_bytes: bytes, filled_bytes: bytes, prepared_bytes: bytes, ..Self::new(segment, file) }
+    }
+
+    /// Gives a recycled file filler for its first lead, unless its old sectors will do.
+    pub async fn prepare_lead(&mut self) -> io::Result<()> {
+        if !self.has_filler(0, LEAD_BYTES as u64) {
+            self.file.write_at(0, vec![self.segment.filler(LEAD_BYTES)]).await?;
+            self.filled_bytes = LEAD_BYTES as u64;
+        }
+        Ok(())
+    }
+
+    /// Whether it began as an empty file.
+    pub fn is_blank(&self) -> bool {
+        self.prepared_bytes == 0
+    }
+
+    pub fn is_from_pool(&self) -> bool {
+        !self.is_blank() && self.old_sums.is_none()
+    }
+
+    /// Where its commit groups and their padding end.
+    fn end(&self) -> u64 {
+        if self.is_padded { self.prepared_bytes } else { self.last.end.into() }
+    }
+
+    /// Whether a closed segment still has some of what its file began with.
+    pub fn has_old_end(&self) -> bool {
+        !self.is_blank() && (!self.last.is_last || self.file_bytes > self.end())
     }
 
     pub fn number(&self) -> u32 {
@@ -91,13 +132,13 @@ impl GroupWriter {
     /// The checksums of a closed segment, if it has this many bytes, and so is worth recycling.
     pub fn encode_sums(&self, bytes_min: u64) -> Option<Vec<u8>> {
         let sums = self.sums.as_ref()?.lock();
-        assert_eq!(sums.covered_bytes(), u64::from(self.last.end), "each of its groups has been written");
+        assert_eq!(sums.covered_bytes(), self.end(), "each of its groups has been written");
         (sums.covered_bytes() >= bytes_min).then(|| sums.encode())
     }
 
     /// Leaves no old sector in a closed segment, so that a start has no need of their checksums.
     pub async fn cut_off_old_end(&mut self) -> io::Result<()> {
-        let end = u64::from(self.last.end);
+        let end = self.end();
         let length = if self.last.is_last { end } else { end + LEAD_BYTES as u64 };
         if self.filled_bytes < length {
             self.file.write_at(end, vec![self.segment.filler(LEAD_BYTES)]).await?;
@@ -142,6 +183,18 @@ impl GroupWriter {
         // Where a table is torn, a start looks for filler only in the lead. So a longer table needs two writes.
         let is_within_filler =
             self.has_filler(offset, end + LEAD_BYTES as u64) && self.last.bytes() <= LEAD_BYTES;
+        // The next group might go past the prepared part and take two writes, so this one pads that out instead.
+        let (left_bytes, mean_bytes) =
+            (self.prepared_bytes.saturating_sub(end), busy_group_bytes.unwrap_or((end - offset) as usize));
+        let has_spare = room.limit_bytes == room.usual_bytes;
+        self.is_padded = is_within_filler
+            && has_spare
+            && (1..=(2 * mean_bytes as u64).min(room.usual_bytes / PADDING_DIVISOR)).contains(&left_bytes);
+        self.last.is_last |= self.is_padded;
+        if self.is_padded {
+            runtime::cover("a commit group pads its segment out");
+        }
+        let padding_bytes = (self.end() - end) as usize;
         let filler_bytes = if is_within_filler || self.last.is_last {
             0
         } else if busy_group_bytes.unwrap_or(0).max((end - offset) as usize) <= SHORT_GROUP_BYTES {
@@ -149,13 +202,13 @@ impl GroupWriter {
         } else {
             LEAD_BYTES
         };
-        let write_end = end + filler_bytes as u64;
+        let write_end = end + (filler_bytes + padding_bytes) as u64;
         // A start has to search all that follows the last group, so not much is allocated ahead.
         let allocated_end = write_end + write_end.min(room.usual_bytes / 8);
         let allocate_bytes =
             (write_end > self.file_bytes).then(|| allocated_end.min(room.usual_bytes).max(write_end));
         self.file_bytes = allocate_bytes.unwrap_or(self.file_bytes);
-        let lacks_lead = self.filled_bytes == 0;
+        let lacks_lead = self.filled_bytes == 0 && self.old_sums.is_none();
         self.filled_bytes = self.filled_bytes.max(write_end);
         let (outcome, for_next) = oneshot::channel();
         GroupWrite {
@@ -169,6 +222,7 @@ impl GroupWriter {
             lacks_lead,
             is_within_filler,
             filler_bytes,
+            padding_bytes,
             previous: self.last_outcome.replace(for_next).filter(|_| !follows_confirmed),
             outcome,
         }
@@ -191,6 +245,8 @@ pub struct GroupWrite {
     is_within_filler: bool,
     /// How much filler is to be written after it.
     filler_bytes: usize,
+    /// How much follows it in its one write, to the end of its segment.
+    padding_bytes: usize,
     /// How the writing of the segment's previous group ends, and where to tell the next group the same.
     previous: Option<oneshot::Receiver<Outcome>>,
     outcome: oneshot::Sender<Outcome>,
@@ -200,6 +256,11 @@ impl GroupWrite {
     /// How many durable writes it makes, one after another.
     pub fn step_count(&self) -> u32 {
         1 + u32::from(!self.is_within_filler) + u32::from(self.lacks_lead)
+    }
+
+    /// Whether filler ahead of it would cost more than it saved.
+    pub fn is_long(&self) -> bool {
+        (self.table.end - self.table.offset) as usize > SHORT_GROUP_BYTES
     }
 
     /// Whether the next group can't even begin until this one has been written.
@@ -223,6 +284,7 @@ impl GroupWrite {
             let _ = self.file.allocate(bytes).await;
         }
         let mut pieces = self.table.encode_group(self.segment, mem::take(&mut self.frames));
+        pieces.extend((self.padding_bytes > 0).then(|| self.segment.filler(self.padding_bytes)));
         let own_sums = if self.sums.is_some() { SectorSums::of(&pieces) } else { SectorSums::default() };
         self.strike_alike_sectors(disk, &own_sums).await?;
         if !self.is_within_filler {

@@ -1,6 +1,7 @@
 //! Writing commit groups, and making the files that they need: segments of the log, their indexes, and replicas' names.
 
 mod group_writer;
+mod pool;
 mod recycling;
 mod segment_files;
 
@@ -9,10 +10,11 @@ use std::sync::Arc;
 use runtime::disk::{self, Mode};
 
 pub use self::group_writer::{GroupWrite, GroupWriter, Room};
+pub use self::pool::fill_pool;
 pub use self::segment_files::{index_and_remove_segments, prepare_segments, remove_unwanted_files};
 use crate::disk::{Disk, State, remove_leftover};
 use crate::layout::ReplicaName;
-use crate::state::{Access, GroupId};
+use crate::state::{Access, Chore, GroupId};
 
 /// Starts as many commit groups as should be in flight now, each on a disk thread.
 pub fn submit(disk: &Arc<Disk>) {
@@ -41,9 +43,7 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
             state.handle_written(id, result, now);
             (state.poll_write(now), state.replicas.trim_cache(disk.config.cache_bytes, now))
         });
-        if next.is_none() {
-            disk.give_turns();
-        }
+        disk.give_turns();
         drop(evicted);
         submit(&disk);
         submit_later(&disk);
@@ -82,6 +82,9 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
         if wanted.is_empty() {
             continue;
         }
+        // The turn lasts until the files can be used, so that the very next commit group has their appends.
+        let turn = disk.chore_turn(Chore::Creation).await;
+        let wanted = disk.state().files_to_create();
         let paths: Vec<_> = wanted.iter().copied().map(path).collect();
         let creating = runtime::on_disk_thread(async move {
             for path in paths {
@@ -90,11 +93,12 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
             Ok(())
         });
         let result = match disk.write_unsynced(creating).await {
-            Ok(()) => disk.sync_chunks_directory().await,
+            Ok(()) => disk.sync_chunks_directory_at_once().await,
             failed => failed,
         };
         let unwanted: Vec<_> =
             disk.step(|state| wanted.into_iter().filter(|it| !state.handle_created(*it, &result)).collect());
+        drop(turn);
         submit(&disk);
         for handle in unwanted {
             remove_leftover(&path(handle)).await;

@@ -1,18 +1,19 @@
 //! Using a dead segment's file for a new segment, whose commit groups then take one write each, and allocate nothing.
 
 use std::io;
-use std::path::PathBuf;
+use std::sync::Arc;
 
 use runtime::disk::{self, Mode};
 
 use super::GroupWriter;
 use crate::disk::{Disk, remove_leftover};
-use crate::layout::{LOG, SegmentId};
-use crate::log::{LEAD_BYTES, SectorSums};
+use crate::layout::SegmentId;
+use crate::log::SectorSums;
+use crate::state::Chore;
 
 /// Makes a free file into the segment `id`. If that fails, the file is gone, and `id` mustn't be used.
-pub async fn reuse(disk: &Disk, free: SegmentId, id: SegmentId) -> Option<GroupWriter> {
-    let renaming = runtime::on_disk_thread(rename_free_file(disk.log_home.clone(), free, id));
+pub async fn reuse(disk: &Arc<Disk>, free: SegmentId, id: SegmentId) -> Option<GroupWriter> {
+    let renaming = runtime::on_disk_thread(rename_free_file(disk.clone(), free, id));
     let renamed = disk.watch_log_syncs(5, renaming).await;
     if let Err(error) = &renamed {
         tracing::debug!(dir = %disk.log_home.display(), segment = %free, %error, "can't recycle a segment");
@@ -23,29 +24,34 @@ pub async fn reuse(disk: &Disk, free: SegmentId, id: SegmentId) -> Option<GroupW
     renamed.ok()
 }
 
-async fn rename_free_file(home: PathBuf, free: SegmentId, id: SegmentId) -> io::Result<GroupWriter> {
-    let sums_file = disk::open(&free.sums_path(&home), Mode::ReadDirect).await?;
-    sums_file.sync().await?;
-    let encoded = sums_file.read_at(0, sums_file.length().await? as usize).await?;
+async fn rename_free_file(disk: Arc<Disk>, free: SegmentId, id: SegmentId) -> io::Result<GroupWriter> {
+    let home = &disk.log_home;
+    let sums_file = disk::open(&free.sums_path(home), Mode::ReadDirect).await?;
+    disk.sync_in_turn(&*sums_file).await?;
+    let reading = async { sums_file.read_at(0, sums_file.length().await? as usize).await };
+    let encoded = disk.in_turn(Chore::Seek, reading).await?;
     let sums = SectorSums::decode_sound(&encoded).ok_or(io::ErrorKind::InvalidData)?;
 
-    let file = disk::open(&free.free_path(&home), Mode::WriteDirect).await?;
-    if file.length().await? < sums.covered_bytes() {
+    let file = disk::open(&free.free_path(home), Mode::WriteDirect).await?;
+    let length = file.length().await?;
+    if length < sums.covered_bytes() {
         return Err(io::ErrorKind::UnexpectedEof.into());
+    } else if length > sums.covered_bytes() {
+        file.set_length(sums.covered_bytes()).await?;
+        disk.sync_in_turn(&*file).await?;
     }
-    file.set_length(sums.covered_bytes()).await?;
-    file.sync().await?;
     // Otherwise each write would wait for the kernel to drop the pages that readers had left in its way.
     file.evict().await?;
-    file.write_at(0, vec![id.filler(LEAD_BYTES)]).await?;
+    let mut writer = GroupWriter::over(id, file, sums);
+    writer.prepare_lead().await?;
 
     // Without their checksums, a start would take the old sectors for damage.
-    disk::rename(&free.sums_path(&home), &id.old_sums_path(&home)).await?;
-    disk::sync_dir(&home.join(LOG)).await?;
-    disk::rename(&free.free_path(&home), &id.path(&home)).await?;
-    disk::sync_dir(&home.join(LOG)).await?;
+    disk::rename(&free.sums_path(home), &id.old_sums_path(home)).await?;
+    disk.sync_log_directory().await?;
+    disk::rename(&free.free_path(home), &id.path(home)).await?;
+    disk.sync_log_directory().await?;
     runtime::cover("a segment is recycled");
-    Ok(GroupWriter::over(id, file, sums))
+    Ok(writer)
 }
 
 pub async fn remove_free_file(disk: &Disk, free: SegmentId) {
@@ -61,18 +67,19 @@ pub async fn finish(disk: &Disk, id: SegmentId) {
         (segment.writer.take(), segment.old_bytes_due.is_some(), full_bytes)
     };
     let Some(mut writer) = writer else { return };
+    if writer.has_old_end()
+        && disk.in_turn(Chore::Seek, disk.watch_log_syncs(2, writer.cut_off_old_end())).await.is_err()
+    {
+        return disk.state().log.get_mut(id.number).keep_old_bytes(runtime::now());
+    }
     if has_old_bytes {
-        if disk.watch_log_syncs(2, writer.cut_off_old_end()).await.is_err() {
-            return disk.state().log.get_mut(id.number).keep_old_bytes(runtime::now());
-        }
         remove_leftover(&id.old_sums_path(&disk.log_home)).await;
     }
     let (path, file_bytes) = (id.sums_path(&disk.log_home), writer.file_bytes());
     if let Some(encoded) = writer.encode_sums(full_bytes) {
         // They are synced only if they come to be used.
-        let saving = async { disk::open(&path, Mode::Create).await?.write_at(0, vec![encoded.into()]).await };
-        match saving.await {
-            Ok(()) => disk.state().log.free_files.note_sums(id.number),
+        match disk.write_in_turn(&path, encoded).await {
+            Ok(_) => disk.state().log.free_files.note_sums(id.number),
             Err(_) => remove_leftover(&path).await,
         }
     }

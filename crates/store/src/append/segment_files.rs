@@ -6,9 +6,9 @@ use std::sync::Arc;
 use protocol::level::Level;
 use runtime::disk::{self, Mode};
 
-use super::{GroupWriter, recycling, submit};
+use super::{GroupWriter, pool, recycling, submit};
 use crate::disk::{Disk, State, remove_leftover};
-use crate::layout::{LOG, SegmentId};
+use crate::layout::{SegmentId, pool_path};
 use crate::log::Table;
 use crate::state::{Segment, Stage};
 use crate::{StoreError, lengths};
@@ -17,16 +17,24 @@ use crate::{StoreError, lengths};
 pub async fn prepare_segments(disk: Arc<Disk>) {
     loop {
         let poll = |state: &mut State| {
+            state.log.drop_blank_spare();
             let is_wanted = !state.log.has_spare() && state.check_writable().is_ok();
-            is_wanted.then(|| (state.log.take_number(), state.log.free_files.take()))
+            is_wanted.then(|| {
+                let free = state.take_free_file();
+                (state.log.take_number(), free, free.is_none().then(|| state.log.take_from_pool()).flatten())
+            })
         };
-        let (number, free) = disk.until_work(poll).await;
-        let id = SegmentId { number, salt: runtime::random() };
-        if let Some(free) = free {
-            if let Some(writer) = recycling::reuse(&disk, free.id, id).await {
+        let (number, free, pooled_salt) = disk.until_work(poll).await;
+        let id = SegmentId { number, salt: pooled_salt.unwrap_or_else(runtime::random) };
+        if free.is_some() || pooled_salt.is_some() {
+            let writer = match free {
+                Some(free) => recycling::reuse(&disk, free.id, id).await,
+                None => pool::take(&disk, id).await,
+            };
+            if let Some(writer) = writer {
                 let mut segment =
                     Segment::new(&disk.log_home, id, Stage::Open, writer.file_bytes(), runtime::now());
-                segment.old_bytes_due = Some(free.due);
+                segment.old_bytes_due = free.map(|it| it.due);
                 disk.state().log.set_spare(segment, writer);
                 submit(&disk);
             }
@@ -48,7 +56,7 @@ async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
     let preparing = async {
         let file = disk::open(&path, Mode::WriteDirect).await?;
         // Without a name, what is written to it would be lost with the power.
-        disk::sync_dir(&disk.log_home.join(LOG)).await.map(|()| file)
+        disk.sync_log_directory().await.map(|()| file)
     };
     let file = match disk.write_log(preparing).await {
         Ok(file) => file,
@@ -111,7 +119,7 @@ async fn free_segment(disk: &Disk, dead: Segment) {
     }
     remove_leftover(&dead.id.index_path(home)).await;
     // A power cut would bring it back, to be drained again.
-    let is_gone = disk.write_log(disk::sync_dir(&home.join(LOG))).await.is_ok();
+    let is_gone = disk.write_log(disk.sync_log_directory()).await.is_ok();
     if is_gone && may_have_sums {
         remove_leftover(&dead.id.old_sums_path(home)).await;
     }
@@ -122,25 +130,32 @@ async fn free_segment(disk: &Disk, dead: Segment) {
     }
 }
 
-/// Removes the free files that the log has no more use for.
+/// Removes the free files and the files of the pool that the log has no more use for.
 pub async fn remove_unwanted_files(disk: &Disk) {
     let unwanted = disk.state().take_unwanted_free_files(&disk.config, runtime::now());
     for free in &unwanted {
         recycling::remove_free_file(disk, free.id).await;
     }
-    if !unwanted.is_empty() {
-        let _ = disk.write_log(disk::sync_dir(&disk.log_home.join(LOG))).await;
+    let salts = disk.state().take_unwanted_pool_files();
+    for salt in &salts {
+        remove_leftover(&pool_path(&disk.log_home, *salt)).await;
+    }
+    if !unwanted.is_empty() || !salts.is_empty() {
+        let _ = disk.write_log(disk.sync_log_directory()).await;
         disk.state().is_active = true;
     }
 }
 
 async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()> {
-    let file = disk::open(&id.index_path(&disk.log_home), Mode::Create).await?;
-    file.write_at(0, vec![table.encode(id).into()]).await?;
-    file.sync().await?;
-    // If another index is waiting, its sync of the directory will do for both.
-    if disk.state().log.all().any(|it| it.stage == Stage::Closed && it.id != id) {
+    let file = disk.write_in_turn(&id.index_path(&disk.log_home), table.encode(id)).await?;
+    disk.sync_in_turn(&*file).await?;
+    // If another index is waiting, its sync of the directory will do for both. So will the next spare's, if turns are scarce.
+    let is_followed = |state: &State| {
+        state.log.all().any(|it| it.stage == Stage::Closed && it.id != id)
+            || state.log.has_head() && state.queue.has_chores_take_turns(runtime::now())
+    };
+    if is_followed(&disk.state()) {
         return Ok(());
     }
-    disk::sync_dir(&disk.log_home.join(LOG)).await
+    disk.sync_log_directory().await
 }

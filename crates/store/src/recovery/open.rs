@@ -3,14 +3,14 @@
 //! No replica is read, and none is cut. A tail may be unconfirmed or may be all that is left of acknowledged records, and
 //! only a seal can say which (S11).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::level::Level;
+use protocol::level::{Feature, Level};
 use protocol::{DiskId, Handle};
 use runtime::disk::{self, Entry, File, HeldDir, Mode};
 
@@ -19,8 +19,8 @@ use crate::disk::{Claim, Disk, State, remove_leftover};
 use crate::error::LOST_IDENTITY_ADVICE;
 use crate::identity::Identity;
 use crate::layout::{
-    CHUNKS, FREE, IDENTITY, INCOMING, LENGTHS, LIST, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE, ReplicaName,
-    STAMP, SUMS, SegmentId, TENANTS,
+    CHUNKS, FILLED, FREE, IDENTITY, INCOMING, LENGTHS, LIST, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE,
+    ReplicaName, STAMP, SUMS, SegmentId, TENANTS, pool_path,
 };
 use crate::lengths::{self, Lengths};
 use crate::log::Patch;
@@ -54,6 +54,8 @@ pub struct Contents {
     pub missing: Vec<Handle>,
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
+    /// The segments that have the checksums of their own sectors, and no old bytes.
+    summed: Vec<SegmentId>,
     /// Copies of segments that a crash kept from taking their places.
     compacted_copies: Vec<SegmentId>,
     damaged_indexes: Vec<PathBuf>,
@@ -108,7 +110,8 @@ pub async fn open(owner: Option<&dyn Owner>, dir: &Path, mut config: Config) -> 
         mut log,
         has_rot,
         lengths,
-        leftovers,
+        mut leftovers,
+        summed,
         compacted_copies,
         damaged_indexes,
         torn,
@@ -125,13 +128,22 @@ pub async fn open(owner: Option<&dyn Owner>, dir: &Path, mut config: Config) -> 
         let partial = Vec::from_iter(replicas.all().filter(|it| it.may_be_short()).map(|it| it.name.handle));
         partial.into_iter().for_each(|handle| _ = replicas.note_damage(handle, Damage::Unreadable));
     }
+    for id in summed {
+        // An earlier release kept the checksums of a file that quarantine has a link to.
+        let is_indexed = log.get(id.number).is_none_or(|it| it.stage == Stage::Indexed);
+        if identity.level.has(Feature::FilledSegments) && is_indexed {
+            log.free_files.note_sums(id.number);
+        } else {
+            leftovers.push(id.sums_path(&home));
+        }
+    }
     log.is_separate = home != dir;
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
     state.wants_scrub = has_rot;
     // The last process may have stopped while it compacted the log.
     state.has_segment_in_reserve = has(RESERVE);
-    let disk = Arc::new(Disk::new(dir, home, config, state, lengths, claims));
+    let disk = Disk::new(dir, home, config, state, lengths, claims);
     for path in leftovers {
         remove_leftover(&path).await;
     }
@@ -218,6 +230,7 @@ pub async fn read_contents(dir: &Path, log_home: &Path, indexes: Indexes) -> io:
         lengths,
         missing: Vec::new(),
         leftovers,
+        summed: Vec::new(),
         compacted_copies: Vec::new(),
         damaged_indexes: Vec::new(),
         torn: Vec::new(),
@@ -313,6 +326,12 @@ impl Contents {
                 } else if segments.insert(id.number, (id, entry.length)).is_some() {
                     return Err(io::Error::other(format!("two segments of the log have the number of {id}")));
                 }
+            } else if let Some(stem) = entry.name.strip_suffix(FILLED) {
+                let path = dir.join(LOG).join(&entry.name);
+                match u64::from_str_radix(stem, 16).ok().filter(|salt| pool_path(dir, *salt) == path) {
+                    Some(salt) => self.log.pool.salts.push(salt),
+                    None => self.leftovers.push(path),
+                }
             } else if let Some((stem, extension)) = entry.name.split_once('.')
                 && let Some(id) = SegmentId::parse(stem)
             {
@@ -320,11 +339,16 @@ impl Contents {
                 match extension {
                     OLD_SUMS if has_segment => recycled.push(id),
                     "index" if has_segment => {}
+                    SUMS if has_segment && recycled.last() != Some(&id) => self.summed.push(id),
                     "index" | OLD_SUMS | SUMS | FREE => self.leftovers.push(dir.join(LOG).join(&entry.name)),
                     _ => {}
                 }
             }
         }
+        // A copy of the directory that was made while a file was being taken from the pool could have both of its names.
+        let salts: BTreeSet<_> = segments.values().map(|(id, _)| id.salt).collect();
+        let taken = self.log.pool.salts.extract_if(.., |salt| salts.contains(salt));
+        self.leftovers.extend(taken.map(|salt| pool_path(dir, salt)));
         // Without its record, only its extents show how long a replica is.
         let mut listed =
             entries.iter().filter_map(|it| self.replicas.get(it.name.strip_suffix(LIST)?.parse().ok()?));

@@ -5,15 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use protocol::Handle;
-use protocol::level::Feature;
 use runtime::Instant;
 
 use super::cache::{MemoryRun, RunLimits};
 use super::{Log, Replica, Segment, State};
 use crate::Config;
 
-/// A segment is sparse once no more than one in this many of its bytes is live. So little is then written twice.
-pub(super) const SPARSE_DIVISOR: u64 = 16;
+/// A segment is sparse once it has no more than one in this many of its bytes left to drain. So little is then written twice.
+const SPARSE_DIVISOR: u64 = 16;
 /// An idle log of no more than this many segments is drained even on flash. That costs little, and leaves plain files.
 const TINY_LOG_SEGMENTS: u64 = 4;
 /// How many runs share a sync, at most.
@@ -42,20 +41,6 @@ pub enum RunReason {
 }
 
 impl<W> State<W> {
-    /// Whether long extents stay in the log for good. Flash reads them about as fast from there as from a file.
-    pub fn writes_once(&self) -> bool {
-        self.medium.is_flash() && self.may_write_once()
-    }
-
-    pub fn may_write_once(&self) -> bool {
-        !self.log.is_separate && self.identity.level.has(Feature::Shelf)
-    }
-
-    /// Whether long extents cost little to read back from the log, so that they needn't be kept in memory.
-    pub fn is_log_on_flash(&self) -> bool {
-        self.writes_once() || self.log.is_separate
-    }
-
     pub(super) fn run_limits(&self) -> RunLimits {
         let RunLimits { extent_bytes, total_bytes } = self.run_limits;
         match self.is_log_on_flash() {
@@ -64,7 +49,8 @@ impl<W> State<W> {
                 RunLimits { extent_bytes: 0, total_bytes: total_bytes / 4 }
             }
             true => RunLimits { extent_bytes, total_bytes: total_bytes / 4 },
-            false => RunLimits { extent_bytes: usize::MAX, total_bytes },
+            false if self.drains_long_runs() => RunLimits { extent_bytes: usize::MAX, total_bytes },
+            false => RunLimits { extent_bytes, total_bytes },
         }
     }
 
@@ -82,7 +68,7 @@ impl<W> State<W> {
     pub fn begin_draining_runs(&mut self, config: &Config) {
         let log_bytes: u64 = self.log.all().map(|segment| segment.bytes).sum();
         self.queue.is_log_filling = log_bytes > config.log_bytes / 2;
-        self.holds_appends_to_runs = !self.is_log_on_flash() && self.queue.is_log_filling;
+        self.holds_appends_to_runs = self.drains_long_runs() && self.queue.is_log_filling;
         self.queue.are_runs_overflowing =
             self.replicas.cache.run_bytes > self.run_limits().total_bytes / 16 * 14;
     }
@@ -99,7 +85,7 @@ impl<W> State<W> {
         let (mut due, mut unwanted) = (Vec::new(), Vec::new());
         for (replica, run) in self.replicas.runs() {
             let Some(reason) = self.reason_to_drain(replica, run, config, now) else { continue };
-            if has_room && (!self.is_log_on_flash() || has_many_short_extents(replica, run, config)) {
+            if has_room && (self.drains_long_runs() || has_many_short_extents(replica, run, config)) {
                 // Taking the greatest product of size and age makes the fewest writes for a given memory.
                 let worth = run.memory_bytes as u128 * (now - run.began).as_micros();
                 due.push((reason, worth, replica.name.handle, run.memory_bytes));
@@ -144,7 +130,7 @@ impl<W> State<W> {
             Some(RunReason::Idle)
         } else if u64::from(later_segments) * self.log.segment_bytes > config.log_bytes / 8 * 7 {
             Some(RunReason::LogSize)
-        } else if age >= config.drain_delay && (self.is_log_on_flash() || !self.is_short_of_memory()) {
+        } else if age >= config.drain_delay && (!self.drains_long_runs() || !self.is_short_of_memory()) {
             Some(RunReason::Old)
         } else if self.is_short_of_memory() {
             Some(RunReason::Memory)
@@ -202,7 +188,7 @@ impl<W> State<W> {
         let age_min = match self.log.is_idle(config, now) {
             true if self.replicas.runs().next().is_some() => return None,
             true => Duration::ZERO,
-            false if self.queue.has_backlog(now) => return None,
+            false if self.queue.has_backlog(now) || self.workload.defers_drain => return None,
             false => config.drain_delay,
         };
         // What is still in memory costs less to drain from there.
@@ -214,7 +200,12 @@ impl<W> State<W> {
 
 impl Log {
     pub fn is_worth_keeping(&self, segment: &Segment, config: &Config) -> bool {
-        segment.live_bytes > segment.bytes.max(self.segment_bytes) / SPARSE_DIVISOR
+        self.would_flash_keep(segment, config) && !(self.seeks() && segment.tenancy.is_interleaved())
+    }
+
+    /// Removals alone don't make a segment sparse, since what is left of it will soon be removed too.
+    pub fn would_flash_keep(&self, segment: &Segment, config: &Config) -> bool {
+        segment.live_bytes + segment.removed_bytes > segment.bytes.max(self.segment_bytes) / SPARSE_DIVISOR
             && has_long_extents(segment, config)
             && !segment.is_unshelved
             && !segment.has_read_error
@@ -242,13 +233,6 @@ impl Log {
         let has_too_many_extents =
             self.drainable().map(|it| it.live_extents).sum::<usize>() > config.log_extents;
         let is_too_large = bytes - self.shelf.usage.0 > config.log_bytes || dead_bytes > free_bytes;
-        // Cleaning such a segment costs less than it saves, since appends are quicker in a recycled file than in a new one.
-        let sparse_divisor = if dead_bytes > live_bytes { SPARSE_DIVISOR / 2 } else { SPARSE_DIVISOR };
-        let is_worth_cleaning = |it: &Segment| {
-            it.live_bytes <= it.bytes / sparse_divisor
-                && it.removed_bytes > it.bytes / 2
-                && now - it.closed >= config.drain_delay / 16
-        };
 
         let first = if has_too_many_extents {
             ready().max_by_key(|segment| segment.live_extents)?
@@ -262,8 +246,6 @@ impl Log {
                 .filter(|it| is_too_large || live_share(it) <= mean_share)?
         } else if self.is_separate && bytes > config.log_bytes / 2 {
             ready().next()?
-        } else if let Some(sparse) = ready().find(|it| writes_once && is_worth_cleaning(it)) {
-            sparse
         } else {
             let age_min = age_min?;
             let is_tiny = live_bytes <= TINY_LOG_SEGMENTS * self.segment_bytes;
@@ -275,7 +257,8 @@ impl Log {
         };
 
         // What is left in neighbouring segments belongs to the same few replicas, so draining them together saves most syncs.
-        let is_cleaning = writes_once && !has_too_many_extents && has_long_extents(first, config);
+        let is_cleaning =
+            writes_once && !self.seeks() && !has_too_many_extents && has_long_extents(first, config);
         let mut room_bytes = free_bytes.min(self.segment_bytes).saturating_sub(first.live_bytes);
         let mut segments = vec![first.id.number];
         for next in ready().filter(|it| is_cleaning && it.id.number > first.id.number) {

@@ -13,6 +13,9 @@ use crate::layout::SegmentId;
 const COUNT_MAX: usize = 256;
 const LIFETIME_MAX: Duration = Duration::from_secs(300);
 
+/// How many a busy spinning disk gathers once it has run out. It would otherwise run out again at each small swing of its log.
+const STOCK_COUNT: usize = 6;
+
 #[derive(Clone, Copy)]
 pub struct FreeFile {
     pub id: SegmentId,
@@ -23,8 +26,9 @@ pub struct FreeFile {
 #[derive(Default)]
 pub struct FreeFiles {
     free: VecDeque<FreeFile>,
-    /// The segments whose sectors' checksums this process has saved, and knows to be still true.
+    /// The segments whose sectors' checksums have been saved, and are known to be still true.
     recyclable: BTreeSet<u32>,
+    is_stocking_up: bool,
 }
 
 impl FreeFiles {
@@ -37,12 +41,12 @@ impl FreeFiles {
         self.recyclable.remove(&segment)
     }
 
-    pub fn add(&mut self, file: FreeFile) {
-        self.free.push_back(file);
+    pub fn is_empty(&self) -> bool {
+        self.free.is_empty()
     }
 
-    pub fn take(&mut self) -> Option<FreeFile> {
-        self.free.pop_front()
+    pub fn add(&mut self, file: FreeFile) {
+        self.free.push_back(file);
     }
 }
 
@@ -51,12 +55,21 @@ impl<W> State<W> {
         self.check_writable().is_ok() && !self.log.is_idle(config, now)
     }
 
+    /// The file that the next spare is to be written over, if any.
+    pub fn take_free_file(&mut self) -> Option<FreeFile> {
+        let may_stock_up = self.log.seeks() && self.workload.is_heavy && self.log.pool.salts.is_empty();
+        let FreeFiles { free, is_stocking_up, .. } = &mut self.log.free_files;
+        *is_stocking_up = may_stock_up && (free.is_empty() || *is_stocking_up && free.len() < STOCK_COUNT);
+        free.pop_front_if(|_| !*is_stocking_up)
+    }
+
     /// What a dead segment is to become, unless it is to be removed.
     pub fn free_file_for(&mut self, dead: &Segment, config: &Config, now: Instant) -> Option<FreeFile> {
         let is_sound = self.log.free_files.forget(dead.id.number);
         let count = self.log.free_files.free.len() + 1;
         let room_bytes = if self.log.is_separate { config.log_bytes / 4 } else { self.space.free_bytes / 10 };
         let fits = count <= COUNT_MAX && count as u64 * dead.bytes <= room_bytes;
+        self.log.free_files.is_stocking_up &= fits;
         let due = (dead.has_removed_since.unwrap_or(now) + config.erase_delay).min(now + LIFETIME_MAX);
         (is_sound && fits && now < due && self.is_recycling(config, now))
             .then_some(FreeFile { id: dead.id, due })

@@ -43,7 +43,8 @@ impl<W> State<W> {
         let write = self.log.append(runs, self.identity.level, self.pacer.busy_group_bytes(), now);
         let extents = write.table.extents.clone();
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
-        let grant = self.queue.start_group(bytes, limit_bytes, now);
+        let mut grant = self.queue.start_group(bytes, limit_bytes, now);
+        grant.write_count = write.step_count();
         self.pacer.start_group(extents.iter().map(|(handle, _)| handle.lease.file), bytes, now);
         self.started_group_count += 1;
         let (id, segment, is_exclusive) =
@@ -61,9 +62,10 @@ impl<W> State<W> {
         (1..self.queue.long_group_bytes()).contains(&self.appends.waiting_bytes())
     }
 
-    /// When [`poll_write`](Self::poll_write) should be called again, if it is waiting for more appends. Each time is given once.
+    /// When [`poll_write`](Self::poll_write) should be called again, if it is waiting for more appends or for a turn's end. Each time is given once.
     pub fn poll_write_timer(&mut self, now: Instant) -> Option<Instant> {
-        self.is_next_group_short().then(|| self.pacer.poll_timer(now))?
+        let pause_end = self.is_next_group_short().then(|| self.pacer.poll_timer(now)).flatten();
+        pause_end.or_else(|| (self.appends.waiting_bytes() > 0).then(|| self.queue.poll_timer(now))?)
     }
 
     /// A commit group's write has returned. Groups are confirmed in the order of the log.
@@ -120,6 +122,7 @@ impl<W> State<W> {
             });
             self.replicas.cache(handle, extent, frames, self.run_limits(), now);
             bytes += u64::from(extent.length);
+            self.workload.recent.add(handle.lease.file, extent.length.into());
             self.has_news |= self.appends.finish_closing(handle);
         }
         self.has_news |= !was_short_of_memory && self.is_short_of_memory();

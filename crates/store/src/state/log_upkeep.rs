@@ -30,6 +30,7 @@ impl<W> State<W> {
         self.has_few_extents =
             self.log.all().map(|it| it.live_extents).sum::<usize>() < config.log_extents / 2;
         self.log.find_removed_bytes(now);
+        self.review_workload(config, now);
         if self.has_failed() {
             // No drain will free them, and the disk that replaces this one needs the memory.
             self.replicas.drop_runs();

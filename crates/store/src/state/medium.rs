@@ -11,13 +11,19 @@ const SCORE_MAX: i8 = 8;
 pub struct Medium {
     score: i8,
     is_flash: bool,
+    seeks: bool,
 }
 
 impl Medium {
-    pub const FLASH: Self = Self { score: SCORE_MAX, is_flash: true };
+    pub const FLASH: Self = Self { score: SCORE_MAX, is_flash: true, seeks: false };
 
     pub fn is_flash(&self) -> bool {
         self.is_flash
+    }
+
+    /// Whether it has shown that it is no flash.
+    pub fn seeks(&self) -> bool {
+        self.seeks
     }
 
     pub fn is_certain(&self) -> bool {
@@ -31,6 +37,7 @@ impl Medium {
         self.score = (self.score + vote).clamp(-SCORE_MAX, SCORE_MAX);
         if self.is_certain() {
             self.is_flash = self.score > 0;
+            self.seeks = self.score < 0;
         }
         vote != 0
     }

@@ -13,6 +13,7 @@ mod meter;
 mod news;
 mod open_replicas;
 mod pacing;
+mod pool;
 mod queue;
 mod replicas;
 mod segments;
@@ -20,7 +21,9 @@ mod shelf;
 mod sure_lengths;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod watchdog;
+mod write_once;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
@@ -43,8 +46,10 @@ pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
 pub use self::segments::{Log, Segment, Stage};
 pub use self::shelf::Listing;
+pub use self::turns::Chore;
 use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
+use self::write_once::Workload;
 use crate::identity::Identity;
 use crate::layout::ReplicaName;
 use crate::{Config, StoreError};
@@ -98,6 +103,7 @@ pub struct State<W> {
     /// At the last health check, the log had less than half as many extents as it may.
     has_few_extents: bool,
     pub medium: Medium,
+    workload: Workload,
     /// Replicas whose empty files are to be created, and those whose files are durable and have yet to be used.
     files_to_create: BTreeSet<Handle>,
     unused_files: BTreeSet<Handle>,
@@ -172,6 +178,7 @@ impl<W> State<W> {
             },
             holds_appends_to_runs: false,
             has_few_extents: true,
+            workload: Workload::default(),
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),

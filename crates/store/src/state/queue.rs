@@ -5,8 +5,8 @@
 //! One such limit is on commit groups, and another on a window that everything else shares. A flood of appends makes
 //! the window's requests late, and so squeezes it down to its floor. Within the window, each [`Class`] has a share.
 //!
-//! On a drive with slow syncs, commit groups and the drain's long writes take turns instead. A group that was queued behind
-//! such a write would have had its appends chosen too early, and its time would shrink the next group for no reason.
+//! On a drive with slow syncs, commit groups and all other work [take turns](super::turns) instead. A group that was queued
+//! behind other work would have had its appends chosen too early, and its time would shrink the next group for no reason.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use protocol::messages::coding::Purpose;
 use runtime::Instant;
 
+use super::turns::{Chore, Turns};
 use crate::recovery::GROUPS_IN_FLIGHT_MAX;
 
 /// A full commit group takes this many times as long as its sync, so that a flood gets most of the drive's bandwidth.
@@ -57,6 +58,8 @@ const WINDOW_HALVINGS_BESIDE_APPENDS: u32 = 3;
 /// the page cache answers make a drive seem faster than it is.
 const GROUP_FACTOR_MAX: usize = 128;
 const WINDOW_FACTOR_MAX: usize = 5;
+/// The same for a turn, whose time is known better.
+const TURN_FACTOR_MAX: usize = 8;
 /// Nobody waits for a routine copy, so beside appends it gets a turn only while the window has less than this in flight.
 const REPAIR_WINDOW_FACTOR_MAX: usize = 2;
 const IDLE_WINDOW_FACTOR_MAX: usize = 32;
@@ -138,8 +141,28 @@ pub struct Grant {
     in_flight_bytes: usize,
     /// The limit held it back. Only then does its time say anything about the limit.
     is_limited: bool,
-    pub is_run: bool,
+    /// It is a commit group that is kept short, to time a sync.
+    is_probe: bool,
+    /// How many durable writes a commit group takes, one after another.
+    pub write_count: u32,
+    is_run: bool,
+    is_chore: bool,
     pub at: Instant,
+}
+
+impl Grant {
+    fn new(bytes: usize, in_flight_bytes: usize, is_limited: bool, at: Instant) -> Self {
+        Self {
+            bytes,
+            in_flight_bytes,
+            is_limited,
+            is_probe: false,
+            write_count: 1,
+            is_run: false,
+            is_chore: false,
+            at,
+        }
+    }
 }
 
 /// How many bytes a second the drive has been getting through, in requests of one kind.
@@ -197,6 +220,8 @@ pub struct Queue<W> {
     group_began: Instant,
     group_rate: Rate,
     sync_time: SyncTime,
+    /// The same for each one of a commit group's writes.
+    write_time: SyncTime,
     last_group: Option<Instant>,
     last_limited_group: Option<Instant>,
     /// While a drain is forced, the bytes that may still be appended before more must be drained.
@@ -206,11 +231,12 @@ pub struct Queue<W> {
     pub are_runs_overflowing: bool,
     /// The log is on its way to its limit, so the drain of its segments doesn't give way to runs.
     pub is_log_filling: bool,
+    /// Nor does it while a segment is due to be erased.
+    pub is_erasure_due: bool,
     last_run: Option<Instant>,
     runs_in_flight: usize,
     run_bytes_in_flight: usize,
-    /// If a commit group and a run are both waiting, the group goes first.
-    is_group_next: bool,
+    turns: Turns<W>,
 
     window_rate: Rate,
     window_bytes_in_flight: usize,
@@ -218,6 +244,8 @@ pub struct Queue<W> {
     bare_sync_time: SyncTime,
     last_turn: Instant,
     last_repair: Option<Instant>,
+    /// When a turn was last given to work that somebody waits for.
+    last_awaited: Option<Instant>,
     conversion_resumes_at: Instant,
     /// For each class, its waiters with the bytes that each wants.
     waiting: [VecDeque<(W, usize)>; Class::ALL.len()],
@@ -237,20 +265,23 @@ impl<W> Queue<W> {
             group_began: Instant::BOOT,
             group_rate: Rate(first_guess),
             sync_time: SyncTime::default(),
+            write_time: SyncTime::default(),
             last_group: None,
             last_limited_group: None,
             allowance: None,
             are_runs_overflowing: false,
             is_log_filling: false,
+            is_erasure_due: false,
             last_run: None,
             runs_in_flight: 0,
             run_bytes_in_flight: 0,
-            is_group_next: false,
+            turns: Turns::new(),
             window_rate: Rate(first_guess / 2.0),
             window_bytes_in_flight: 0,
             bare_sync_time: SyncTime::default(),
             last_turn: Instant::BOOT,
             last_repair: None,
+            last_awaited: None,
             conversion_resumes_at: Instant::BOOT,
             waiting: Default::default(),
             served: Default::default(),
@@ -270,23 +301,41 @@ impl<W> Queue<W> {
 
     /// Whether the drive is taken up by commit groups and runs in turn.
     fn is_alternating(&self, now: Instant) -> bool {
-        self.alternates()
-            && self.is_taking_appends(now)
-            && self.last_run.is_some_and(|last| now - last < MEMORY)
+        self.is_in_turns(now) && self.last_run.is_some_and(|last| now - last < MEMORY)
     }
 
     /// Whether a routine drain of segments is to go slowly. Any run that it crowded out would only add to its own work.
     pub fn does_drain_give_way(&self, now: Instant) -> bool {
-        self.is_alternating(now) && !self.is_log_filling
+        self.is_alternating(now) && !self.is_log_filling && !self.is_erasure_due
     }
 
     fn turn_factor(&self, now: Instant) -> u32 {
         if self.is_alternating(now) && self.has_backlog(now) { FLOOD_TURN_FACTOR } else { 1 }
     }
 
-    /// Whether commit groups and runs keep out of each other's way.
-    fn alternates(&self) -> bool {
-        self.has_own_log && (SERIAL_SYNC_TIME..SLOW_SYNC_TIME).contains(&self.sync_time.estimate())
+    /// Whether commit groups and other work keep out of each other's way.
+    pub fn takes_turns(&self) -> bool {
+        self.has_own_log && self.write_time.estimate() >= SERIAL_SYNC_TIME && !self.has_slow_syncs()
+    }
+
+    fn is_in_turns(&self, now: Instant) -> bool {
+        self.takes_turns() && self.is_taking_appends(now)
+    }
+
+    /// Whether a turn has work on the drive that a commit group should wait for.
+    fn is_turn_in_flight(&self, now: Instant) -> bool {
+        let has_others = self.turns.is_chore_in_flight || self.window_bytes_in_flight > 0;
+        self.runs_in_flight > 0 || has_others && self.is_taking_appends(now) && !self.turns.is_overdue(now)
+    }
+
+    /// When a commit group that waits for a turn may go in any case. Each time is given once.
+    pub fn poll_timer(&mut self, now: Instant) -> Option<Instant> {
+        (self.takes_turns() && self.is_turn_in_flight(now)).then(|| self.turns.poll_timer(now))?
+    }
+
+    /// On a drive that takes turns, a probe would cost each waiting append a sync. So it is made only if they are late anyway.
+    fn is_probe_due(&self, now: Instant) -> bool {
+        self.sync_time.is_stale(now) && (!self.takes_turns() || self.has_backlog(now))
     }
 
     /// A commit group of this size gains little by being longer.
@@ -296,7 +345,10 @@ impl<W> Queue<W> {
 
     /// When a second commit group may start, if just one is in flight.
     pub fn overlap_at(&self) -> Option<Instant> {
-        let bytes = self.groups.front().filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX)?;
+        let bytes = self
+            .groups
+            .front()
+            .filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX && !self.takes_turns())?;
         let time = self.group_rate.time_of(*bytes).max(self.sync_time.estimate());
         Some(self.group_began + time.saturating_sub(OVERLAP))
     }
@@ -306,11 +358,11 @@ impl<W> Queue<W> {
         if waiting_bytes == 0 || self.is_paused || self.allowance.is_some_and(|bytes| bytes <= 0) {
             return None;
         }
-        let is_run_next = !self.is_group_next && !self.waiting[Class::Run as usize].is_empty();
-        if self.alternates() && (self.runs_in_flight > 0 || is_run_next) {
+        let is_other_next = || self.next_chore(now).is_some() || self.next_transfer(now).is_some();
+        if self.takes_turns() && (self.is_turn_in_flight(now) || is_other_next()) {
             return None;
         }
-        if self.sync_time.is_stale(now) {
+        if self.is_probe_due(now) {
             // Where syncs are slow, a group of one append would cost the others a whole sync, and more barely lengthen it.
             let time = if self.has_slow_syncs() { self.sync_time.estimate() / 4 } else { Duration::ZERO };
             let bytes = self.group_rate.bytes_in(time);
@@ -330,25 +382,39 @@ impl<W> Queue<W> {
         self.groups.push_back(bytes);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
-        // A group that is kept short to time a sync has left the other appends waiting.
-        self.is_group_next = self.sync_time.is_stale(now) && self.sync_time.measured.is_some();
-        let is_limited = bytes >= limit_bytes && !self.sync_time.is_stale(now);
+        let is_probe = self.is_probe_due(now);
+        let is_limited = bytes >= limit_bytes && !is_probe;
         if is_limited {
             self.last_limited_group = Some(now);
         }
-        Grant { bytes, in_flight_bytes: self.groups.iter().sum(), is_limited, is_run: false, at: now }
+        Grant { is_probe, ..Grant::new(bytes, self.groups.iter().sum(), is_limited, now) }
     }
 
     /// Groups finish in the order in which they started.
     pub fn finish_group(&mut self, grant: Grant, now: Instant) {
         self.groups.pop_front();
         let time = now - mem::replace(&mut self.group_began, now);
-        let is_short = grant.bytes <= self.floor_bytes || self.sync_time.is_stale(grant.at);
+        self.turns.begin_after_group(time, now);
+        // A group that is kept short to time a sync has left the other appends waiting.
+        self.turns.is_over = grant.is_probe && self.sync_time.measured.is_some();
+        let is_short = grant.bytes <= self.floor_bytes || grant.is_probe;
+        // With no probes, only a long group that is quick can show that syncs have become quicker.
+        let is_quick = self.takes_turns() && time < self.sync_time.estimate();
+        // A rate that was learned while groups took two writes would otherwise make a mere burst pass for a flood.
+        if self.takes_turns() && !is_short {
+            self.group_rate.0 =
+                self.group_rate.0.max(grant.bytes as f64 / time.max(SERIAL_SYNC_TIME).as_secs_f64());
+        }
         if grant.is_limited {
             self.group_rate.record(grant.bytes, time, self.group_time() * self.turn_factor(now), HALVINGS);
-        } else if is_short && grant.in_flight_bytes == grant.bytes {
-            let sample = time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 2);
+        } else if (is_short || is_quick) && grant.in_flight_bytes == grant.bytes {
+            let sample = if is_short {
+                time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 2)
+            } else {
+                time
+            };
             self.sync_time.record(sample, now);
+            self.write_time.record(sample / grant.write_count, now);
             if self.window_bytes_in_flight == 0 && self.last_turn < grant.at {
                 self.bare_sync_time.record(sample, now);
             }
@@ -356,11 +422,15 @@ impl<W> Queue<W> {
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.groups.is_empty() && self.window_bytes_in_flight == 0
+        self.groups.is_empty() && self.window_bytes_in_flight == 0 && !self.turns.is_chore_in_flight
     }
 
     pub fn is_taking_appends(&self, now: Instant) -> bool {
         self.last_group.is_some_and(|last| now - last < MEMORY)
+    }
+
+    pub fn has_awaited_work(&self, now: Instant) -> bool {
+        self.last_awaited.is_some_and(|last| now - last < MEMORY)
     }
 
     /// Whether other requests would delay appends.
@@ -423,8 +493,31 @@ impl<W> Queue<W> {
         self.waiting[class as usize].push_back((waiter, wanted_bytes.max(self.floor_bytes / 4).max(1)));
     }
 
+    /// While appends are queueing, chores gain more by sharing their syncs.
+    pub fn has_chores_take_turns(&self, now: Instant) -> bool {
+        self.is_in_turns(now) && !self.has_backlog(now)
+    }
+
+    /// Returns whether the chore has to wait for a turn.
+    pub fn push_chore(&mut self, chore: Chore, waiter: W, now: Instant) -> bool {
+        let must_wait = self.has_chores_take_turns(now);
+        if must_wait {
+            self.turns.push_chore(chore, waiter);
+        }
+        must_wait
+    }
+
+    fn next_chore(&self, now: Instant) -> Option<Chore> {
+        let is_drive_free =
+            || self.groups.is_empty() && !self.is_turn_in_flight(now) && !self.turns.is_chore_in_flight;
+        self.turns.next_chore().filter(|_| !self.takes_turns() || is_drive_free())
+    }
+
     /// Where syncs are slow, a request is late whatever its size, and appends lose little more by waiting for it.
     fn window_time(&self, now: Instant) -> Duration {
+        if self.is_in_turns(now) {
+            return self.turns.time(self.has_backlog(now));
+        }
         let usual = if self.shares_drive_with_appends(now) { WINDOW_TIME } else { IDLE_WINDOW_TIME };
         usual.max(3 * self.bare_sync_time.estimate())
     }
@@ -432,14 +525,13 @@ impl<W> Queue<W> {
     /// How much of the first waiting run may be written now, if any may.
     fn run_limit(&self, now: Instant) -> Option<usize> {
         let (_, wanted_bytes) = self.waiting[Class::Run as usize].front()?;
-        let is_turn_over = self.is_group_next && self.runs_in_flight > 0;
-        if self.alternates() && (is_turn_over || !self.groups.is_empty()) {
+        if self.takes_turns() && (self.turns.is_over || !self.groups.is_empty()) {
             return None;
         }
-        let turn_bytes = self
-            .group_rate
-            .bytes_in(RUN_TURN_TIME)
-            .clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes);
+        let is_pressed = self.are_runs_overflowing || self.is_log_filling || self.has_backlog(now);
+        let time = if self.is_in_turns(now) && !is_pressed { self.window_time(now) } else { RUN_TURN_TIME };
+        let turn_bytes =
+            self.group_rate.bytes_in(time).clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes);
         let turn_bytes = turn_bytes * self.turn_factor(now) as usize;
         let turn_bytes = if self.are_runs_overflowing { turn_bytes * 3 / 2 } else { turn_bytes };
         let taken_bytes = self.run_bytes_in_flight + self.runs_in_flight * turn_bytes / RUN_SEEK_DIVISOR;
@@ -447,22 +539,32 @@ impl<W> Queue<W> {
             .filter(|left| *left >= (turn_bytes / 2).min(*wanted_bytes))
     }
 
-    /// The next waiter that has its turn, and how much it may transfer.
-    pub fn poll_turn(&mut self, now: Instant) -> Option<(W, Grant)> {
+    /// The class whose first waiter may begin now, how much it may transfer, and the size of the window.
+    fn next_transfer(&self, now: Instant) -> Option<(Class, usize, usize)> {
+        let is_in_turns = self.is_in_turns(now);
+        let is_chore_running = self.turns.is_chore_in_flight && !self.turns.is_overdue(now);
+        if is_in_turns && (self.turns.is_over || is_chore_running || !self.groups.is_empty()) {
+            return None;
+        }
         let run_limit = self.run_limit(now);
         let waiting_classes = Class::ALL.into_iter().filter(|class| match run_limit {
             Some(_) => *class == Class::Run,
             None => *class != Class::Run && !self.waiting[*class as usize].is_empty(),
         });
-        let class =
-            waiting_classes.min_by_key(|class| self.served[*class as usize]).filter(|_| !self.is_paused)?;
+        let class = waiting_classes.min_by_key(|class| self.served[*class as usize])?;
         let factor_max = match class {
             _ if !self.shares_drive_with_appends(now) => IDLE_WINDOW_FACTOR_MAX,
+            _ if is_in_turns && class != Class::Conversion => TURN_FACTOR_MAX,
             Class::Repair | Class::Conversion => REPAIR_WINDOW_FACTOR_MAX,
             _ => WINDOW_FACTOR_MAX,
         };
-        let window_bytes = self.window_rate.bytes_in(self.window_time(now));
-        let window_bytes = window_bytes.clamp(self.floor_bytes, factor_max * self.floor_bytes);
+        let time = if is_in_turns {
+            self.turns.time_left(self.has_backlog(now), now)
+        } else {
+            self.window_time(now)
+        };
+        let window_bytes =
+            self.window_rate.bytes_in(time).clamp(self.floor_bytes, factor_max * self.floor_bytes);
 
         let wanted_bytes = self.waiting[class as usize].front()?.1;
         let bytes =
@@ -472,40 +574,58 @@ impl<W> Queue<W> {
         if class != Class::Run && bytes < wanted_bytes.min(self.floor_bytes.max(window_bytes / 3)) {
             return None;
         }
+        Some((class, bytes, window_bytes))
+    }
+
+    /// The next waiter that has its turn, and how much it may transfer.
+    pub fn poll_turn(&mut self, now: Instant) -> Option<(W, Grant)> {
+        if self.is_paused {
+            return None;
+        }
+        let has_next = || self.next_chore(now).is_some() || self.next_transfer(now).is_some();
+        if self.groups.is_empty() && !self.is_turn_in_flight(now) && (self.turns.is_spent(now) || !has_next())
+        {
+            self.turns.begin(now);
+        }
+        if let Some(chore) = self.next_chore(now) {
+            let waiter = self.turns.start_chore(chore, now);
+            return Some((waiter, Grant { is_chore: true, ..Grant::new(0, 0, false, now) }));
+        }
+        let (class, bytes, window_bytes) = self.next_transfer(now)?;
         let (waiter, _) = self.waiting[class as usize].pop_front()?;
+        self.turns.start_transfer(now);
         if matches!(class, Class::Rescue | Class::Repair | Class::Conversion) {
             self.last_repair = Some(now);
+        }
+        if matches!(class, Class::Rescue | Class::Tail | Class::Seal | Class::Scan | Class::Repair) {
+            self.last_awaited = Some(now);
         }
         self.window_bytes_in_flight += bytes;
         if class == Class::Run {
             self.last_run = Some(now);
             self.runs_in_flight += 1;
             self.run_bytes_in_flight += bytes;
-            self.is_group_next = false;
         }
         self.virtual_time = self.served[class as usize];
         let is_rescue_waiting = !self.waiting[Class::Rescue as usize].is_empty();
         self.served[class as usize] += bytes as u64 * class.cost_per_byte(is_rescue_waiting);
         let in_flight_bytes = self.window_bytes_in_flight;
-        Some((
-            waiter,
-            Grant {
-                bytes,
-                in_flight_bytes,
-                is_limited: class != Class::Run && 2 * in_flight_bytes > window_bytes,
-                is_run: class == Class::Run,
-                at: now,
-            },
-        ))
+        let (is_run, is_limited) =
+            (class == Class::Run, class != Class::Run && 2 * in_flight_bytes > window_bytes);
+        Some((waiter, Grant { is_run, ..Grant::new(bytes, in_flight_bytes, is_limited, now) }))
     }
 
     /// `began` is when the turn's transfer reached a disk thread, if it was made at all.
     pub fn finish_turn(&mut self, grant: Grant, began: Option<Instant>, now: Instant) {
+        if grant.is_chore {
+            self.turns.finish_chore(now - grant.at >= SERIAL_SYNC_TIME / 2);
+            return;
+        }
+        self.turns.finish_transfer(grant.is_run, self.has_backlog(now), now);
         self.window_bytes_in_flight -= grant.bytes;
         if grant.is_run {
             self.runs_in_flight -= 1;
             self.run_bytes_in_flight -= grant.bytes;
-            self.is_group_next = true;
         }
         self.last_turn = now;
         let Some(began) = began.filter(|_| grant.is_limited) else { return };

@@ -124,6 +124,7 @@ impl Replica {
         self.extents.insert(at, extent);
         self.note_segment(extent.segment);
         log.add_live(extent);
+        log.get_mut(extent.segment).tenancy.add(self.name.handle.lease.file, extent.length.into());
         // It may also have come between two extents of another segment.
         for first in self.extents[at..].iter().take(2).filter(|_| begins_run) {
             log.get_mut(first.segment).runs.push((self.name.handle, first.position));
@@ -213,7 +214,13 @@ impl Replica {
             } else {
                 self.place_on_disk(position..recent_start, log)
             };
-            spans.push_back(Span { handle, position, length: span_end - position, place });
+            spans.push_back(Span {
+                handle,
+                position,
+                length: span_end - position,
+                place,
+                seek_bytes: log.seek_bytes,
+            });
             position = span_end;
         }
         spans

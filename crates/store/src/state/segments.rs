@@ -14,7 +14,9 @@ use runtime::Instant;
 use super::Backoff;
 use super::appends::Run;
 use super::free_files::FreeFiles;
+use super::pool::Pool;
 use super::shelf::Shelf;
+use super::write_once::Tenancy;
 use crate::Config;
 use crate::append::{GroupWrite, GroupWriter, Room};
 use crate::layout::SegmentId;
@@ -24,6 +26,9 @@ use crate::span::{PinnedSegment, SegmentPath};
 
 /// A full disk waits this long before it spends its reserve on freeing padding. Whatever filled it may still be writing.
 const PADDING_DRAIN_DELAY: Duration = Duration::from_secs(30);
+
+/// After this many long commit groups, the log is worth a file of the pool. A trickle would use one up at each pause.
+const BUSY_GROUP_COUNT: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -53,6 +58,7 @@ pub struct Segment {
     pub has_removed_since: Option<Instant>,
     /// Where in its chunk each replica's extents in this segment begin, whether or not they are still live.
     pub runs: Vec<(Handle, u32)>,
+    pub tenancy: Tenancy,
     pub closed: Instant,
     pub has_read_error: bool,
     /// It has been taken off the shelf to be drained.
@@ -81,6 +87,7 @@ impl Segment {
             removed_bytes: 0,
             has_removed_since: None,
             runs: Vec::new(),
+            tenancy: Tenancy::default(),
             closed: now,
             has_read_error: false,
             is_unshelved: false,
@@ -131,7 +138,12 @@ pub struct Log {
     /// Empty, and with a name that is durable, so that no append waits for a new segment.
     spare: Option<GroupWriter>,
     pub free_files: FreeFiles,
+    pub pool: Pool,
     pub segment_bytes: u64,
+    /// How many bytes take as long to read as a seek does, or 0 unless the disk is known to seek.
+    pub seek_bytes: usize,
+    /// How many long commit groups there have been since a head was last closed before it was full.
+    long_group_count: u32,
     /// It is on another device than the replicas' files.
     pub is_separate: bool,
     /// Rises when a segment closes or empties, and at each health check. Only then are the segments searched for work.
@@ -153,7 +165,10 @@ impl Log {
             head: None,
             spare: None,
             free_files: FreeFiles::default(),
+            pool: Pool::default(),
             segment_bytes: 0,
+            seek_bytes: 0,
+            long_group_count: 0,
             is_separate: false,
             revision: 0,
             last_number: 0,
@@ -209,6 +224,36 @@ impl Log {
 
     pub fn has_spare(&self) -> bool {
         self.spare.is_some()
+    }
+
+    pub fn seeks(&self) -> bool {
+        self.seek_bytes > 0
+    }
+
+    fn is_busy(&self) -> bool {
+        self.long_group_count >= BUSY_GROUP_COUNT
+    }
+
+    /// The salt of the pool's file that the next spare is to be, if the log has no dead segment to recycle.
+    pub fn take_from_pool(&mut self) -> Option<u64> {
+        self.is_busy().then_some(())?;
+        self.pool.demand += 1;
+        self.pool.salts.pop()
+    }
+
+    /// Gives up a spare whose groups would take two writes, if the log is worth a file of the pool.
+    pub fn drop_blank_spare(&mut self) {
+        if self.is_busy() && !self.pool.salts.is_empty() {
+            self.drop_spare_if(|spare, _| spare.is_blank());
+        }
+    }
+
+    fn drop_spare_if(&mut self, is_unwanted: impl FnOnce(&GroupWriter, &Segment) -> bool) {
+        if let Some(spare) = self.spare.take_if(|spare| is_unwanted(spare, &self.segments[&spare.number()])) {
+            // It has no extents, so it is dead.
+            self.get_mut(spare.number()).stage = Stage::Indexed;
+            self.revision += 1;
+        }
     }
 
     pub fn set_spare(&mut self, segment: Segment, writer: GroupWriter) {
@@ -283,9 +328,14 @@ impl Log {
         Room { usual_bytes: self.segment_bytes, limit_bytes }
     }
 
-    /// Moves on to the spare if the head is full, and returns the number of the head, if there is one.
+    /// Moves on to the spare if the head is full or is slower, and returns the number of the head, if there is one.
     pub fn prepare_head(&mut self, now: Instant) -> Option<u32> {
-        if self.head.as_ref().is_some_and(|head| head.is_full(self.room())) {
+        let has_pooled_spare = self.is_busy() && self.spare.as_ref().is_some_and(GroupWriter::is_from_pool);
+        if self
+            .head
+            .as_ref()
+            .is_some_and(|head| head.is_full(self.room()) || head.is_blank() && has_pooled_spare)
+        {
             self.close_head(now);
         }
         if self.head.is_none() {
@@ -327,6 +377,7 @@ impl Log {
         let write = head.lay_out(runs, level, segment.groups_in_flight == 0, busy_group_bytes, room);
         segment.bytes = head.file_bytes();
         segment.groups_in_flight += 1;
+        self.long_group_count = self.long_group_count.saturating_add(write.is_long().into());
         self.last_group = now;
         write
     }
@@ -353,16 +404,16 @@ impl Log {
         let first_used = self.all().find(|segment| !segment.runs.is_empty()).map(|segment| segment.id.number);
         self.removed.retain(|_, last| first_used.is_some_and(|first| first <= *last));
         let is_idle = self.is_idle(config, now) || is_disk_full;
-        let must_lose_old_bytes = |writer: &GroupWriter| {
-            self.segments[&writer.number()].old_bytes_due.is_some_and(|due| is_idle || due <= now)
-        };
-        let is_head_due = self.head.as_ref().is_some_and(must_lose_old_bytes);
-        if let Some(spare) = self.spare.take_if(|spare| must_lose_old_bytes(spare)) {
-            // It has no extents, so it is dead.
-            self.get_mut(spare.number()).stage = Stage::Indexed;
-        }
+        let must_lose_old_bytes =
+            |segment: &Segment| segment.old_bytes_due.is_some_and(|due| is_idle || due <= now);
+        let is_head_due =
+            self.head.as_ref().is_some_and(|head| must_lose_old_bytes(&self.segments[&head.number()]));
+        self.drop_spare_if(|spare, segment| {
+            must_lose_old_bytes(segment) || is_disk_full && spare.is_from_pool()
+        });
         if is_idle || is_head_due || now - self.head_opened >= config.drain_delay {
             self.close_head(now);
+            self.long_group_count = 0;
         }
     }
 

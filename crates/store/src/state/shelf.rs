@@ -1,6 +1,6 @@
 //! The *shelf*: the part of the log whose extents are listed on the disk, and not in memory.
 //!
-//! On flash, most extents stay in the log for good. A closed replica's extents are written to its *list*, and are then *paged
+//! Many extents [stay in the log for good](super::write_once). A closed replica's extents are written to its *list*, and are then *paged
 //! out*. A read pages them in again. One rule keeps this safe: **an extent that is live and not in memory is in a segment on the
 //! shelf, and no such segment is drained, compacted or freed.** The shelf's counts of live bytes only guide what is taken off it.
 
@@ -12,7 +12,8 @@ use std::sync::Arc;
 use protocol::Handle;
 use runtime::Instant;
 
-use super::drain_orders::{SPARSE_DIVISOR, wants_space};
+use super::drain_orders::wants_space;
+use super::write_once::Tenancy;
 use super::{Backoff, Damage, Replica, Segment, Stage, State};
 use crate::Config;
 use crate::layout::SegmentId;
@@ -28,6 +29,7 @@ pub struct Shelved {
     bytes: u64,
     live_bytes: u64,
     has_removed_since: Option<Instant>,
+    tenancy: Tenancy,
     /// It has its file of tenants, so a start won't read its index.
     is_marked: bool,
 }
@@ -73,7 +75,14 @@ impl Shelf {
     }
 
     pub fn insert_marked(&mut self, id: SegmentId, bytes: u64) {
-        let shelved = Shelved { id, bytes, live_bytes: bytes, has_removed_since: None, is_marked: true };
+        let shelved = Shelved {
+            id,
+            bytes,
+            live_bytes: bytes,
+            has_removed_since: None,
+            tenancy: Tenancy::default(),
+            is_marked: true,
+        };
         self.segments.insert(id.number, shelved);
         self.uncounted.push(id);
         self.usage = (self.usage.0 + bytes, self.usage.1 + bytes);
@@ -180,11 +189,11 @@ impl<W> State<W> {
         }
         for extent in self.replicas.get_mut(handle).expect("it is there").page_out() {
             let segment = self.log.get_mut(extent.segment);
-            let Segment { id, bytes, live_bytes, has_removed_since, .. } = *segment;
+            let Segment { id, bytes, live_bytes, has_removed_since, tenancy, .. } = *segment;
             segment.stage = Stage::Shelved;
             segment.live_bytes -= u64::from(extent.length);
             segment.live_extents -= 1;
-            let shelved = Shelved { id, bytes, live_bytes, has_removed_since, is_marked: false };
+            let shelved = Shelved { id, bytes, live_bytes, has_removed_since, tenancy, is_marked: false };
             self.log.shelf.segments.entry(id.number).or_insert(shelved);
         }
         true
@@ -252,6 +261,7 @@ impl<W> State<W> {
         if let Some(tenants) = tenants {
             shelved.live_bytes = 0;
             for (handle, bytes) in tenants.bytes {
+                shelved.tenancy.add(handle.lease.file, bytes.into());
                 match self.replicas.get_mut(handle) {
                     Some(replica) => {
                         replica.note_segment(id.number);
@@ -280,13 +290,13 @@ impl<W> State<W> {
             in_memory().max_by_key(|it| it.live_extents).filter(|_| is_crowded).map(|it| it.id);
         let mean_share = live_bytes * 1024 / bytes.max(1);
         let is_due = |it: &Shelved| {
-            it.live_bytes <= it.bytes / SPARSE_DIVISOR
+            self.log.seeks() && it.tenancy.is_interleaved()
                 || wants_space && it.live_bytes * 1024 / it.bytes.max(1) <= mean_share
                 || it
                     .has_removed_since
                     .is_some_and(|since| now - since >= config.erase_delay || self.log.is_idle(config, now))
                 || most_crowded == Some(it.id)
-                || !self.writes_once()
+                || !self.may_write_once()
         };
         let due = self.log.shelf.segments.values().filter(|it| it.live_bytes == 0 || has_time && is_due(it));
         let is_rested =

@@ -181,7 +181,7 @@ pub async fn drain_share(
     if !order.is_forced && disk.state().is_short_of_memory() {
         // A run that overflows memory would cost as much as this share does.
         let relieved =
-            disk.until(|state| (!state.is_short_of_memory() || state.is_log_on_flash()).then_some(()));
+            disk.until(|state| (!state.is_short_of_memory() || !state.drains_long_runs()).then_some(()));
         let _ = runtime::timeout(disk.config.check_interval, relieved).await;
     }
     let verifying = async move { (verify(handle, &share), share) };

@@ -11,8 +11,8 @@ use super::compact;
 use crate::disk::{Disk, remove_leftover};
 use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
-use crate::layout::{CHUNKS, LOG, RESERVE, identity_path};
-use crate::state::{Access, Liveness, TICK_INTERVAL};
+use crate::layout::{CHUNKS, IDENTITY, LOG, RESERVE, identity_path};
+use crate::state::{Access, Chore, Liveness, TICK_INTERVAL};
 use crate::{StoreError, append, lengths, log_home, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
@@ -57,7 +57,7 @@ async fn ping(disk: &Disk) -> io::Result<()> {
         let file = disk::open(&identity_path(&disk.dir), Mode::ReadDirect).await?;
         file.read_at(0, 1).await.map(|_| file)
     };
-    let file = disk.watch(Access::Read, reading).await?;
+    let file = disk.in_turn(Chore::Seek, disk.watch(Access::Read, reading)).await?;
     // Appends make the log's device sync, but no other.
     let is_taking_appends = disk.state().queue.is_taking_appends(runtime::now());
     match (is_taking_appends, disk.has_separate_log()) {
@@ -80,6 +80,7 @@ pub async fn reread_identity(disk: Arc<Disk>) -> Result<(), StoreError> {
 pub async fn monitor_health(disk: Arc<Disk>) {
     let config = &disk.config;
     let (mut last_check, mut last_sweep) = (runtime::now(), None::<runtime::Instant>);
+    let mut _filling = None;
     while !disk.state().has_failed_for_good() {
         runtime::sleep(config.check_interval).await;
         let (_evicted, abandoned) = disk.change(|state| {
@@ -90,6 +91,10 @@ pub async fn monitor_health(disk: Arc<Disk>) {
             remove_leftover(&path).await;
         }
         append::remove_unwanted_files(&disk).await;
+        let should_fill = disk.state().should_fill_pool(config, runtime::now());
+        if should_fill && !mem::replace(&mut disk.state().log.pool.is_being_filled, true) {
+            _filling = Some(runtime::Task::spawn(append::fill_pool(disk.clone())));
+        }
         let has_failed = disk.state().has_failed();
         let lacks_inodes = !has_failed
             && disk.state().has_unrecorded_lengths
@@ -203,7 +208,7 @@ pub async fn change_identity(
         let saver = disk.clone();
         let saving = runtime::on_disk_thread(async move {
             saver.check_in_place().await?;
-            let mut saved = new.save(&saver.dir).await;
+            let mut saved = saver.replace_in_turns(IDENTITY, new.encode_file()).await;
             if let Some(error) = saved.as_ref().err().filter(|error| is_out_of_space(error)) {
                 saver.write_failed(error);
                 saved = new.overwrite(&saver.dir).await;

@@ -28,7 +28,7 @@ pub async fn save(disk: Arc<Disk>, handle: Handle) {
     }
     let saving = async {
         disk.check_identity().await?;
-        disk::replace(&disk.dir.join(SCRUBBED), format!("{handle}\n").into()).await
+        disk.replace_in_turns(SCRUBBED, format!("{handle}\n").into()).await
     };
     if let Err(error) = disk.watch_syncs(2, saving).await {
         tracing::debug!(dir = %disk.dir.display(), %error, "can't save the scrubber's place");

@@ -14,6 +14,8 @@ use crate::state::Access;
 
 /// The longest that a probe holds up the disk's other work, first for that to end, and then for its own reads.
 const PAUSE_MAX: Duration = Duration::from_millis(25);
+/// Where groups and other work take turns, waiting for the one in flight holds up nothing.
+const TURN_WAIT_MAX: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// After each probe the disk is left alone for this many times as long.
 const REST_FACTOR: u32 = 20;
@@ -61,7 +63,7 @@ fn choose_block(state: &State, disk: &Disk) -> Option<(PinnedSegment, u64)> {
             state
                 .log
                 .drainable()
-                .filter(|it| state.pacer.is_saturated() || state.log.is_worth_keeping(it, &disk.config)),
+                .filter(|it| state.pacer.is_saturated() || state.log.would_flash_keep(it, &disk.config)),
         );
         kept.first()?;
         let segment = kept[runtime::random() as usize % kept.len().div_ceil(2)];
@@ -81,7 +83,8 @@ async fn probe(disk: &Arc<Disk>, segment: PinnedSegment, offset: u64) -> io::Res
     let decoy = span::open_for_reading(&identity_path(&disk.dir), Mode::ReadDirect).await?;
     let began = runtime::now();
     disk.state().queue.is_paused = true;
-    while !disk.state().queue.is_quiet() && began.elapsed() < PAUSE_MAX {
+    let wait_max = if disk.state().queue.takes_turns() { TURN_WAIT_MAX } else { PAUSE_MAX };
+    while !disk.state().queue.is_quiet() && began.elapsed() < wait_max {
         runtime::sleep(POLL_INTERVAL).await;
     }
     let reading = runtime::on_disk_thread(async move {

@@ -11,10 +11,10 @@ use runtime::disk::{self, Mode};
 
 use crate::disk::{Disk, remove_leftover};
 use crate::error::is_resource_exhaustion;
-use crate::layout::{LOG, SegmentId, list_path};
+use crate::layout::{SegmentId, list_path};
 use crate::log::{Extent, ExtentList, Tenants};
 use crate::read::open_replica;
-use crate::state::{Access, Listing, Replica};
+use crate::state::{Access, Chore, Listing, Replica};
 use crate::{StoreError, lengths, recovery, scan};
 
 /// Bounds the memory that it takes to free a segment whose index and tables are both damaged.
@@ -114,7 +114,7 @@ async fn page_out(disk: &Arc<Disk>) -> io::Result<()> {
         for handle in handles {
             lists.extend(write_list(disk, handle).await.ok().flatten().map(|list| (handle, list)));
         }
-        disk.watch(Access::Write, disk::sync_dir(&disk.log_home.join(LOG))).await?;
+        disk.watch(Access::Write, disk.sync_log_directory()).await?;
         drop(disk.reading_lists.write().await);
         lists.retain(|(handle, list)| disk.state().handle_listed(*handle, list, &disk.config));
         if lists.is_empty() {
@@ -137,11 +137,11 @@ async fn write_list(disk: &Disk, handle: Handle) -> io::Result<Option<ExtentList
     if read_file(disk, path.clone()).await.is_ok_and(|old| old == bytes) {
         return Ok(Some(list));
     }
-    let writing = runtime::on_disk_thread(async move {
+    let writing = async {
         let draft = path.with_added_extension("draft");
-        write_file(&draft, bytes).await?;
+        write_file(disk, &draft, bytes).await?;
         disk::rename(&draft, &path).await
-    });
+    };
     disk.watch(Access::Write, writing).await.map(|()| Some(list))
 }
 
@@ -158,7 +158,8 @@ async fn mark_segments(disk: &Arc<Disk>) -> io::Result<()> {
             let bytes = tenants.bytes.entry(handle).or_default();
             *bytes = bytes.saturating_add(extent.length);
         }
-        disk.watch(Access::Write, write_file(&id.tenants_path(&disk.log_home), tenants.encode())).await?;
+        disk.watch(Access::Write, write_file(disk, &id.tenants_path(&disk.log_home), tenants.encode()))
+            .await?;
         disk.state().set_marked(id, true);
     }
     Ok(())
@@ -217,7 +218,8 @@ async fn count_tenants(disk: &Disk) {
 
 /// A segment's extents, from its index or else from its own tables.
 async fn read_extents(disk: &Disk, id: SegmentId) -> io::Result<Vec<(Handle, Extent)>> {
-    if let Some(extents) = disk.watch(Access::Read, recovery::read_index(&disk.log_home, id)).await {
+    let reading = disk.watch(Access::Read, recovery::read_index(&disk.log_home, id));
+    if let Some(extents) = disk.in_turn(Chore::Seek, reading).await {
         return Ok(extents);
     }
     let (began, busy_before) = (runtime::now(), disk.busy_time());
@@ -234,13 +236,12 @@ async fn read_extents(disk: &Disk, id: SegmentId) -> io::Result<Vec<(Handle, Ext
 }
 
 async fn read_file(disk: &Disk, path: PathBuf) -> io::Result<Bytes> {
+    let _turn = disk.chore_turn(Chore::Seek).await;
     let reading = runtime::on_disk_thread(async move { disk::read(&path).await });
     disk.watch(Access::Read, reading).await?.ok_or_else(|| io::ErrorKind::NotFound.into())
 }
 
-async fn write_file(path: &Path, bytes: Bytes) -> io::Result<()> {
-    let file = disk::open(path, Mode::Create).await?;
-    file.set_length(0).await?;
-    file.write_at(0, vec![bytes]).await?;
-    file.sync().await
+async fn write_file(disk: &Disk, path: &Path, bytes: Bytes) -> io::Result<()> {
+    let file = disk.write_in_turn(path, bytes.into()).await?;
+    disk.sync_in_turn(&*file).await
 }

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use protocol::level::Level;
+use protocol::{ChunkIndex, FileId, LeaseId, Version};
 use runtime::disk::BLOCK_BYTES;
-use sim_runtime::{Machine, Random, SECTOR_BYTES, World};
+use sim_runtime::{DiskLatency, Machine, Random, SECTOR_BYTES, World};
 use tallyfs_store::{Config, SegmentId, extents_in_segment};
 
 use crate::sample::{Sample, TestStore};
@@ -79,6 +80,50 @@ async fn run_recycling_process(model: Model, random: Random) {
     let _ = futures::join!(rounds, raising);
 }
 
+/// Appends long records to a spinning disk in bursts, between which it fills its pool. Some chunks are deleted, so that
+/// their segments are recycled, by this process or by the next.
+async fn run_spinning_process(model: Model, random: Random) {
+    let config = Config {
+        segment_bytes: random.between(270_000..=500_000) as u64,
+        idle_timeout: Duration::from_millis(60),
+        transfer_bytes: 64_000,
+        check_interval: Duration::from_millis(5),
+        reserve_bytes: 100,
+        ..never_draining()
+    };
+    let Ok(store) = TestStore::open(Path::new(DIR), config).await else { return };
+    let _ = store.raise_level(Level::NEWEST).await;
+    let file = random.between(1..=1 << 40) as u64;
+    let earlier = store.replicas().into_iter().map(|it| it.handle);
+    let mut unwanted =
+        Vec::from_iter(earlier.filter(|it| model.borrow().iter().all(|kept| kept.0.handle != *it)));
+    for index in 0.. {
+        let payload =
+            |_| (random.between(1..=1 << 40) as u64).to_le_bytes().repeat(random.between(1500..=4000));
+        // A lease would go on to its next chunk only after padding this one.
+        let lease = LeaseId { file: FileId(file), version: Version(index + 1) };
+        let chunk =
+            Rc::new((Sample::of(lease.handle(ChunkIndex(index)), (0..FRAMES).map(payload)), Cell::new(0)));
+        let (sample, confirmed) = &*chunk;
+        if index % 12 < 6 {
+            unwanted.push(sample.handle)
+        } else {
+            model.borrow_mut().push(chunk.clone())
+        }
+        for frame in 0..FRAMES {
+            if sample.append(&store, frame).await.is_ok() {
+                confirmed.set(frame + 1);
+            }
+        }
+        if index % 6 == 2 {
+            let _ = store.delete_all(std::mem::take(&mut unwanted).into_iter()).await;
+        } else if index % 6 == 4 {
+            runtime::sleep(Duration::from_millis(300)).await;
+        }
+        runtime::sleep(Duration::from_millis(1)).await;
+    }
+}
+
 async fn append_overlapping(store: &TestStore, (sample, confirmed): &(Sample, Cell<usize>)) {
     join_all((0..FRAMES).map(async |frame| {
         runtime::sleep(Duration::from_millis(3 * frame as u64)).await;
@@ -114,11 +159,13 @@ async fn run_process(model: Model, random: Random) {
 /// Damages the newest segment, mostly in or just after its last frames.
 async fn damage(machine: &Machine, random: &Random) {
     let disk = machine.disk();
-    // The spare has bytes too, if it is a recycled file.
+    // The spare has bytes too, if it is a recycled file or one from the pool.
     let is_spare = |id: &SegmentId| {
         let path = id.path(Path::new(DIR));
         let is_recycled = disk.read(path.with_extension("before")).is_some();
-        is_recycled && extents_in_segment(*id, &disk.read(path).unwrap()).is_empty()
+        let bytes = disk.read(path).unwrap();
+        let is_from_pool = bytes.len() > 256 << 10 && bytes.starts_with(&id.filler(SECTOR_BYTES));
+        (is_recycled || is_from_pool) && extents_in_segment(*id, &bytes).is_empty()
     };
     let Some(id) = segments(&disk).into_iter().rfind(|id| !is_spare(id)) else { return };
     let path = id.path(Path::new(DIR));
@@ -170,13 +217,30 @@ async fn check(model: Model, is_damaged: bool) {
     }
 }
 
-async fn run_with_crashes(world: World, is_recycling: bool) -> BTreeSet<&'static str> {
+#[derive(Clone, Copy, PartialEq)]
+enum Workload {
+    Plain,
+    Recycling,
+    Spinning,
+}
+
+async fn run_with_crashes(world: World, workload: Workload) -> BTreeSet<&'static str> {
     let (machine, random, model) = (world.machine("a"), world.random().clone(), Model::default());
     let (disk, damaged_life) = (machine.disk(), random.below(4));
+    if workload == Workload::Spinning {
+        let time = Duration::from_millis(5);
+        disk.set_latency(DiskLatency { sync: time..=time, ..DiskLatency::default() });
+        disk.set_seek_time(time);
+    }
     for life in 0..3 {
-        let (_process, steps) = match is_recycling {
-            false => (machine.spawn(run_process(model.clone(), random.clone())), 20..=400),
-            true => (machine.spawn(run_recycling_process(model.clone(), random.clone())), 400..=1500),
+        let (_process, steps) = match workload {
+            Workload::Spinning => {
+                (machine.spawn(run_spinning_process(model.clone(), random.clone())), 1500..=6000)
+            }
+            Workload::Plain => (machine.spawn(run_process(model.clone(), random.clone())), 20..=400),
+            Workload::Recycling => {
+                (machine.spawn(run_recycling_process(model.clone(), random.clone())), 400..=1500)
+            }
         };
         for _ in 0..2 {
             let _ =
@@ -206,8 +270,9 @@ async fn run_with_crashes(world: World, is_recycling: bool) -> BTreeSet<&'static
 #[test]
 fn no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator() {
     let seeds = std::env::var("STORE_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
-    let run =
-        |seed: u64| sim_runtime::run(8_400_000 + seed, async |world| run_with_crashes(world, false).await);
+    let run = |seed: u64| {
+        sim_runtime::run(8_400_000 + seed, async |world| run_with_crashes(world, Workload::Plain).await)
+    };
     let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
     for mark in [
         "a commit group was torn",
@@ -224,8 +289,9 @@ fn no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator() {
 #[test]
 fn the_same_holds_while_the_level_rises_and_segments_are_recycled() {
     let seeds = std::env::var("STORE_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
-    let run =
-        |seed: u64| sim_runtime::run(8_500_000 + seed, async |world| run_with_crashes(world, true).await);
+    let run = |seed: u64| {
+        sim_runtime::run(8_500_000 + seed, async |world| run_with_crashes(world, Workload::Recycling).await)
+    };
     let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
     for mark in [
         "a commit group over old sectors was torn",
@@ -233,6 +299,25 @@ fn the_same_holds_while_the_level_rises_and_segments_are_recycled() {
         "a commit group waits for the one before it",
         "a recycled segment loses its old end",
         "frames of the log are rebuilt from parity",
+        "a seal meets a rotten frame",
+    ] {
+        assert!(reached.contains(mark), "no seed reached {mark:?}");
+    }
+}
+
+#[test]
+fn the_same_holds_on_a_spinning_disk_whose_segments_come_from_its_pool() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
+    let run = |seed: u64| {
+        sim_runtime::run(8_600_000 + seed, async |world| run_with_crashes(world, Workload::Spinning).await)
+    };
+    let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
+    for mark in [
+        "a file is added to the log's pool",
+        "a segment is taken from the pool",
+        "a segment is recycled",
+        "a commit group pads its segment out",
+        "a commit group was torn",
         "a seal meets a rotten frame",
     ] {
         assert!(reached.contains(mark), "no seed reached {mark:?}");

@@ -230,3 +230,49 @@ fn a_segment_that_has_failed_a_read_is_not_used_again() {
         assert!(files_ending(&disk, "free").is_empty() && files_ending(&disk, "sums").is_empty());
     });
 }
+
+#[test]
+fn a_segment_from_before_a_restart_is_recycled_from_level_3_on() {
+    for (level, free_count) in [(Level(2), 0), (Level(3), 1)] {
+        across_a_power_cut(
+            async move |_| {
+                let (store, sample) = (open_with(config()).await, repeating(1, SECRET, RECORDS));
+                store.raise_level(level).await.unwrap();
+                sample.append_each(&store).await;
+                let_upkeep_finish().await;
+                repeating(2, b"ab", 1).append_each(&store).await;
+                let_upkeep_finish().await;
+            },
+            async move |disk| {
+                let store = open_with(config()).await;
+                store.delete(repeating(1, SECRET, 0).handle).await.unwrap();
+                let_upkeep_finish().await;
+                assert_eq!(files_ending(&disk, "free").len(), free_count);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_segment_that_quarantine_links_to_is_not_recycled_after_a_restart() {
+    across_a_power_cut(
+        async |disk| {
+            let (store, sample) = (open_with(config()).await, repeating(1, SECRET, RECORDS - 1));
+            store.raise_level(Level::NEWEST).await.unwrap();
+            sample.append_each(&store).await;
+            let_upkeep_finish().await;
+            repeating(2, b"ab", 2).append_each(&store).await;
+            let_upkeep_finish().await;
+            assert_eq!(files_ending(&disk, "sums").len(), 1);
+            assert!(disk.make_bad_sector(only_segment(&disk), 10_000));
+            store.verify(sample.handle).await.unwrap_err();
+            store.preserve(sample.handle).await.unwrap();
+        },
+        async |disk| {
+            let store = open_with(config()).await;
+            store.delete(repeating(2, b"ab", 0).handle).await.unwrap();
+            let_upkeep_finish().await;
+            assert_eq!(files_ending(&disk, "free"), []);
+        },
+    );
+}

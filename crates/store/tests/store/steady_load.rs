@@ -115,6 +115,23 @@ fn flash_is_written_once_though_retention_deletes_at_uneven_ages() {
 }
 
 #[test]
+fn flash_that_has_room_cleans_no_segment_however_little_of_it_is_live() {
+    let append = async |_: &Volume, store: TestStore| {
+        let mut drained_bytes = Vec::new();
+        for index in 0..100 {
+            let quiet = Sample::in_file(2, index, [30_000]);
+            futures::join!(quiet.write(&store, 1), async { chunk(1, index).append_each(&store).await });
+            runtime::sleep(SECOND).await;
+            store.delete(chunk(1, index).handle).await.unwrap();
+            drained_bytes.push(store.stats().drained_bytes_total);
+        }
+        // By then the disk is known to be flash, and what was in memory before that has been dealt with.
+        assert_eq!(drained_bytes[99], drained_bytes[10]);
+    };
+    two_lives(config, append, async |_, _, _| ());
+}
+
+#[test]
 fn a_filling_disk_keeps_little_more_than_its_live_bytes() {
     const CAPACITY_BYTES: u64 = 64 << 20;
     let append = async |disk: &Volume, store: TestStore| {

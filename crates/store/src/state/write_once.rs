@@ -1,0 +1,120 @@
+//! Whether long extents are left in the log, so that each byte is written once.
+//!
+//! Flash reads them about as fast from there as from a file. A disk that seeks does so only where one file has most of a
+//! segment. Its other segments are drained, but not while that would take more time than the appends leave.
+
+use protocol::FileId;
+use protocol::level::Feature;
+use runtime::Instant;
+
+use super::State;
+use crate::Config;
+
+/// At each health check the tally of recent appends loses one part in this many, so it covers about as many checks.
+const RECENT_CHECKS: u64 = 4;
+/// The rates at which a load begins and ceases to be heavy, in shortest transfers a second. By default they are 21 and 16 MB/s.
+const HEAVY_TRANSFERS: u64 = 80;
+const LIGHT_TRANSFERS: u64 = 60;
+/// Reading this many of the shortest transfers takes about as long as a seek.
+const SEEK_TRANSFERS: usize = 4;
+
+/// How far one file dominates some extents, by Boyer and Moore's majority vote.
+#[derive(Clone, Copy, Default)]
+pub struct Tenancy {
+    leader: Option<FileId>,
+    lead_bytes: u64,
+    bytes: u64,
+}
+
+impl Tenancy {
+    pub fn add(&mut self, file: FileId, bytes: u64) {
+        self.bytes += bytes;
+        if self.leader == Some(file) {
+            self.lead_bytes += bytes;
+            return;
+        }
+        if bytes > self.lead_bytes {
+            self.leader = Some(file);
+        }
+        self.lead_bytes = self.lead_bytes.abs_diff(bytes);
+    }
+
+    /// It isn't if one file has two thirds of the bytes.
+    pub fn is_interleaved(&self) -> bool {
+        self.lead_bytes * 3 < self.bytes
+    }
+
+    fn fade(&mut self) {
+        self.lead_bytes -= self.lead_bytes / RECENT_CHECKS;
+        self.bytes -= self.bytes / RECENT_CHECKS;
+    }
+}
+
+/// What the last health check made of the appends.
+#[derive(Default)]
+pub struct Workload {
+    pub recent: Tenancy,
+    is_interleaved: bool,
+    pub is_heavy: bool,
+    /// The log has taken as much as it may of what has yet to be drained.
+    is_log_loaded: bool,
+    pub defers_drain: bool,
+}
+
+impl<W> State<W> {
+    /// Whether some long extents stay in the log for good.
+    pub fn writes_once(&self) -> bool {
+        self.may_write_once() && (self.medium.is_flash() || self.log.seeks())
+    }
+
+    pub fn may_write_once(&self) -> bool {
+        !self.log.is_separate && self.identity.level.has(Feature::Shelf)
+    }
+
+    pub fn is_log_on_flash(&self) -> bool {
+        self.may_write_once() && self.medium.is_flash() || self.log.is_separate
+    }
+
+    /// Whether new long extents are kept in memory, to be drained from there.
+    pub fn drains_long_runs(&self) -> bool {
+        let Workload { is_interleaved, defers_drain, .. } = self.workload;
+        !self.is_log_on_flash() && (!self.writes_once() || is_interleaved && !defers_drain)
+    }
+
+    pub(super) fn review_workload(&mut self, config: &Config, now: Instant) {
+        self.log.seek_bytes = if self.medium.seeks() { SEEK_TRANSFERS * config.transfer_bytes } else { 0 };
+        let may_defer = self.log.seeks() && self.may_write_once();
+        let (log, workload) = (&self.log, &mut self.workload);
+        let rate = (workload.recent.bytes / RECENT_CHECKS) as f64 / config.check_interval.as_secs_f64();
+        let transfers = if workload.is_heavy { LIGHT_TRANSFERS } else { HEAVY_TRANSFERS };
+        workload.is_heavy = rate as u64 > transfers * config.transfer_bytes as u64;
+        workload.is_interleaved = workload.recent.is_interleaved();
+        workload.recent.fade();
+
+        // What is put off must later be read back, unless retention takes it first, and so must a seal's chunk after a restart.
+        let slack = if workload.is_log_loaded { 2 } else { 1 };
+        let (extent_count, bytes) =
+            log.drainable().fold((0, 0), |sum, it| (sum.0 + it.live_extents, sum.1 + it.bytes));
+        workload.is_log_loaded =
+            slack * extent_count > config.log_extents / 4 || slack as u64 * bytes > config.log_bytes / 2;
+        self.queue.is_erasure_due = may_defer && log.has_segment_to_erase(config, now);
+        workload.defers_drain =
+            may_defer && workload.is_heavy && !workload.is_log_loaded && !self.queue.is_erasure_due;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extents_are_interleaved_unless_one_file_has_most_of_their_bytes() {
+        for (pattern, is_interleaved) in
+            [("1", false), ("112", false), ("2111113", false), ("12", true), ("11223344", true)]
+        {
+            let mut tenancy = Tenancy::default();
+            pattern.repeat(50).bytes().for_each(|file| tenancy.add(FileId(file.into()), 1000));
+            assert_eq!(tenancy.is_interleaved(), is_interleaved, "{pattern}");
+        }
+    }
+}
