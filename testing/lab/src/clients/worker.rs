@@ -94,8 +94,9 @@ pub fn work(options: &Path) -> Result<()> {
 
 async fn run_clients(context: Arc<WorkerContext>, rates: &[Vec<f64>]) {
     let mut clients = JoinSet::new();
-    for team in &context.options.part.teams {
-        let client = context.new_client();
+    // These are kept to the end. A client would otherwise hang up after its last record, which at a low rate is long before that.
+    let shared_clients = Vec::from_iter(context.options.part.teams.iter().map(|_| context.new_client()));
+    for (team, client) in context.options.part.teams.iter().zip(&shared_clients) {
         for &member in &team.members {
             let records_s = rates[team.group][member];
             clients.spawn(producers::produce(context.clone(), client.clone(), team.group, member, records_s));
