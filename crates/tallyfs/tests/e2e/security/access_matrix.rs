@@ -98,7 +98,7 @@ fn needs(method: u16) -> Needs {
         631 | 794 => Needs::Coordinator,
         710 | 747 => Needs::Operator,
         711 => Needs::AdminRoot,
-        400..=403 | 500..=505 => Needs::Chunkserver,
+        400..=404 | 500..=505 => Needs::Chunkserver,
         600..=609 | 620 | 630 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         510 | 511 => Needs::Nothing,
         650 => Needs::Coordinator,
