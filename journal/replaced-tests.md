@@ -2823,3 +2823,8 @@ These have had no independent check. [The journal](followers-as-fronts.md) has t
 |---|---|
 | `a_slow_primary_sends_no_client_to_the_followers` | It is now `…_to_a_second_coordinator`. Its client starts at a follower in place of the leader, and must still open exactly one connection |
 | `a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_election` | Once the partition heals, it demands that every call is still relayed, where it demanded that none was |
+
+## Stories begin once the cluster has formed
+
+A story used to begin as soon as its first file existed, while servers were still joining and no panel of witnesses had been named. A change to the coordinator's start moved that race, and nine stories that stop
+three servers at once then failed for want of witnesses. Every story on a new cluster now waits for its panel. No limit or fault has changed, and random runs still begin in the midst of the race.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::Client;
+use coordinator::catalog::WitnessPanel;
 use protocol::Offset;
 
 use crate::{Cluster, Settings};
@@ -90,6 +91,9 @@ impl Story {
         let seed = self.seed + u64::from(self.settings.stored.is_some());
         sim_runtime::run(seed, move |world| async move {
             let cluster = Cluster::start(&world, self.settings).await;
+            if cluster.settings.stored.is_none() {
+                await_every_server(&cluster).await;
+            }
             if let Some(delay) = self.delay {
                 runtime::sleep(delay).await;
             }
@@ -113,5 +117,19 @@ impl Story {
     /// Tells a story on each seed, so that its tasks run in a different order each time.
     pub fn tell_each(self, seeds: Range<u64>, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
         seeds.for_each(|seed| self.clone().seed(seed).tell(story));
+    }
+}
+
+/// A cluster takes its first file while its servers are still joining, and before it has named its witnesses. A story that began then
+/// would depend on which had come first. Random runs do begin then.
+async fn await_every_server(cluster: &Cluster) {
+    loop {
+        let catalog = cluster.leaders_catalog();
+        let panels = catalog.named_witness_panels();
+        let is_full = panels.current.members.len() == cluster.servers.len().min(WitnessPanel::SIZE_MAX);
+        if is_full && panels.previous == panels.current {
+            return;
+        }
+        runtime::sleep(Duration::from_millis(5)).await;
     }
 }
