@@ -64,6 +64,8 @@ async fn fill_file(disk: &Arc<Disk>, salt: u64) -> io::Result<bool> {
     }
     disk.in_turn(Chore::Sync, disk.watch(Access::Write, file.sync())).await?;
     disk::rename(&draft, &pool_path(&disk.log_home, salt)).await?;
+    // If this fails, a power cut only makes the pool smaller.
+    let _ = disk.watch(Access::Write, disk.sync_log_directory()).await;
     runtime::cover("a file is added to the log's pool");
     Ok(true)
 }
