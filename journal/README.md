@@ -16,6 +16,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Reopening a seal](reopening-a-seal.md): a late disk's frames go back in place, whether or not they prove a commit, and readers catch up.
 - [Seals that never change](seals-that-never-change.md): late frames go to a new file, a mark is raised only where two losses can't undo that, and a loss is one range.
 - [The main job under faults](the-main-job-under-faults.md): every reader of real logs, and writers' stalls and followers' lag beside those of 0.3.0.
+- [Finalizing seals as a state machine](finalizing-seals-as-a-state-machine.md): the order of seals, and a fifth of the log entries after a server's death.
 - [Stalled logs and refused threads](stalled-logs-and-refused-threads.md): a node logs through a queue, and keeps eight threads in reserve.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
 - [The failure detector](failure-detector.md): one adaptive timeout for all silence, a second witness for a brief one, and what became of the rules before it.

@@ -56,7 +56,6 @@ Each is in [the known issues](../docs/known-issues.md). These have a test that i
 | BP4: a first freeze fails leases over | A pause may stall appends for only 300 ms, so [the timeout can't outlast it](failure-detector.md#the-choices). The failovers under packet loss weren't traced | `a_first_freeze_of_300_ms…` |
 | After H210: an election loses track of an unlisted copy | Audits and finalizing would have to change the same rows | `a_copy_whose_reply_was_lost_saves_its_chunk_under…` |
 | After H191: a volume that moves quickly counts as a clone | Until the old process reports the failure, it looks just like one | `volumes_that_move_with_their_address_before…` |
-| After H51 and H86: a slow disk delays others' retention | Expiry runs one cycle at a time. It only keeps space in use | `a_slow_disk_does_not_hold_up_another_files_retention` |
 | After H107: two lost frames are named in turn | The first one's end may be known only once it is given up | `a_seal_names_both_lost_frames_of_one_chunk` |
 | After H190: a disk that another program keeps full keeps purged records | A short segment's file becomes the reserve | `a_disk_that_stays_full_erases_a_long_segment…` |
 | BH9: numbers wait for a final seal, and so for the dead one of only three servers | A number must never change, and a seal can until three disks have it | `records_are_read_by_number_though_one_of_only_three…` |

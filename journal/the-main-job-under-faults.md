@@ -73,3 +73,6 @@ These runs have that change. They had 32 idle cores and tmpfs, and the same scen
 | One busy file, whose primary is killed (`scripts/bench kill --seconds 8`): the longest gap | 42, 37, 50 | 39, 53, 47 |
 
 So waiting for final seals costs followers little. With one file the stall is as it was. With 20,000 its median is 16% longer at a server's death, and 8% at a rack's, which three runs can't tell from noise.
+
+We also ran `large/5000-files-followed` up to its first kill, three times alternately, on four cores that compilers shared. The longest append was 2,031, 1,509 and 1,122 ms at `90341944`, which has the change, and 732, 524 and 455 ms with 0.3.0.
+Those cores were overloaded, and a run's median append was 48 to 96 ms against 27 to 44. So the runs don't isolate the seals. But the newer build lost every pair, and why it does worse when short of CPU is untraced.

@@ -22,9 +22,10 @@ It has 300 chunks, and 40 in each entry. Without the fix, its window lasts 161 s
 
 None.
 
-## What is left
+## Other files' retention
 
-Other files' retention and the trash can still wait 20 s for each such entry. That only keeps their space in use for longer.
+Other files' retention and the trash still waited 20 s for each such entry. Now a disk that has let one discard time out is sent no more until it answers that one, and its audit finds what it should have deleted.
+So they wait 20 s once, and not for each entry. `a_slow_disk_does_not_hold_up_another_files_retention` failed before that.
 
 ## Review
 

@@ -371,7 +371,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H73](H73-a-cut-in-a-handshake.md) | Fixed | A cut in the middle of a handshake stalled a writer for 5.8 s |
 | [H76](H76-zeros-at-the-end-of-one-log.md) | Fixed | Zeros at the end of one disk's log held up a seal, though the other two were sound |
 | [H82](H82-a-starved-server-that-keeps-going-missing.md) | Fixed | A starved server that kept missing heartbeats kept its excess replicas |
-| [H86](H86-a-slow-disk-lengthened-maintenance.md) | **Partly open** | A slow disk lengthened other servers' maintenance windows |
+| [H86](H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
 | [H90](H90-a-signal-on-another-thread.md) | Fixed | Opening a scan can cost an asyncio program a signal that another thread takes |
 | [H91](H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
 | [H93](H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |

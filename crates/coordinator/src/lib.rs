@@ -1,7 +1,7 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
 //!
 //! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`](lease::seal) of a failed lease and its [`recovery`] from disks,
-//! placement on [`servers`], and the [`balance`] of load. The `service` moves messages for them: it routes each request to this member's
+//! the steps that make a [`seal`] final, placement on [`servers`], and the [`balance`] of load. The `service` moves messages for them: it routes each request to this member's
 //! `Leader`, or says which member leads. A `Leader` lasts for one leader epoch, and also runs [`repair`].
 
 pub mod balance;
@@ -11,6 +11,7 @@ pub mod lease;
 mod migration;
 pub mod recovery;
 pub mod repair;
+pub mod seal;
 pub mod servers;
 mod service;
 pub mod traffic;

@@ -139,10 +139,13 @@ async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<
 async fn fetch_missing_end(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Option<()> {
     let Adopt { disk, handle, digest, .. } = request.adopt;
     let store = &server.disk(disk).ok()?;
-    let is_close = |prefix: &ChunkDigest| {
-        (1..=server.config.copy_piece_bytes).contains(&digest.length.saturating_sub(prefix.length))
-    };
-    let verified = store.extendable_prefix(handle).filter(is_close)?;
+    let is_close =
+        |length| (1..=server.config.copy_piece_bytes).contains(&digest.length.saturating_sub(length));
+    // A disk that was away when the lease was sealed has yet to verify what it has.
+    if store.extendable_prefix(handle).is_none() && is_close(store.replica(handle)?.length) {
+        store.examine_for_seal(handle, digest.length).await.ok()?;
+    }
+    let verified = store.extendable_prefix(handle).filter(|prefix| is_close(prefix.length))?;
     let (mut fetcher, mut end) = (FrameFetcher::new(server, request, urgency, verified), Vec::new());
     while let Some(frames) = fetcher.next_frames().await.ok()? {
         end.push(frames);

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use tokio::sync::oneshot;
 
-use super::chunkserver_calls::{self, Sources};
+use super::chunkserver_calls::{self, CopyOrder};
 use super::manager::{Context, Demand, DemandId, Failure, Job, RepairManager, Work};
 use super::plan::Move;
 use super::priority::Priority;
@@ -74,9 +74,9 @@ async fn make_replica(
     to: Move,
     disks: &[DiskNumber],
 ) -> Result<(), Failure> {
-    let (sources, is_urgent) = (Sources { disks, route: &[] }, job.priority == Priority::LastCopy);
-    let copy =
-        chunkserver_calls::copy(leader, job.handle, job.row.version, to, sources, job.spread_over, is_urgent);
+    let (spread_over, is_urgent) = (job.spread_over, job.priority == Priority::LastCopy);
+    let order = CopyOrder { to, sources: disks, route: &[], spread_over, is_urgent, then: None };
+    let copy = chunkserver_calls::copy(leader, job.handle, job.row.version, order);
     let outcome = if job.priority < Priority::Drain {
         chunkserver_calls::unless_target_stalls(leader, to.target, disks, job.failures, copy).await
     } else {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`scan`] | Finds the chunks that need a copy, and their [`priority`] |
 //! | [`manager`], [`driver`] | Decide which copy starts next, within the [`budget`], and carry it out |
-//! | [`finalize_seals`] | Has a chunk that was just sealed confirmed by [`adoptions`], and asks the manager for any copies |
+//! | [`seal_driver`] | Carries out what [`crate::seal`] decides for a chunk that was just sealed, and asks the manager for its copies |
 //! | [`lease_copies`] | Asks it for copies of what is left of a lease whose seal is waiting for absent servers |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
 //! | [`gc`] | Discards orphan and excess replicas |
@@ -13,9 +13,8 @@
 //! No promise depends on these tasks. They only propose log entries, and the catalog's `housekeeping` checks each
 //! against the safety rules.
 //!
-//! Locks are taken in this order: the catalog, `manager`, the registry, then any other.
+//! Locks are taken in this order: the catalog, `manager`, the registry, `seals`, then any other.
 
-mod adoptions;
 mod audit;
 mod boot;
 mod budget;
@@ -25,7 +24,6 @@ mod config;
 pub(crate) mod copyset_tests;
 pub mod disk_status;
 mod driver;
-mod finalize_seals;
 mod gc;
 mod late_disks;
 mod lease_copies;
@@ -33,7 +31,6 @@ pub(crate) mod long_calls;
 mod maintenance;
 mod manager;
 pub(crate) mod operator;
-mod pending_seals;
 mod piece_calls;
 mod piece_health;
 mod plan;
@@ -43,6 +40,7 @@ mod reconcile;
 mod reconcile_pieces;
 mod scan;
 mod scrub;
+mod seal_driver;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -58,21 +56,25 @@ use protocol::inventory::Item;
 use protocol::messages::housekeeping::{Limits, RepairTotals, ReplicationStats};
 use rpc::{Identity, Pool};
 use runtime::Instant;
-use tokio::sync::{Notify, RwLock, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, RwLock, oneshot, watch};
 
 use self::audit::Audits;
 use self::boot::Boot;
 use self::budget::Transfer;
+pub use self::chunkserver_calls::CopyError;
 pub use self::config::Config;
 use self::disk_status::{DiskStatusTable, LivenessClocks};
-pub(crate) use self::finalize_seals::hurry_seals;
+pub use self::manager::{Demand, DemandKind};
 use self::manager::{DemandId, RepairManager};
-use self::pending_seals::PendingSeals;
+pub use self::plan::{Move, NO_TARGET};
+pub(crate) use self::priority::{ChunkHealth, Redundancy};
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
+pub(crate) use self::seal_driver::{handle_sealed, hurry_seals};
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
 use crate::recovery::strays::Strays;
 use crate::recovery::unreadable_frames::UnreadableFrames;
+use crate::seal::SealManager;
 use crate::service::Leader;
 
 /// After scanning the chunk table, a task pauses for this many times as long as the scan took.
@@ -89,12 +91,8 @@ pub(crate) struct Repair {
     /// With the time at which it expires.
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     boot: Mutex<Boot>,
-    pending_seals: Mutex<PendingSeals>,
-    unlisted_copies: Mutex<finalize_seals::UnlistedCopies>,
-    starting_seals: Semaphore,
-    starting_awaited_seals: Semaphore,
-    /// When seals last began to give way to a backlog of failovers.
-    seals_gave_way: Mutex<Option<runtime::Instant>>,
+    seals: Mutex<SealManager>,
+    seals_changed: Notify,
     manager: Mutex<RepairManager>,
     manager_changed: Notify,
     /// The tasks whose demands the manager has yet to grant.
@@ -102,6 +100,8 @@ pub(crate) struct Repair {
     audits: Mutex<Audits>,
     /// The parts that jobs have just made excess, by their disks.
     pending_discards: Mutex<BTreeMap<DiskNumber, Vec<Item>>>,
+    /// The disks that have yet to answer a discard which is no longer waited for, and when that was sent.
+    late_discards: Mutex<BTreeMap<DiskNumber, Instant>>,
     totals: Mutex<RepairTotals>,
     /// The latest scan found nothing to move, but a disk that awaits its share couldn't be offered any.
     is_rebalance_paused: AtomicBool,
@@ -122,16 +122,14 @@ impl Repair {
             strays: Mutex::default(),
             status_table: Mutex::default(),
             boot: Mutex::default(),
-            pending_seals: Mutex::default(),
-            unlisted_copies: Mutex::default(),
-            starting_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
-            starting_awaited_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
-            seals_gave_way: Mutex::default(),
+            seals: Mutex::default(),
+            seals_changed: Notify::new(),
             manager: Mutex::new(RepairManager::new(limits)),
             manager_changed: Notify::new(),
             demanders: Mutex::default(),
             audits: Mutex::default(),
             pending_discards: Mutex::default(),
+            late_discards: Mutex::default(),
             totals: Mutex::default(),
             is_rebalance_paused: AtomicBool::new(false),
             stoppable: Mutex::default(),
@@ -221,7 +219,7 @@ fn status_lifetime(making_time: Duration) -> Duration {
 
 /// Starts repair's tasks, which end with the leader epoch.
 pub(crate) fn start(leader: &Arc<Leader>) {
-    leader.spawn(finalize_seals::finalize_loop(leader.clone()));
+    leader.spawn(seal_driver::run(leader.clone()));
     leader.spawn(lease_copies::copy_loop(leader.clone()));
     leader.spawn(scan::scan_loop(leader.clone()));
     leader.spawn(driver::job_loop(leader.clone()));

@@ -341,8 +341,8 @@ pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMa
     let (repair, limits) = (&leader.repair, leader.read(Catalog::limits));
     let mut stuck: BTreeMap<String, u64> = repair.manager.lock().stuck().collect();
     leader.read(|catalog| {
-        for reason in repair.pending_seals.lock().stuck_reasons(catalog) {
-            *stuck.entry(reason.clone()).or_default() += 1;
+        for reason in repair.seals.lock().stuck_reasons(catalog) {
+            *stuck.entry(reason.to_string()).or_default() += 1;
         }
     });
     let waiting = replication.under_replicated - replication.in_grace

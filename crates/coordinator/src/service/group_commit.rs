@@ -17,18 +17,25 @@ use crate::catalog::{Answer, Command, Housekeeping};
 
 /// The most that an entry's commands may [weigh](weight). That keeps the catalog locked for a few milliseconds.
 const WEIGHT_MAX: usize = 1024;
-/// Once this many of a queue's entries are being committed, further commands wait, and so the next entry is larger.
-const ENTRIES_IN_FLIGHT_MAX: usize = 4;
 
 /// Repair has a queue of its own, so that no failover waits behind it.
-#[derive(Default)]
 pub(super) struct GroupQueues {
     pub leases: GroupQueue,
     pub repair: GroupQueue,
 }
 
+impl Default for GroupQueues {
+    /// Writers wait for the leases' entries. Repair's matter less than the time that they take from those.
+    fn default() -> Self {
+        let queue = |entries_in_flight_max| GroupQueue { entries_in_flight_max, ..GroupQueue::default() };
+        Self { leases: queue(4), repair: queue(1) }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct GroupQueue {
+    /// Once this many entries are being committed, further commands wait, and so the next entry is larger.
+    entries_in_flight_max: usize,
     waiting: Mutex<VecDeque<(Command, Proposer)>>,
     has_commands: Notify,
     /// For each lease whose end is waiting or being committed, the others who have asked for it since.
@@ -116,7 +123,7 @@ impl Leader {
 
     pub(super) async fn commit_groups(self: Arc<Self>, pick: fn(&GroupQueues) -> &GroupQueue) {
         let queue = pick(&self.groups);
-        let in_flight = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT_MAX));
+        let in_flight = Arc::new(Semaphore::new(queue.entries_in_flight_max));
         loop {
             queue.has_commands.notified().await;
             let permit = in_flight.clone().acquire_owned().await;

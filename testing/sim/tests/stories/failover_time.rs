@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use client::ReadOptions;
+use coordinator::catalog::Catalog;
 use futures::future::join_all;
+use protocol::LeaseId;
 use runtime::{Task, sleep};
 use sim_runtime::DiskLatency;
 use tallyfs_sim::{Settings, Stop, Story};
@@ -78,5 +80,46 @@ fn the_seals_of_followers_that_have_read_everything_give_way_to_a_backlog_of_fai
         assert!(has_seen_seal);
         join_all(followed.iter().map(|(file, _)| append_to(&file.path))).await;
         join_all(followers).await;
+    });
+}
+
+/// The server says nothing, so every request to it waits. Its 800 seals mustn't wait for it in turn, 64 at a time.
+#[test]
+fn the_seals_of_a_server_that_lost_its_power_do_not_each_wait_for_it_and_share_their_entries() {
+    let mut settings = Settings { files: 1600, disks_by_server: vec![1; 4], ..Settings::plain(1 << 20) };
+    settings.disk.sync = SYNC / 20..=SYNC / 20;
+    Story::on(settings).run(async |cluster| {
+        let (client, files) = (cluster.client(), cluster.files());
+        let append_to = async |path: &str| {
+            let appender = client.appender(path).await.unwrap();
+            cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        };
+        for some in files.chunks(100) {
+            join_all(some.iter().map(|file| append_to(&file.path))).await;
+        }
+        sleep(3 * SECOND).await;
+        let victim = cluster.servers[0].clone();
+        let mut leases = Vec::from_iter(files.iter().map(|file| cluster.lease(file.id).unwrap()));
+        leases.retain(|lease| cluster.replicas(lease).iter().any(|it| it.name() == victim.name()));
+
+        victim.stop(Stop::PowerCut);
+        let first_entry = cluster.leaders_catalog().log_position().index.0;
+        let time_until = async |is_done: fn(&Catalog, LeaseId) -> bool| {
+            let began = runtime::now();
+            while let catalog = cluster.leaders_catalog()
+                && !leases.iter().all(|it| is_done(&catalog, it.id))
+            {
+                sleep(SYNC).await;
+            }
+            began.elapsed()
+        };
+        let sealing = time_until(|catalog, lease| catalog.lease(lease).is_none()).await;
+        let finalizing = time_until(|catalog, lease| catalog.provisional(lease).is_none()).await;
+        let entries = cluster.leaders_catalog().log_position().index.0 - first_entry;
+        println!(
+            "{} leases took {sealing:?} to seal, {finalizing:?} to finalize, and {entries} entries",
+            leases.len()
+        );
+        assert!(finalizing < SECOND * 2 / 3 && entries < leases.len() as u64 / 3);
     });
 }

@@ -440,7 +440,6 @@ fn a_slow_copy_of_one_unsealed_lease_does_not_hold_up_that_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "retention waited for another file")] // Known bug H86
 fn a_slow_disk_does_not_hold_up_another_files_retention() {
     let mut settings = Settings { disks_by_server: vec![1; 5], racks: 1, files: 2, ..Settings::plain(872) };
     settings.coordinator.repair.scrub_bytes_per_second = 1;

@@ -31,7 +31,7 @@ impl DemandKind {
 }
 
 /// A copy that needs a turn at a source.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Demand {
     /// Any one of these will do, and the first is preferred.
     pub sources: Vec<DiskNumber>,

@@ -7,7 +7,7 @@ mod reseal;
 mod walk;
 
 pub(super) use self::give_up::give_up;
-pub use self::reseal::{Resealing, cut_end, reseal};
+pub use self::reseal::{cut_end, reseal};
 pub use self::walk::follow_good_frames;
 pub(super) use self::walk::merge_chunks;
 pub use examine::examine_replica;

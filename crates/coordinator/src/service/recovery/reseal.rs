@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use protocol::messages::chunkserver_control::Leg;
 use protocol::{ChunkDigest, Handle};
 
 use super::examine::{examine_replica, examine_strays};
@@ -11,15 +10,10 @@ use super::walk::{combined_prefix, follow_good_frames, is_end_credible};
 use crate::catalog::{DiskNumber, Housekeeping, Reseal, Row};
 use crate::recovery::reseal::{self, Step, Wait};
 use crate::repair::propose;
+use crate::seal::Resealing;
 use crate::service::Leader;
 
 const NO_HOLDER: &str = "no holder of a sealed chunk answers; bring one back, or `server forget` them";
-
-pub enum Resealing {
-    Done,
-    /// The seal stands, since a copy that takes this route through the partial replicas gets all of the chunk.
-    Needless(Vec<Leg>),
-}
 
 /// Seals a chunk again, if it has lost all its holders. `away` is a disk that has been down for long, beside two that
 /// are up. The error is for `repair status` to show.

@@ -14,6 +14,7 @@ use crate::lease::seal::SealInput;
 use crate::recovery::unreadable_frames::{Awaited, Cause};
 use crate::recovery::walk::{self, Answer, Hole, Obstacle, Reply, Step};
 use crate::repair::long_calls;
+use crate::seal::Stop;
 use crate::service::Leader;
 
 /// How long a walk waits for the other disks, if one has given more frames.
@@ -121,13 +122,6 @@ pub struct Walk {
     pub hole: Option<Hole>,
     /// Which disk gave each run of frames.
     pub route: Vec<Leg>,
-}
-
-/// A walk has come to a frame that none of its disks gave, and that one of them may have had.
-pub struct Stop {
-    pub prefix: ChunkDigest,
-    /// Every disk has answered, and none has a read error there that may pass.
-    pub is_for_good: bool,
 }
 
 /// Like [`combined_prefix`], but it stops at a hole, and changes no replica. If a frame is rotten or can't be read, it is

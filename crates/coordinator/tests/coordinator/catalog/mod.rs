@@ -22,6 +22,7 @@ mod placement;
 mod resend_horizon;
 mod retention;
 mod revisions;
+mod seal_manager;
 mod servers;
 mod snapshots;
 mod topics;

@@ -18,7 +18,7 @@ use tallyfs_coordinator::servers::ServerRegistry;
 
 use super::*;
 
-const NOTHING: [&str; 0] = [];
+pub const NOTHING: [&str; 0] = [];
 
 /// A leader without its driver, over six servers in three racks, and the file `/f`.
 struct Leader {
@@ -169,7 +169,7 @@ fn context<'a>(log: &'a Log, servers: &'a ServerRegistry, config: &'a Config, no
     }
 }
 
-fn heartbeat(server: u64) -> Heartbeat {
+pub fn heartbeat(server: u64) -> Heartbeat {
     let disk = DiskReport {
         disk: DiskId(server),
         health: DiskHealth::Healthy,
