@@ -2828,3 +2828,8 @@ These have had no independent check. [The journal](followers-as-fronts.md) has t
 
 A story used to begin as soon as its first file existed, while servers were still joining and no panel of witnesses had been named. A change to the coordinator's start moved that race, and nine stories that stop
 three servers at once then failed for want of witnesses. Every story on a new cluster now waits for its panel. No limit or fault has changed, and random runs still begin in the midst of the race.
+
+## A record of middling size and its buffer
+
+`a_record_of_middling_size_does_not_keep_its_buffer` demanded that the store copy records of 16 and 64 KiB, since they arrived in buffers that were 16 KiB longer. [They no longer do](turns.md).
+The store's test now has the sizes that can still share a buffer, and rpc's `a_long_payload_keeps_little_more_than_its_own_bytes` demands that a longer payload has a buffer within 1,000 bytes of its own size.

@@ -85,6 +85,6 @@ The machines mostly waited, so how they coordinate has to change before their CP
 1. Move a lease only for lasting slowness, and price a move by its writers.
 2. Let a stalled client make no more work than a healthy one: one handshake at a time, and no polling of the coordinators.
 3. Take the leader out of a writer's change of lease, and out of an idle client's life. That also lifts the limit of 13,125 clients.
-4. Shorten the primary's own wait.
+4. Shorten [the primary's own wait](turns.md#what-a-primary-waited-for-in-the-large-run).
 
 Hosts like these leave almost nothing of the 50 ms at the p99, since one plain exchange takes half of it or more. A client machine with half of its CPU stolen can't meet it whatever the cluster does.

@@ -19,7 +19,7 @@ pub struct TurnLimits {
     /// A server works in turns while it takes this many frames a second, as primary and as secondary. With fewer it has CPU
     /// to spare, and a turn would have little to share.
     pub frames_per_second_min: u32,
-    /// A turn lasts half of this at that rate, and all of it from twice that rate on.
+    /// A turn lasts half of this at that rate, and all of it from one and a half times that rate on.
     pub interval_max: Duration,
     /// A shorter turn isn't worth a sleep.
     pub interval_min: Duration,
@@ -30,9 +30,9 @@ pub struct TurnLimits {
 impl Default for TurnLimits {
     fn default() -> Self {
         Self {
-            frames_per_second_min: 2000,
+            frames_per_second_min: 3000,
             interval_max: Duration::from_millis(2),
-            interval_min: Duration::from_micros(200),
+            interval_min: Duration::from_micros(400),
             turns_per_frame_min: 48,
         }
     }
@@ -81,7 +81,7 @@ impl CrowdMeter {
         }
         let writers: u32 = self.writers.iter().map(|word| word.count_ones()).sum();
         let writers_gap = elapsed.mul_f64(f64::from(writers) / self.frames as f64);
-        let interval = interval_max.mul_f64(load.min(2.0) / 2.0).min(writers_gap / turns_per_frame_min);
+        let interval = interval_max.mul_f64(load.min(1.5) - 0.5).min(writers_gap / turns_per_frame_min);
         (interval >= interval_min).then_some(interval)
     }
 }
@@ -104,8 +104,8 @@ mod tests {
     #[test]
     fn turns_lengthen_with_the_load_and_end_with_it() {
         let mut meter = CrowdMeter::new(TurnLimits::default(), Instant::BOOT);
-        assert_eq!(turn_micros(&mut meter, 3000, 1500), None);
-        assert_eq!(turn_micros(&mut meter, 3000, 3000), Some(1500));
+        assert_eq!(turn_micros(&mut meter, 3000, 2400), None);
+        assert_eq!(turn_micros(&mut meter, 3000, 4000), Some(1666));
         assert_eq!(turn_micros(&mut meter, 3000, 10_000), Some(2000));
         assert_eq!(meter.turn_interval(meter.period_began + 4 * PERIOD), None);
     }

@@ -88,8 +88,10 @@ impl<W> State<W> {
 
     /// A file that was created for a lease's next chunk, though the lease has ended before it.
     pub fn take_unwanted_file(&mut self) -> Option<Handle> {
-        let is_unwanted =
-            |handle: &&Handle| !self.replicas.of_lease(handle.lease).any(|it| self.is_open(it.name.handle));
+        // A lease may have thousands of replicas here, and the open one is its last.
+        let is_unwanted = |handle: &&Handle| {
+            !self.replicas.of_lease(handle.lease).rev().any(|it| self.is_open(it.name.handle))
+        };
         let handle = *self.unused_files.iter().find(is_unwanted)?;
         self.unused_files.take(&handle)
     }

@@ -269,7 +269,7 @@ impl Replicas {
         self.table.values_mut()
     }
 
-    pub fn of_lease(&self, lease: LeaseId) -> impl Iterator<Item = &Replica> {
+    pub fn of_lease(&self, lease: LeaseId) -> impl DoubleEndedIterator<Item = &Replica> {
         self.table.range(lease.handle(ChunkIndex(0))..=lease.handle(ChunkIndex(u32::MAX))).map(|(_, it)| it)
     }
 

@@ -4,7 +4,7 @@ use futures::future::join_all;
 
 use super::*;
 
-const WRITERS: u32 = 600;
+const WRITERS: u32 = 900;
 const GAP: Duration = Duration::from_millis(200);
 
 /// Three servers, each of which takes every record.
@@ -12,7 +12,7 @@ fn settings() -> Settings {
     Settings { disks_by_server: vec![1; 3], files: 30, ..Settings::plain(1 << 20) }
 }
 
-/// Appends 3,000 records a second for a second, unless that stalls. Gives how long each of the last ones took.
+/// Appends 4,500 records a second for a second, unless that stalls. Gives how long each of the last ones took.
 async fn append_as_crowd(cluster: &Cluster, meanwhile: impl Future<Output = ()>) -> Vec<Duration> {
     let (client, files) = (cluster.client(), cluster.files());
     let open = async |nth| client.appender(&files[nth as usize % files.len()].path).await.unwrap();
@@ -55,9 +55,7 @@ fn a_crowd_is_served_in_turns_and_a_lone_append_after_it_is_not() {
 fn a_bundle_is_acknowledged_only_as_far_as_its_secondary_has_synced_it() {
     let settings = Settings { disks_by_server: vec![1; 4], racks: 4, ..settings() };
     for seed in 0..2 {
-        let mut settings = settings.clone();
-        settings.chunkserver.turns.frames_per_second_min = 500;
-        Story::on(settings).seed(seed).after(2 * SECOND).run(async |cluster| {
+        Story::on(settings.clone()).seed(seed).after(2 * SECOND).run(async |cluster| {
             let failing = async {
                 sleep(3 * GAP).await;
                 cluster.servers[0].volumes().for_each(|disk| disk.fail_writes(1));
