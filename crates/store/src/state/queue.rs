@@ -23,8 +23,8 @@ const SYNCS_PER_GROUP: u32 = 8;
 /// The bounds on that time. A quiet file's append waits for one group, and then for its own.
 const GROUP_TIME_MIN: Duration = Duration::from_millis(10);
 const GROUP_TIME_MAX: Duration = Duration::from_millis(40);
-/// A second group is started this long before the first should end. That leaves the drive no gap, and yet its appends are
-/// chosen as late as possible.
+/// A second group is started this long before the first should end. That leaves the drive no gap in a flood, and yet its
+/// appends are chosen as late as possible.
 const OVERLAP: Duration = Duration::from_millis(10);
 /// A flood has no short groups, which alone show the time of a sync. So this often, a group is kept short.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -368,11 +368,11 @@ impl<W> Queue<W> {
             let bytes = self.group_rate.bytes_in(time);
             return self.groups.is_empty().then(|| bytes.clamp(1, GROUP_FACTOR_MAX * self.floor_bytes));
         }
-        // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
-        let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
         let limit = self.group_rate.bytes_in(self.group_time() * self.turn_factor(now));
-        (self.groups.is_empty() || may_overlap)
-            .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
+        let limit = limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes);
+        // A second group delays the first, and shuts out the appends that come meanwhile. So it begins early only if it is full.
+        let may_overlap = waiting_bytes >= limit && self.overlap_at().is_some_and(|at| at <= now);
+        (self.groups.is_empty() || may_overlap).then_some(limit)
     }
 
     pub fn start_group(&mut self, bytes: usize, limit_bytes: usize, now: Instant) -> Grant {
