@@ -1,4 +1,4 @@
-# H126: The scenario `wide/reshuffle` misses its p99, even before its reshuffle (open)
+# H126: The scenario `wide/reshuffle` misses its p99, even before its reshuffle
 
 ## How it showed
 
@@ -30,19 +30,16 @@ So the second sync probably accounts for about 7 ms. The rest of the lab's exces
 
 ## Fix
 
-None was tried. Nothing is lost, and no promise gives this figure.
+A second commit group began as soon as 256 KiB were waiting. On a disk of 40 MiB/s, its body then went ahead of the write that completed the first group, and later appends had to wait for a third.
+A group now begins early only if it is full. With that and the rest of [the work on slow disks](../turns-on-a-spinning-disk.md), the test's p99 is 44 ms. The changes weren't timed apart, but most of the others act only where a sync takes 4 ms.
 
 ## Test
 
     cargo test --workspace --test slow_high_load steady_skewed_load
 
-It is the scenario's first ten seconds in simulated time, with a quarter of its servers, files, writers and load, and the same limit. It is expected to fail.
+It is the scenario's first ten seconds in simulated time, with a quarter of its servers, files, writers and load, and the same limit.
 It has no reshuffle, and no file that needs more than a disk, so a fix could pass it and still miss the scenario's limits.
-
-## Cost
-
-None, since nothing was changed.
 
 ## What is left
 
-All of it.
+The lab's scenario itself hasn't been run again.
