@@ -55,7 +55,7 @@ The model appends zeros, one repeated word and varied bytes over each other, whi
 
 ## What is left
 
-- Only segments that the running process filled are recycled, since nothing else shows that a file is unchanged and has no link in quarantine. A flash disk whose records live for days has two syncs for that long after a restart.
+- [Level 3 has a pool, and recycles across restarts](turns-on-a-spinning-disk.md). Before it, only segments that the running process filled are recycled, since nothing else shows that a file is unchanged and has no link in quarantine. A flash disk whose records live for days has two syncs for that long after a restart.
 - A group whose table is longer than its lead still takes two syncs ([H61](bugs/H61-a-power-cut-in-a-long-table.md)).
 - A start reads the whole of a recycled head and spare, which is up to 128 MiB more than before.
 

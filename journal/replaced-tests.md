@@ -2833,3 +2833,16 @@ three servers at once then failed for want of witnesses. Every story on a new cl
 
 `a_record_of_middling_size_does_not_keep_its_buffer` demanded that the store copy records of 16 and 64 KiB, since they arrived in buffers that were 16 KiB longer. [They no longer do](turns.md).
 The store's test now has the sizes that can still share a buffer, and rpc's `a_long_payload_keeps_little_more_than_its_own_bytes` demands that a longer payload has a buffer within 1,000 bytes of its own size.
+
+## When one rule came to limit a lease's age
+
+No limit or workload was loosened. These tests counted on [the old rule](rotation-interval.md), and now set the new one to the same effect.
+
+| Test | Change |
+|---|---|
+| The stories that set `rotation_interval` | They set `lease_age_max`. The two in `windows/`, whose leases finish no chunk and so lasted ten intervals, set ten times the old value |
+| The seeds | They draw `lease_age_max` from the old range, so a quiet file's lease now ends as soon as a busy one's |
+| `a_hand_over_does_not_start_the_idle_time_afresh`, and the stories of `rolled_back_coordinators` | They set 70 and 75 s, so that a lease still ends within them |
+| `a_lease_that_has_finished_no_chunk_stays_ten_times_as_long` | It tested the old rule, and four tests of the new one replace it |
+| The lab's `speed/hand-overs` | Its files have a retention of 700 s, so that each lease still ends between 45 and 75 s |
+| `the_drain_keeps_up_with_a_steady_load_without_stalling_it` | It also runs with so few extents allowed that the drain can't be put off |

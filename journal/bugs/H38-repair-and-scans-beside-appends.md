@@ -79,3 +79,7 @@ The review only read how Linux's side of that mode is opened and synced, and cut
 
 After the fix of L33, a second review ran the test of repair under 13 seeds. Appends' p99 grew 2.2 to 3.1 times, against the limit of 4. Repair took 1.94 to 2.34 times its least possible time in 11 seeds, and 2.49 times in the test's own, against the limit of 2.5.
 In the remaining seed the measurement ended before any copy was counted. The review only read the fix of hedging, and found no fault.
+
+## With turns
+
+Since reads [take turns with commit groups](../turns-on-a-spinning-disk.md), the simulated scans get 40% in the first seed. These groups take two syncs of 5 ms, so by our arithmetic no turn gives scans half and appends 50 ms. A pool would, but this disk has none, since it doesn't seek.

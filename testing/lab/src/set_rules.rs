@@ -1,4 +1,4 @@
-//! A set's limits on width and its coding rule. They are set on the set's directory, so that later generations have them too.
+//! A set's limits on width, its coding rule and its retention. They are set on the set's directory, so that later generations have them too.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use client::{Client, Error};
 use protocol::level::Added;
 use protocol::messages::coding::{CodingRule, SetCoding};
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::width::{SetWidth, WidthLimits};
 
 use crate::clients::{Clock, FileNames};
@@ -32,9 +33,19 @@ impl Rule {
     }
 }
 
+pub async fn set_retention(names: &FileNames, age: Option<Duration>, client: &Client) -> Result<()> {
+    let node = client.look_up(&names.dir).await?.context("`load` has made no files")?;
+    let retention = Some(Retention::new(age, None));
+    Ok(client.change(&SetRetention { path: names.dir.parse()?, node, retention }).await?)
+}
+
 /// Sets the rules that the load starts with.
 pub async fn set_initial(sets: &[FileNames], client: &Client) -> Result<()> {
     for names in sets {
+        if let Some(age_s) = names.set.retain_s {
+            client.open(&names.path(0, 0), true).await?;
+            set_retention(names, Some(Duration::from_secs_f64(age_s)), client).await?;
+        }
         let coding = names.set.code_after_s.map(Some).map(Rule::coding);
         for rule in names.set.width_limits().map(Rule::Width).into_iter().chain(coding) {
             // The directory comes with its first file.

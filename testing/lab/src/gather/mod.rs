@@ -15,7 +15,6 @@ use client::{Client, ReadOptions, Start, Stop};
 use futures::StreamExt;
 use load::Payloads;
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -150,9 +149,7 @@ impl<'a> Gatherer<'a> {
     async fn set_retention(&self, age: Option<Duration>) -> Result<()> {
         let client = &self.inspector.client;
         for names in self.sets.iter().filter(|_| self.share.index == 0) {
-            let node = client.look_up(&names.dir).await?.context("`load` has made no files")?;
-            let retention = Some(Retention::new(age, None));
-            client.change(&SetRetention { path: names.dir.parse()?, node, retention }).await?;
+            crate::set_rules::set_retention(names, age, client).await?;
         }
         Ok(())
     }

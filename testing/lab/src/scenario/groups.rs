@@ -28,6 +28,8 @@ pub struct FileSet {
     /// Whether removed generations stay in the trash, and so on the disks.
     #[serde(default)]
     pub keep_trash: bool,
+    /// A retention that is too long to drop anything, and so only limits the leases' age.
+    pub retain_s: Option<f64>,
     pub code_after_s: Option<f64>,
     /// Times at which coding is turned off, or on again.
     #[serde(default)]
@@ -52,6 +54,8 @@ impl FileSet {
         ensure!(self.count > 0, "`count` must be at least 1");
         ensure!(self.reshuffle_at_s.is_sorted(), "`reshuffle_at_s` must be in order");
         ensure!(self.keep_generations != Some(0), "`keep_generations` counts the one being written");
+        let outlasts_run = |age_s: f64| age_s.is_finite() && age_s > 2.0 * scenario.duration_s;
+        ensure!(self.retain_s.is_none_or(outlasts_run), "`retain_s` must be over twice `duration_s`");
         let removal_keys =
             [("verify_removed", self.verify_removed.is_some()), ("keep_trash", self.keep_trash)];
         only_with("`keep_generations`", self.keep_generations.is_some(), &removal_keys)?;
