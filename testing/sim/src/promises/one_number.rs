@@ -157,8 +157,11 @@ fn observe(cluster: &Cluster, member: &str, catalog: &Catalog, file: FileId) {
     }
     for run in runs_from(catalog, file, seen).0 {
         let handle = LeaseId { file, version: run.lease }.handle(run.start.chunk);
-        let records =
-            replicated_records(cluster, handle).or_else(|| stored_records(cluster, catalog, handle));
+        let mut records = replicated_records(cluster, handle);
+        // A seal from disks can keep a frame that no secondary ever answered for.
+        if records.as_ref().is_none_or(|it| numbered(run, it).count() < run.count as usize) {
+            records = stored_records(cluster, catalog, handle).or(records);
+        }
         for (number, (offset, _)) in numbered(run, &records.unwrap_or_default()) {
             on_number(cluster, file, number, offset);
         }

@@ -72,21 +72,23 @@ impl FileReader<'_> {
     async fn follow_by_numbers(&self) -> Result<(), Error> {
         let mut read = NumberedRead::begin(self.cluster, self.file.id);
         let mut from = Start::Last(self.cluster.random().spread(0..=50) as u64);
+        let mut start = RecordNumber(0);
         for _ in 0..self.cluster.random().spread(1..=6) {
             let last = if let Start::Last(count) = from { Some(count) } else { None };
             let options = ReadOptions { from, follow: true, number_order: true, ..ReadOptions::default() };
             let mut reader = self.open(options).await?;
             // On a wide file, such a follower passes old records that were numbered among those of its own start.
+            // So does one that goes on from its cursor.
             let is_wide = !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty();
-            let start = match last.filter(|_| is_wide) {
-                Some(count) => RecordNumber(self.numbered_end().0.saturating_sub(count)),
-                None => RecordNumber(0),
-            };
+            if let Some(count) = last.filter(|_| is_wide) {
+                start = RecordNumber(self.numbered_end().0.saturating_sub(count));
+            }
             let time = Duration::from_millis(self.cluster.random().spread(1..=8000) as u64);
             runtime::timeout(time, drain_from(start, &mut read, &mut reader)).await.unwrap_or(Ok(()))?;
             from = if self.cluster.random().one_in(3) {
                 Start::Cursor(reader.cursor().to_string().parse()?)
             } else {
+                start = RecordNumber(0);
                 Start::Number(reader.next_number().expect("the read is numbered"))
             };
         }

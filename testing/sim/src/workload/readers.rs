@@ -7,6 +7,7 @@ use std::time::Duration;
 use checker::{Read, ReadStart};
 use client::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
 use protocol::Offset;
+use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::numbers::LeapCause;
 
 use crate::history::{RecordId, RecordedRead};
@@ -111,9 +112,22 @@ impl<'a> FileReader<'a> {
             Err(Error::MayRepeat { offset }) if self.may_repeat(offset) => {
                 self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
             }
+            Err(Error::Lost { from: start, to: end })
+                if from > Offset(0) && from < end && self.is_lost_history(start..end) =>
+            {
+                self.scan(Start::Seek(from), to.map(Stop::Seek)).await?;
+            }
             Err(error) => return Err(error),
         }
         Ok(())
+    }
+
+    /// Whether a restore has lost the history of exactly these offsets. That stops a read which follows another, and has no cursor.
+    pub(super) fn is_lost_history(&self, offsets: std::ops::Range<Offset>) -> bool {
+        let mut wire_state = self.cluster.wire_state.borrow_mut();
+        let mut told = wire_state.file(self.file.id).amendments.values();
+        self.cluster.may_have_lost_history.get()
+            && told.any(|(it, _)| matches!(it.kind, AmendmentKind::LostHistory) && it.offsets == offsets)
     }
 
     pub fn may_repeat(&self, offset: Offset) -> bool {

@@ -115,6 +115,13 @@ impl FileReader<'_> {
                 // The time may be in the future of this leader.
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
                 Err(Error::WindowTrimmed) if self.may_be_trimmed(from, until) => return Ok(()),
+                Err(Error::Lost { from: start, to: end })
+                    if matches!(from, Start::Time(_))
+                        && until.is_some()
+                        && self.is_lost_history(start..end) =>
+                {
+                    return Ok(());
+                }
                 Err(error) => return self.end_with(error),
                 Ok(reader) => reader,
             };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use client::{Client, ReadOptions, Start};
 use protocol::coding::PieceNumber;
 use protocol::level::Added;
+use protocol::messages::admin::FailOver;
 use protocol::messages::coding::{CheckPieces, CodingRule, GetCoding, SetCoding};
 use protocol::messages::data::Read;
 use protocol::messages::housekeeping::{Keep, Trim};
@@ -157,6 +158,12 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
 fn a_paused_holder_that_is_the_primary_and_a_hung_disk_cost_a_reader_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
+        let (mut lease, _) = append(cluster, &client, "f").await;
+        while lease.primary().addr != holders[0].addr {
+            assert!(lease.id.version.0 < 1000, "the first holder never becomes the primary");
+            client.call(&FailOver { lease: lease.id }).await.unwrap();
+            (lease, _) = append(cluster, &client, "f").await;
+        }
         holders[0].machine.pause();
         holders[1].disks[0].1.evict();
         holders[1].disks[0].1.hang(sim_runtime::Hang::AllCalls);

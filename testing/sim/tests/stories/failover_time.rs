@@ -27,6 +27,13 @@ fn an_append_across_the_kill_of_its_primary_waits_for_eight_syncs() {
             sleep(SECOND / 3).await;
             cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
         }
+        // The failover's entries would wait behind one that records the primary's progress. That comes once a heartbeat.
+        let logged = || cluster.leaders_catalog().log_position();
+        let before = logged();
+        while logged() == before {
+            sleep(SYNC).await;
+        }
+        cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
         primary.stop(Stop::Crash);
         let killed = runtime::now();
         cluster.append(&appender, "c".into()).await.unwrap().await.unwrap();

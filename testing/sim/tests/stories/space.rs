@@ -217,9 +217,17 @@ fn boot_all_servers_and_then_only(settings: Settings, count: usize, forgets_the_
         boot(&cluster.servers, 6 * SECOND).await;
         assert_eq!(await_repair(client, is_settled).await.totals.copies, 0);
 
-        boot(&cluster.servers[..count], 4 * SECOND).await;
+        // Two holders of the first chunk stay away, and its third comes.
+        let holders = client.locate(PATH).await.unwrap().remove(0).holders;
+        let mut servers = cluster.servers.clone();
+        servers.sort_by_key(|server| match holders.iter().position(|it| it.addr == server.addr) {
+            Some(0) => 0,
+            None => 1,
+            Some(_) => 2,
+        });
+        boot(&servers[..count], 4 * SECOND).await;
         if forgets_the_rest {
-            for server in &cluster.servers[count..] {
+            for server in &servers[count..] {
                 if let Err(error) = client.change(&Forget { addr: server.addr.clone(), disk: None }).await {
                     assert!(error.to_string().contains("has been made, but could yet be undone"), "{error}");
                 }
