@@ -70,9 +70,11 @@ impl InOrder<Append> for Server {
         let pool =
             |entries| Some(Box::new(self.writer_table_pool.try_reserve(sender, entries)?) as Box<dyn Send>);
         let (file, payload_bytes) = (request.lease.file, records.payload_bytes());
+        let client = responder.connection_label(request.writer.0);
         let call =
             AppendCall { responder, file, records: records.count(), payload_bytes, arrived, _credit: credit };
-        let append = IncomingAppend { call, records: records.sent_with(sender.principal.token()), arrived };
+        let append =
+            IncomingAppend { call, records: records.sent_with(sender.principal.token()), arrived, client };
         replica.driver.with(|shard| shard.handle_append(request.lease, append, pool, now()));
     }
 }

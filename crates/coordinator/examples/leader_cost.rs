@@ -116,6 +116,7 @@ fn main() {
             is_backlogged: false,
             batches: 10,
             delays: [LATENCY; 3],
+            senders: Default::default(),
         });
     }
 

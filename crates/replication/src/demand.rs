@@ -13,6 +13,10 @@ const WRITER_BUCKETS: usize = 64;
 /// A large queue is a backlog once its oldest append has waited this long, and a burst is a surge once it is this old.
 const DELAY_MIN: Duration = Duration::from_millis(50);
 
+/// After a stall of this long, writers catch up. A burst counts only once they have, or have made up that many seconds.
+const STALL_MIN: Duration = Duration::from_millis(250);
+const OWED_TIME_MAX: f64 = 2.0;
+
 /// The appends that a primary has taken and not yet acknowledged.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Queue {
@@ -39,6 +43,8 @@ pub struct DemandMeter {
     /// `None` while a lease's writers may still be catching up after a hand-over.
     reported_bytes_per_second: Option<u64>,
     burst: Burst,
+    /// How far the lease was behind its reported rate at its last append, in bytes, and when that was.
+    owed: (f64, Instant),
     /// The rate of a surge, until it is reported.
     surge: Option<u64>,
     /// When there last was a backlog.
@@ -76,6 +82,7 @@ impl DemandMeter {
             previous: Window::new(now),
             reported_bytes_per_second: (!follows_hand_over).then_some(0),
             burst: Burst { began: now, bytes: 0, is_refill: false },
+            owed: (0.0, now),
             surge: None,
             last_backlog: None,
         }
@@ -87,7 +94,17 @@ impl DemandMeter {
         if self.excess_bytes(now) == 0 {
             self.end_burst(now);
         }
-        self.burst.bytes += bytes;
+        self.burst.bytes += self.beyond_what_is_owed(bytes, now);
+    }
+
+    fn beyond_what_is_owed(&mut self, bytes: usize, now: Instant) -> usize {
+        let rate = self.reported_bytes_per_second.unwrap_or(0) as f64;
+        let (earlier, then) = self.owed;
+        let gap = now - then;
+        let missed = if gap >= STALL_MIN { rate * gap.as_secs_f64() } else { 0.0 };
+        let owed = (earlier + missed).min(earlier.max(rate * OWED_TIME_MAX));
+        self.owed = ((owed - bytes as f64).max(0.0), now);
+        bytes.saturating_sub(owed as usize)
     }
 
     /// What to tell the coordinator, or `None` if the lease is too new to have a rate.

@@ -19,6 +19,7 @@ mod prefix;
 pub mod primary;
 pub mod read_barrier;
 pub mod replica;
+pub mod senders;
 pub mod sequencer;
 mod shard;
 mod time;

@@ -18,6 +18,7 @@ use crate::inflights::Inflights;
 use crate::output::Outputs;
 use crate::read_barrier::{ReadBarrier, Round};
 use crate::replica::Replica;
+use crate::senders::SenderMeter;
 use crate::sequencer::{Placed, Rejection, Sequencer};
 use crate::writers::EntryPool;
 use crate::{Action, Config, Instant, Probe};
@@ -34,6 +35,8 @@ pub struct IncomingAppend<A> {
     pub records: Records,
     /// When its payload had arrived. It may have waited for memory since.
     pub arrived: Instant,
+    /// The same for all appends on one connection.
+    pub client: u64,
 }
 
 /// A request for the commit mark, for as long as it is waiting.
@@ -59,6 +62,7 @@ pub(crate) struct Primary<A> {
     unanswered: VecDeque<Unanswered<A>>,
     unanswered_bytes: usize,
     demand: DemandMeter,
+    senders: SenderMeter,
     delays: DelayMeter,
     /// Whether a secondary owed an answer at the last tick.
     was_waiting: bool,
@@ -111,6 +115,7 @@ impl<A> Primary<A> {
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
             demand: DemandMeter::new(config.backlog_bytes, assignment.follows_hand_over, now),
+            senders: SenderMeter::new(assignment.follows_hand_over, now),
             delays: DelayMeter::default(),
             was_waiting: false,
         }
@@ -123,7 +128,7 @@ impl<A> Primary<A> {
 
     pub fn handle_append(
         &mut self,
-        IncomingAppend { call, records, arrived }: IncomingAppend<A>,
+        IncomingAppend { call, records, arrived, client }: IncomingAppend<A>,
         pool: impl EntryPool,
         now: Instant,
         out: &mut Outputs<A>,
@@ -140,6 +145,9 @@ impl<A> Primary<A> {
             Ok(Placed { offsets, ordinals, repeats, new_bytes }) => {
                 // Only what is stored counts, or a writer could move others' leases with appends that load no disk.
                 self.demand.handle_append(writer, new_bytes, now);
+                if self.senders.handle_append(writer, client, now) {
+                    out.push(Action::Heartbeat);
+                }
                 self.unanswered.push_back(Unanswered {
                     call,
                     end: self.sequencer.end(),
@@ -460,6 +468,7 @@ impl<A> Primary<A> {
             is_backlogged,
             batches,
             delays,
+            senders: self.senders.report(now).into(),
         })
     }
 }

@@ -40,6 +40,7 @@ pub(crate) struct Replies {
     pub closed: SetOnce<()>,
     /// How many requests have yet to be answered.
     unanswered: AtomicUsize,
+    label: std::sync::OnceLock<u64>,
 }
 
 /// One connection's count of what its replies are charged.
@@ -163,6 +164,7 @@ impl Replies {
             window: Arc::new(window),
             closed: SetOnce::new(),
             unanswered: 0.into(),
+            label: Default::default(),
         })
     }
 
@@ -259,6 +261,11 @@ impl<R: Request> Responder<R> {
     /// The token that the request was allowed by. `None` for a certificate, and in an open cluster.
     pub fn token(&self) -> Option<TokenId> {
         self.principal.token()
+    }
+
+    /// A number that stands for the request's connection: the first that any of its requests proposed.
+    pub fn connection_label(&self, proposed: u64) -> u64 {
+        *self.replies.label.get_or_init(|| proposed)
     }
 
     pub(crate) fn is_without_call(&self) -> bool {

@@ -1,17 +1,19 @@
 //! When to split, merge and move leases.
 //!
 //! Rates decide how wide a file is, in [`width`]. Delay, judged against peers, decides which disks are used, in
-//! [`moves`]. [`ranges`] sizes a concurrent lease. Each decision is a hand-over.
+//! [`spells`] and [`moves`]. [`ranges`] sizes a concurrent lease. Each decision is a hand-over.
 //!
 //! No IO: loads and time are arguments, and `service/balancer.rs` carries the decisions out. Rates are in bytes a second.
 
 mod moves;
 pub mod ranges;
+mod spells;
 mod width;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use protocol::messages::heartbeat::Senders;
 use protocol::messages::width::WidthLimits;
 use protocol::{FileId, Version};
 use runtime::Instant;
@@ -65,6 +67,8 @@ pub struct ClusterLoad {
     pub mean_disk_rate: f64,
     /// Servers that share a device count once.
     pub device_count: u32,
+    /// Merges wait while this is false, so that files which have cooled together don't all disturb their writers at once.
+    pub can_afford_moves: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -82,6 +86,7 @@ pub struct LeaseLoad {
     pub is_active: bool,
     pub is_concurrent: bool,
     pub rate: f64,
+    pub senders: Senders,
     /// How long its batches wait for its slowest replica.
     pub delay: Duration,
     /// How many leases its writers could fill evenly. It is 1 until its primary has reported.

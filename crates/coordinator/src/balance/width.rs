@@ -1,6 +1,6 @@
 //! When a file's leases are split, and when they are merged.
 //!
-//! A split follows a lease's present rate, and a merge the file's highest over a minute. Between the two lies a
+//! A split follows a lease's present load, and a merge the file's highest over a minute. Between the two lies a
 //! margin, so neither noise nor bursts make a file flap.
 
 use std::collections::VecDeque;
@@ -23,9 +23,13 @@ const BACKLOG_FACTOR: f64 = 2.0;
 /// A surge passes the split rate while most of its writers are still connecting, however high it will go. So its
 /// successors are sized for disks that take this many times less, as they are in a cluster that has just started.
 const SURGE_FACTOR: f64 = 4.0;
+/// A lease is split above this many appends a second, however small. With TLS they take about half a core of its primary.
+const APPENDS_MAX: f64 = 4000.0;
+/// It is also split above this many clients, each of which needs a handshake with the next primary.
+const CLIENTS_MAX: f64 = 1000.0;
 
 pub(super) struct FileHistory {
-    /// When each period began, oldest first, and the file's highest rate in it.
+    /// When each period began, oldest first, and the file's highest load in it, as a multiple of what splits a lease.
     peaks: VecDeque<(Instant, f64)>,
     last_split: Option<Instant>,
 }
@@ -43,9 +47,13 @@ impl FileHistory {
         config: &Config,
         now: Instant,
     ) -> Vec<HandOver> {
-        let peak_rate = self.record_peak(load.leases.iter().map(|lease| lease.rate).sum(), config, now);
-        let peak_share = peak_rate / config.split_rate(cluster.mean_disk_rate);
-        if load.leases.iter().all(|lease| lease.is_active)
+        // Each rate is compared with the cluster's at the time, so that a leap in that merges nothing.
+        let rate: f64 = load.leases.iter().map(|lease| lease.rate).sum();
+        let share =
+            (rate / config.split_rate(cluster.mean_disk_rate)).max(load.leases.iter().map(crowding).sum());
+        let peak_share = self.record_peak(share, config, now);
+        if cluster.can_afford_moves
+            && load.leases.iter().all(|lease| lease.is_active)
             && let Some(hand_over) = merge(load, peak_share)
         {
             return vec![hand_over];
@@ -62,11 +70,11 @@ impl FileHistory {
         running_out.map(|lease| hand_over(load, [lease], 1, HandOverCause::RangeEnding)).collect()
     }
 
-    /// Returns the highest rate over the last `narrow_delay`, or a little longer.
-    fn record_peak(&mut self, rate: f64, config: &Config, now: Instant) -> f64 {
+    /// Returns the highest share over the last `narrow_delay`, or a little longer.
+    fn record_peak(&mut self, share: f64, config: &Config, now: Instant) -> f64 {
         match self.peaks.back_mut().filter(|(began, _)| now - *began < config.narrow_delay / PERIODS) {
-            Some((_, peak)) => *peak = peak.max(rate),
-            None => self.peaks.push_back((now, rate)),
+            Some((_, peak)) => *peak = peak.max(share),
+            None => self.peaks.push_back((now, share)),
         }
         while self.peaks.get(1).is_some_and(|(began, _)| now - *began >= config.narrow_delay) {
             self.peaks.pop_front();
@@ -98,11 +106,11 @@ fn merge(load: &FileLoad, peak_share: f64) -> Option<HandOver> {
 /// Splits each lease that is above its split rate, and with them those that nearly are. Where the file's maximum doesn't
 /// allow them all, each further lease goes to the one whose successors would be the busiest.
 fn splits(load: &FileLoad, cluster: ClusterLoad, config: &Config) -> Vec<HandOver> {
-    let share = |lease: &LeaseLoad| share_of_split_rate(lease, cluster, config);
+    let share = |lease: &LeaseLoad| share_of_split_rate(lease, cluster, config).max(crowding(lease));
     let useful_successors = |lease: &LeaseLoad| {
         let offered = lease.rate * if lease.is_backlogged { BACKLOG_FACTOR } else { 1.0 };
         let disk_rate = cluster.mean_disk_rate / if lease.is_surging { SURGE_FACTOR } else { 1.0 };
-        let needed = leases_for(offered / config.split_rate(disk_rate)).max(2);
+        let needed = leases_for((offered / config.split_rate(disk_rate)).max(crowding(lease))).max(2);
         let disjoint = cluster.device_count.div_ceil(3);
         needed.min(lease.divisible_into).min(disjoint).min(MAX_SUCCESSORS)
     };
@@ -112,9 +120,9 @@ fn splits(load: &FileLoad, cluster: ClusterLoad, config: &Config) -> Vec<HandOve
         return Vec::new();
     }
     for _ in load.leases.len() as u32..load.limits.max.min(cluster.device_count) {
-        let rate_each = |(lease, successors): &(&LeaseLoad, u32)| lease.rate / f64::from(*successors);
+        let share_each = |(lease, successors): &(&LeaseLoad, u32)| share(lease) / f64::from(*successors);
         let wanting = splits.iter_mut().filter(|(lease, successors)| *successors < useful_successors(lease));
-        let Some((_, successors)) = wanting.max_by(|a, b| rate_each(a).total_cmp(&rate_each(b))) else {
+        let Some((_, successors)) = wanting.max_by(|a, b| share_each(a).total_cmp(&share_each(b))) else {
             break;
         };
         *successors += 1;
@@ -132,6 +140,13 @@ fn share_of_split_rate(lease: &LeaseLoad, cluster: ClusterLoad, config: &Config)
     let lateness = lease.delay.div_duration_f64(DELAY_MAX).max(1.0);
     let split_rate_min = (config.split_rate_min as f64 / lateness).ceil() as u64;
     lease.rate / Config { split_rate_min, ..*config }.split_rate(cluster.mean_disk_rate)
+}
+
+/// The lease's appends or its clients, as a multiple of the number at which it is split.
+fn crowding(LeaseLoad { senders, .. }: &LeaseLoad) -> f64 {
+    // A client with many writers would have one on every successor.
+    let clients = if senders.writers / 2 <= senders.clients { senders.clients } else { 0 };
+    (f64::from(senders.appends_per_second) / APPENDS_MAX).max(f64::from(clients) / CLIENTS_MAX)
 }
 
 /// How many leases carry this multiple of the split rate, with room to double before they are split.

@@ -23,6 +23,10 @@ const UNREACHABLE_PRIMARIES_MAX: usize = 32;
 /// A principal may move this many leases at once, as when its machines lose a rack, and then one in each interval.
 const MOVE_BURST: u32 = 100;
 const MOVE_INTERVAL: Duration = Duration::from_millis(500);
+/// While the budget for moves is spent, a lease with this many clients moves only for reports that go on. They have to for
+/// a second times the price of a move, but no longer than that. A starved client reports primaries that serve all the others.
+const CROWD_CLIENTS: u32 = 32;
+const COMPLAINT_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// What is remembered of recent reports.
 #[derive(Default)]
@@ -127,13 +131,27 @@ impl LeaseManager {
                 });
             }
         }
-        if !self.reports.try_move(lease.file, primary, principal, cx.now) {
+        if self.spares_crowd(lease, cx) || !self.reports.try_move(lease.file, primary, principal, cx.now) {
             return None;
         }
         runtime::cover("a lease moves for a client that can't reach it");
         self.step(lease, cx, |lifecycle, _| lifecycle.unreachable_at = Some(cx.now));
         self.record_cause(lease, HandOverCause::ClientCannotReach);
         (grant.stage == Stage::Active).then(|| Command::hand_over(lease))
+    }
+
+    /// Notes a client's report, and returns whether the lease is to stay for now, for the sake of its other clients.
+    fn spares_crowd(&mut self, lease: LeaseId, cx: Context) -> bool {
+        let clients = cx.servers.lease_rate(lease).map_or(0, |it| it.senders().clients);
+        if clients < CROWD_CLIENTS || cx.servers.can_afford_moves() {
+            return false;
+        }
+        let first = self.step(lease, cx, |lifecycle, _| {
+            let ongoing = lifecycle.complaints.filter(|(_, last)| cx.now - *last < COMPLAINT_TIME_MAX);
+            lifecycle.complaints.insert((ongoing.map_or(cx.now, |(first, _)| first), cx.now)).0
+        });
+        let patience = Duration::from_secs_f64(cx.servers.move_price()).min(COMPLAINT_TIME_MAX);
+        first.is_some_and(|first| cx.now - first < patience)
     }
 
     /// The servers that the file's clients couldn't reach as primaries, oldest first.

@@ -27,7 +27,7 @@ impl HandOverCause {
             Self::Vacating => "a server is stopping, out of service or nearly full",
             Self::OneRack => "its replicas were all in one rack",
             Self::ClientCannotReach => "a client couldn't reach the primary",
-            Self::Split => "a lease's rate was high, beside that of the mean disk",
+            Self::Split => "a lease's rate was high, or it had many clients",
             Self::Merge => "the file's load has fallen",
             Self::Move => "one of its disks is slower or busier than the others",
             Self::RangeEnding => "its range was nearly used up",

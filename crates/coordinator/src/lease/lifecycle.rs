@@ -33,6 +33,8 @@ pub struct Lifecycle {
     pub is_announced: bool,
     /// When a client that couldn't reach the primary had it handed over.
     pub unreachable_at: Option<Instant>,
+    /// When clients first and last reported that, while the budget for moves was spent.
+    pub complaints: Option<(Instant, Instant)>,
     /// Its primary has acknowledged a hand-over.
     pub is_draining: bool,
     /// The first cause that was given.
@@ -75,6 +77,7 @@ impl Lifecycle {
             since: now,
             is_announced: false,
             unreachable_at: None,
+            complaints: None,
             is_draining: false,
             hand_over_cause: None,
             writers_commit: Offset(0),

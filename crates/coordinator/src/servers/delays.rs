@@ -35,6 +35,12 @@ const FALL_TIME: f64 = 3.0;
 const FORGET_TIME: f64 = 45.0;
 const FORGET_TIME_IN_USE: f64 = 200.0;
 
+/// A disk's lag raises its slowness only by what it exceeds this many times the median disk's swing from its usual lag. On
+/// noisy hosts a disk would otherwise seem ever slower as it was given less, since its delay doesn't fall with its rate.
+const NOISE_FACTOR: f64 = 3.0;
+/// The time constant of a disk's usual lag, and of that median.
+const NOISE_TIME: f64 = 3.0;
+
 /// Operators are told of a disk from the first of these values of slowness, until it falls to the second.
 const SLOW_FROM: f64 = 4.5;
 const SLOW_UNTIL: f64 = 3.5;
@@ -43,6 +49,7 @@ const SLOW_UNTIL: f64 = 3.5;
 pub struct Delays {
     disks: NumberMap<DiskNumber, Disk>,
     typical_delay: f64,
+    noise: f64,
 }
 
 struct Disk {
@@ -52,6 +59,7 @@ struct Disk {
     observed: Option<Observation>,
     rate: f64,
     lag: f64,
+    usual_lag: f64,
     slowness: f64,
     is_slow: bool,
 }
@@ -73,6 +81,8 @@ struct Peers {
     delay_floor: f64,
     /// How much a difference in delay counts. It is 1 unless the cluster is busy.
     delay_weight: f64,
+    /// The lag that chance explains.
+    chance_lag: f64,
 }
 
 impl Observation {
@@ -122,8 +132,17 @@ impl Delays {
             rate: quantile(&mut rates, 0.5).unwrap_or(0.0).max(config.disk_rate_min()),
             delay_floor,
             delay_weight: busyness.max(1.0).powf(-BUSY_POWER),
+            chance_lag: NOISE_FACTOR * self.noise,
         };
         self.disks.iter_mut().for_each(|(_, disk)| disk.learn(peers, elapsed.as_secs_f64()));
+
+        let in_use =
+            self.disks.values().filter(|disk| disk.observed.is_some_and(|it| it.delay > delay_floor));
+        let mut swings = Vec::from_iter(in_use.map(|disk| (disk.lag - disk.usual_lag).abs()));
+        // The disks that are below the floor have no swing that matters.
+        swings.resize(delays.len(), 0.0);
+        let noise = quantile(&mut swings, 0.5).unwrap_or(0.0);
+        self.noise = noise + (self.noise - noise) * decay(elapsed.as_secs_f64(), NOISE_TIME);
     }
 
     /// The median disk's delay. It is zero while there are no appends.
@@ -153,7 +172,15 @@ impl Delays {
 
 impl Default for Disk {
     fn default() -> Self {
-        Self { reports: Vec::new(), observed: None, rate: 0.0, lag: 0.0, slowness: 1.0, is_slow: false }
+        Self {
+            reports: Vec::new(),
+            observed: None,
+            rate: 0.0,
+            lag: 0.0,
+            usual_lag: 0.0,
+            slowness: 1.0,
+            is_slow: false,
+        }
     }
 }
 
@@ -171,6 +198,7 @@ impl Disk {
     fn learn(&mut self, peers: Peers, elapsed: f64) {
         if let Some(Observation { batches, delay }) = self.observed {
             self.lag = peers.delay_weight * (delay.max(f64::MIN_POSITIVE) / peers.delay).ln();
+            self.usual_lag = self.lag + (self.usual_lag - self.lag) * decay(elapsed, NOISE_TIME);
             self.slowness = self.slowness.powf(decay(elapsed, FORGET_TIME_IN_USE));
             let sample = self.slowness_sample(delay, peers);
             let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
@@ -186,10 +214,11 @@ impl Disk {
     /// The slowness with which the disk's expected delay, at its present rate, would match the delay that it has. So a
     /// disk that keeps up only because it has half its peers' rate keeps a slowness of about 2.
     fn slowness_sample(&self, delay: f64, peers: Peers) -> f64 {
+        let lag = self.lag - self.lag.clamp(0.0, peers.chance_lag);
         // The square makes a disk with three times the typical delay worse when it is idle than the others under load.
-        let ratio = (self.lag + self.lag.max(0.0).powi(2)).exp();
+        let ratio = (lag + lag.max(0.0).powi(2)).exp();
         // Only a longer delay than its peers' shows that a disk is slower, and only a shorter one that it is faster.
-        let max = if self.lag > 0.0 { SLOWNESS_MAX } else { self.slowness };
+        let max = if lag > 0.0 { SLOWNESS_MAX } else { self.slowness };
         let min = (delay.max(peers.delay_floor) / peers.delay).powi(2).clamp(SLOWNESS_MIN, 1.0);
         (ratio / load_factor(self.rate, peers.rate)).max(min.min(self.slowness)).min(max)
     }
@@ -201,7 +230,7 @@ pub fn load_factor(rate: f64, typical: f64) -> f64 {
 }
 
 /// The part of a value that is left after `elapsed`, if it decays exponentially.
-pub fn decay(elapsed: f64, time_constant: f64) -> f64 {
+fn decay(elapsed: f64, time_constant: f64) -> f64 {
     (-elapsed / time_constant).exp()
 }
 

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use protocol::messages::heartbeat::{LeaseReport, Progress};
+use protocol::messages::heartbeat::{LeaseReport, Progress, Senders};
 use protocol::{FileId, LeaseId, Offset, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -22,6 +22,10 @@ const STEADY_FACTOR: u64 = 2;
 /// A few large records change a report by this much, whatever the rate.
 const RATE_NOISE: u64 = 1 << 20;
 const REPORTS_AVERAGED: u64 = 4;
+/// Bounds each count that a primary can claim of its senders.
+const SENDERS_MAX: u32 = 1 << 20;
+/// A hand-over holds up a lease's appends for about this part of a second.
+const HAND_OVERS_PER_SECOND: u64 = 20;
 /// A lease's commit mark is sampled no more often than this.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 
@@ -37,8 +41,8 @@ pub struct LeaseRates {
 #[derive(Default)]
 struct FileRates {
     leases: BTreeMap<Version, LeaseRate>,
-    /// Leases that have been placed, and whose grants have yet to commit.
-    placed: Vec<LeaseRate>,
+    /// Leases that have been placed, and whose grants have yet to commit. Each comes with the first of its predecessors.
+    placed: Vec<(LeaseRate, Option<Version>)>,
     /// The rate of leases that have ended, which the next to be granted will share.
     unassigned_rate: Option<u64>,
 }
@@ -77,6 +81,22 @@ impl LeaseRate {
             last_sample: None,
         }
     }
+
+    /// As its primary last reported. A primary of the previous level gives only lower bounds.
+    pub fn senders(&self) -> Senders {
+        let Some(report) = self.report.filter(|_| self.rate > 0) else { return Senders::default() };
+        Senders {
+            appends_per_second: report.senders.appends_per_second.max(report.batches).min(SENDERS_MAX),
+            writers: report.senders.writers.max(report.divisible_into).min(SENDERS_MAX),
+            clients: report.senders.clients.min(SENDERS_MAX),
+        }
+    }
+
+    /// How many appends a move would disturb: each writer's next, and those that come during the hand-over.
+    pub fn move_cost(&self) -> u64 {
+        let senders = self.senders();
+        u64::from(senders.writers) + u64::from(senders.appends_per_second) / HAND_OVERS_PER_SECOND
+    }
 }
 
 #[derive(Default)]
@@ -88,6 +108,8 @@ struct Totals {
     busy: BTreeSet<(DiskNumber, Reverse<u64>, LeaseId)>,
     rate: u64,
     lease_count: u64,
+    appends: u64,
+    move_cost: u64,
 }
 
 /// The leases that have a replica on one disk. Rates are in bytes a second.
@@ -100,6 +122,8 @@ pub struct DiskLoad {
     /// The part for which this disk's server is the primary.
     pub primary_rate: u64,
     pub primary_count: u64,
+    /// The appends a second that it takes as a primary.
+    pub primary_appends: u64,
 }
 
 impl DiskLoad {
@@ -137,6 +161,15 @@ impl LeaseRates {
         self.totals.rate
     }
 
+    /// The appends a second of all leases.
+    pub fn total_appends(&self) -> u64 {
+        self.totals.appends
+    }
+
+    pub fn total_move_cost(&self) -> u64 {
+        self.totals.move_cost
+    }
+
     pub fn lease(&self, id: LeaseId) -> Option<&LeaseRate> {
         self.files.get(&id.file)?.leases.get(&id.version)
     }
@@ -146,7 +179,8 @@ impl LeaseRates {
         let Some(load) = self.files.get(&file) else { return Vec::new() };
         let staying =
             load.leases.iter().filter(|(version, lease)| !lease.is_replaced && !leaving.contains(version));
-        staying.map(|(_, lease)| lease).chain(&load.placed).map(|lease| lease.disks).collect()
+        let placed = load.placed.iter().map(|(lease, _)| lease);
+        staying.map(|(_, lease)| lease).chain(placed).map(|lease| lease.disks).collect()
     }
 
     /// The rate that each of `count` successors is expected to have. With nothing to inherit, it is the average.
@@ -175,7 +209,16 @@ impl LeaseRates {
         }
         for lease in successors.iter().map(|disks| LeaseRate::new(*disks, rate)) {
             self.totals.add(None, &lease, 1);
-            load.placed.push(lease);
+            load.placed.push((lease, predecessors.first().copied()));
+        }
+    }
+
+    /// Stops counting what was placed to follow these leases. Each lease of a merge has the successors of them all placed.
+    pub fn cancel_successors(&mut self, file: FileId, predecessors: &[Version]) {
+        let Some(load) = self.files.get_mut(&file) else { return };
+        let follows = |first: Option<Version>| first.is_some_and(|it| predecessors.contains(&it));
+        for (lease, _) in load.placed.extract_if(.., |(_, first)| follows(*first)) {
+            self.totals.add(None, &lease, -1);
         }
     }
 
@@ -184,7 +227,7 @@ impl LeaseRates {
     pub fn refresh(&mut self, file: FileId, current: &[(Version, ReplicaDisks, bool)]) {
         let id = |version| LeaseId { file, version };
         let load = self.files.entry(file).or_default();
-        let placed = std::mem::take(&mut load.placed);
+        let placed = Vec::from_iter(load.placed.drain(..).map(|(lease, _)| lease));
         placed.iter().for_each(|lease| self.totals.add(None, lease, -1));
         let is_gone = |version: &Version| current.binary_search_by_key(version, |it| it.0).is_err();
         for (version, lease) in load.leases.extract_if(.., |version, _| is_gone(version)) {
@@ -263,6 +306,11 @@ impl Totals {
         let rate_change = sign * lease.rate as i64;
         self.rate = self.rate.strict_add_signed(rate_change);
         self.lease_count = self.lease_count.strict_add_signed(sign);
+        let appends_change = sign * i64::from(lease.senders().appends_per_second);
+        self.appends = self.appends.strict_add_signed(appends_change);
+        self.move_cost = self.move_cost.strict_add_signed(sign * lease.move_cost() as i64);
+        let primary = self.by_disk.get_or_default(lease.disks[0]);
+        primary.primary_appends = primary.primary_appends.strict_add_signed(appends_change);
         for (slot, &disk) in lease.disks.iter().enumerate() {
             let load = self.by_disk.get_or_default(disk);
             load.add(lease.rate, slot == 0, sign);

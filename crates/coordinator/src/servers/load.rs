@@ -24,7 +24,7 @@ const SLOW_LINK_REPORTS: u32 = 5;
 /// The disks that can be given leases, as of the last [survey](ServerRegistry::survey).
 #[derive(Default)]
 pub(super) struct Survey {
-    disk_count: usize,
+    pub disk_count: usize,
     /// Servers on one machine may share a device, as those of `tallyfs dev` do.
     device_count: u32,
     even_delay: f64,
@@ -85,6 +85,7 @@ impl ServerRegistry {
         self.survey.device_count = self.count_devices(&disks);
         let speed: f64 = disks.iter().map(|&disk| self.delays.slowness(disk).recip()).sum();
         self.survey.even_delay = if disks.is_empty() { 1.0 } else { disks.len() as f64 / speed };
+        self.refill_move_budget(elapsed);
     }
 
     fn usable_disks(&self) -> impl Iterator<Item = DiskNumber> {
@@ -160,10 +161,6 @@ impl ServerRegistry {
 
     pub fn take_leases_on_slow_links(&mut self) -> BTreeSet<LeaseId> {
         std::mem::take(&mut self.on_slow_links)
-    }
-
-    pub fn busy_lease_count(&self) -> usize {
-        self.lease_rates.busy_lease_count()
     }
 
     pub fn lease_rate(&self, lease: LeaseId) -> Option<&LeaseRate> {

@@ -10,6 +10,7 @@ mod downtime;
 mod lateness;
 mod lease_rates;
 mod load;
+mod move_budget;
 mod number_map;
 mod penalties;
 mod piece_placement;
@@ -29,7 +30,6 @@ use rustc_hash::FxBuildHasher;
 
 use self::copysets::Copysets;
 pub use self::delays::Delays;
-pub(crate) use self::delays::decay;
 use self::lateness::Lateness;
 pub use self::lateness::is_late;
 use self::lease_rates::LeaseRates;
@@ -69,6 +69,8 @@ pub struct ServerRegistry {
     /// The leases that have been found to have a slow link since the balancer last asked.
     on_slow_links: BTreeSet<LeaseId>,
     survey: Survey,
+    /// What recent moves have used of [their budget](move_budget).
+    moves_spent: f64,
 }
 
 /// A hash of the host in a server's address.
@@ -155,6 +157,7 @@ impl ServerRegistry {
             delays: Delays::default(),
             on_slow_links: BTreeSet::new(),
             survey: Survey::default(),
+            moves_spent: 0.0,
         };
         catalog.servers().for_each(|(number, _)| registry.refresh_server(catalog, number, now));
         registry.inherit_downtime(catalog);

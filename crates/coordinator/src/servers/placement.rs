@@ -87,6 +87,7 @@ impl ServerRegistry {
     /// Picks the replicas of new leases, and counts their load in place of their predecessors'. Once their grant has
     /// committed or failed, call [`refresh_lease_rates`](Self::refresh_lease_rates).
     pub fn place(&mut self, request: PlacementRequest, now: Instant) -> Result<Placement, Refusal> {
+        self.lease_rates.cancel_successors(request.file, request.predecessors);
         let placement = self.plan(request, now)?;
         self.reserve(request, &placement);
         Ok(placement)

@@ -28,6 +28,9 @@ const DELAY_POWER: i32 = 6;
 const SIBLING_COST: f64 = 0.5;
 /// What it costs to be the primary of the mean disk's rate. A primary has clients to serve, and sends every byte twice.
 const PRIMARY_COST: f64 = 0.1;
+/// Each append beyond the first number in a second takes as much of a primary's CPU as the second number of bytes.
+const APPENDS_NEGLIGIBLE: u64 = 200;
+const APPEND_WEIGHT: u64 = 16_000;
 
 /// Places one request's leases in turn, each on the cluster as it would be after those before.
 pub struct Planner<'a> {
@@ -211,7 +214,10 @@ impl<'a> Planner<'a> {
     }
 
     fn primary_cost(&self, disk: DiskNumber) -> f64 {
-        let weight = |load: DiskLoad| load.primary_rate as f64 + load.primary_count as f64 * LEASE_WEIGHT;
+        let weight = |load: DiskLoad| {
+            let appends = load.primary_appends.saturating_sub(APPENDS_NEGLIGIBLE);
+            (load.primary_rate + appends * APPEND_WEIGHT) as f64 + load.primary_count as f64 * LEASE_WEIGHT
+        };
         let weights: Vec<_> = self
             .registry
             .disks_with_space(self.server_of(disk))

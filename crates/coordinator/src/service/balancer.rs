@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::FileId;
 use protocol::messages::admin::BalanceTotals;
 use protocol::messages::heartbeat::LeaseReport;
+use protocol::{FileId, LeaseId};
 use tokio::sync::Notify;
 
 use super::{Leader, leases, placement};
@@ -63,7 +63,16 @@ pub(super) async fn run(leader: Arc<Leader>) {
                 runtime::yield_now().await;
             }
             let (load, cluster) = leader.read(|catalog| snapshot(catalog, &leader.registry.read(), file));
-            balancer.review(&load, cluster, now).into_iter().for_each(|it| propose(&leader, it));
+            for hand_over in balancer.review(&load, cluster, now) {
+                if hand_over.cause == HandOverCause::Merge {
+                    let mut registry = leader.registry.write();
+                    hand_over
+                        .leases
+                        .iter()
+                        .for_each(|&version| registry.charge_move(LeaseId { file, version }));
+                }
+                propose(&leader, hand_over);
+            }
         }
         if now >= next_round {
             let moves = balancer.poll_moves(&mut leader.registry.write(), now);
@@ -78,7 +87,14 @@ fn snapshot(catalog: &Catalog, registry: &ServerRegistry, file: FileId) -> (File
     let leases = catalog.current_leases(file).map(|grant| lease_load(catalog, registry, grant)).collect();
     let load = FileLoad { file, limits: catalog.attainable_width_limits(file), leases };
     let mean_disk_rate = registry.measured_mean_disk_rate();
-    (load, ClusterLoad { mean_disk_rate, device_count: registry.device_count() })
+    (
+        load,
+        ClusterLoad {
+            mean_disk_rate,
+            device_count: registry.device_count(),
+            can_afford_moves: registry.can_afford_moves(),
+        },
+    )
 }
 
 fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> LeaseLoad {
@@ -93,6 +109,7 @@ fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> Le
         is_active: grant.stage == Stage::Active,
         is_concurrent,
         rate: rate as f64,
+        senders: registry.lease_rate(id).map(|lease| lease.senders()).unwrap_or_default(),
         delay: report.and_then(|report| report.delays.into_iter().max()).unwrap_or_default(),
         divisible_into: report.map_or(1, |report| report.divisible_into),
         is_backlogged: report.is_some_and(|report| report.is_backlogged),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use protocol::messages::heartbeat::Senders;
 use protocol::messages::width::WidthLimits;
 use protocol::{ChunkSize, FileId, Version};
 use runtime::Instant;
@@ -9,9 +10,9 @@ use tallyfs_coordinator::balance::{Balancer, ClusterLoad, Config, FileLoad, Hand
 use tallyfs_coordinator::lease::hand_over::HandOverCause;
 
 /// A lease is split here above 30 MB/s.
-const BUSY: ClusterLoad = ClusterLoad { mean_disk_rate: 60e6, device_count: 48 };
+const BUSY: ClusterLoad = ClusterLoad { mean_disk_rate: 60e6, device_count: 48, can_afford_moves: true };
 /// And here above the floor of 8 MB/s.
-const QUIET: ClusterLoad = ClusterLoad { mean_disk_rate: 0.0, device_count: 48 };
+const QUIET: ClusterLoad = ClusterLoad { mean_disk_rate: 0.0, ..BUSY };
 const MB: u64 = 1_000_000;
 
 fn at(seconds: u64) -> Instant {
@@ -25,6 +26,7 @@ fn file(rates: &[f64]) -> FileLoad {
         is_active: true,
         is_concurrent: rates.len() > 1,
         rate: rate * 1e6,
+        senders: Senders::default(),
         delay: Duration::from_millis(5),
         divisible_into: 30,
         is_backlogged: false,
@@ -91,7 +93,15 @@ fn a_lease_is_split_only_as_far_as_that_helps() {
     let writers = |count| with(file(&[100.0]), move |lease| lease.divisible_into = count);
     let surging = |rate| with(file(&[rate]), |lease| lease.is_surging = true);
     let late = |rate| with(file(&[rate]), |lease| lease.delay = Duration::from_millis(120));
+    let small = |appends_per_second, writers, clients| {
+        with(file(&[1.0]), move |lease| lease.senders = Senders { appends_per_second, writers, clients })
+    };
     for (what, load, cluster, expected) in [
+        ("lone small records", small(9000, 100, 100), BUSY, vec![(1, 5)]),
+        ("fewer of them", small(3000, 100, 100), BUSY, vec![]),
+        ("a crowd of clients", small(500, 3000, 3000), BUSY, vec![(1, 6)]),
+        ("a crowd of writers in a few clients", small(500, 3000, 30), BUSY, vec![]),
+        ("clients that would each use every successor", small(500, 9000, 1500), BUSY, vec![]),
         ("under half the mean disk", file(&[25.0]), BUSY, vec![]),
         ("over half the mean disk", file(&[40.0]), BUSY, vec![(1, 3)]),
         ("far over it", file(&[100.0]), BUSY, vec![(1, 7)]),
@@ -133,6 +143,8 @@ fn a_cool_file_is_merged_to_what_it_needs() {
         ("a minimum", limited(file(&[1.0; 6]), 4, 64), vec![(6, 4)]),
         ("at its minimum", limited(file(&[1.0; 4]), 4, 64), vec![]),
         ("a concurrent lease left alone", with(file(&[1.0]), |it| it.is_concurrent = true), vec![(1, 1)]),
+        ("a crowd of clients", with(file(&[0.1; 6]), |it| it.senders.clients = 500), vec![]),
+        ("lone small records", with(file(&[0.1; 6]), |it| it.senders.appends_per_second = 2000), vec![]),
         ("an exclusive lease", file(&[1.0]), vec![]),
         ("no lease", file(&[]), vec![]),
     ] {
@@ -142,6 +154,26 @@ fn a_cool_file_is_merged_to_what_it_needs() {
         assert_eq!(shapes(&first), expected, "{what}");
         assert!(second >= 60, "{what}");
     }
+}
+
+#[test]
+fn a_leap_in_the_mean_disks_rate_merges_nothing() {
+    let mut balancer = balancer();
+    for second in 0..200 {
+        let mean_disk_rate = BUSY.mean_disk_rate * if second == 115 { 5.0 } else { 1.0 };
+        assert_eq!(
+            balancer.review(&file(&[10.0; 16]), ClusterLoad { mean_disk_rate, ..BUSY }, at(second)),
+            []
+        );
+    }
+}
+
+#[test]
+fn a_merge_waits_for_the_budget_and_a_split_does_not() {
+    let (mut balancer, spent) = (balancer(), ClusterLoad { can_afford_moves: false, ..BUSY });
+    (0..200).for_each(|second| assert_eq!(balancer.review(&file(&[1.0; 16]), spent, at(second)), []));
+    assert_eq!(shapes(&balancer.review(&file(&[1.0; 16]), BUSY, at(200))), [(16, 1)]);
+    assert_eq!(shapes(&balancer.review(&file(&[40.0]), spent, at(201))), [(1, 3)]);
 }
 
 #[test]

@@ -3,6 +3,7 @@ use std::time::Duration;
 use protocol::WriterId;
 use tallyfs_replication::Instant;
 use tallyfs_replication::demand::{DemandMeter, Queue};
+use tallyfs_replication::senders::SenderMeter;
 
 const MB: usize = 1_000_000;
 
@@ -100,4 +101,43 @@ fn the_quiet_before_a_surge_is_no_part_of_its_rate() {
     let ms = (900..1000).step_by(10).find(is_news).unwrap();
     let demand = meter.report(Queue::default(), at(ms)).unwrap();
     assert!(demand.bytes_per_second >= 40 * MB as u64, "{demand:?}");
+}
+
+#[test]
+fn catching_up_after_a_stall_is_no_surge() {
+    for (megabytes, is_surge) in [(6, false), (16, true)] {
+        let mut meter = after_a_second(&[MB]);
+        meter.report(Queue::default(), at(1000));
+        meter.handle_append(WriterId(1), megabytes * MB, at(1500));
+        assert_eq!(meter.poll_surge(Queue::default(), at(1550)), is_surge, "{megabytes}");
+    }
+}
+
+#[test]
+fn writers_and_clients_are_counted_until_they_have_been_quiet_for_half_a_minute() {
+    for count in [1, 40, 1000, 8000] {
+        let mut meter = SenderMeter::new(false, at(0));
+        (0..2 * count).for_each(|nth| _ = meter.handle_append(WriterId(nth % count), nth % count / 4, at(0)));
+        let senders = meter.report(at(1000));
+        let is_near = |counted: u32, real: u64| u64::from(counted).abs_diff(real) <= real / 10;
+        assert!(
+            is_near(senders.writers, count) && is_near(senders.clients, count.div_ceil(4)),
+            "{senders:?}"
+        );
+        assert_eq!(u64::from(senders.appends_per_second), 2 * count);
+        assert_eq!(meter.report(at(15_000)).writers, senders.writers);
+        assert_eq!(meter.report(at(30_000)), Default::default());
+    }
+}
+
+#[test]
+fn a_surge_of_small_appends_is_news_within_a_fifth_of_a_second() {
+    let mut meter = SenderMeter::new(false, at(0));
+    let mut news = Vec::new();
+    for ms in 0..2000 {
+        if (0..10).filter(|writer| meter.handle_append(WriterId(*writer), 0, at(ms))).count() > 0 {
+            news.push((ms, meter.report(at(ms)).appends_per_second / 100));
+        }
+    }
+    assert_eq!(news, [(200, 100)]);
 }

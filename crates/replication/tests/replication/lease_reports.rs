@@ -8,7 +8,15 @@ const LEASE: LeaseId = LeaseId { file: FileId(1), version: Version(1) };
 
 fn report(bytes_per_second: u64, batches: u32) -> LeaseReport {
     let delays = Default::default();
-    LeaseReport { lease: LEASE, bytes_per_second, divisible_into: 1, is_backlogged: false, batches, delays }
+    LeaseReport {
+        lease: LEASE,
+        bytes_per_second,
+        divisible_into: 1,
+        is_backlogged: false,
+        batches,
+        delays,
+        senders: Default::default(),
+    }
 }
 
 #[test]

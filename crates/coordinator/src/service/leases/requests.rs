@@ -240,7 +240,9 @@ pub async fn cannot_reach(
         && let Some(primary) =
             leader.read(|it| it.server_of_incarnation(it.lease(lease)?.lease.primary().incarnation))
     {
-        leader.registry.write().doubt_reach(primary);
+        let mut registry = leader.registry.write();
+        registry.doubt_reach(primary);
+        registry.charge_move(lease);
     }
     match command {
         Some(command) => unless_ended(leader.propose(command).await),

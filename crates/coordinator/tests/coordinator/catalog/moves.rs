@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::messages::heartbeat::LeaseReport;
+use protocol::messages::heartbeat::{LeaseReport, Senders};
 use tallyfs_coordinator::balance::{Balancer, Config};
 
 use super::placement::{Harness, MB, with_servers};
@@ -31,6 +31,10 @@ struct Cluster<'a> {
     rates: Vec<u64>,
     /// A server, and what it makes of each of its reports.
     liar: Option<(u64, Lie)>,
+    /// What each server's host multiplies its delay by, at present.
+    noise: Vec<f64>,
+    /// How many writers have had their leases moved.
+    moved_writers: u64,
 }
 
 impl<'a> Cluster<'a> {
@@ -42,7 +46,15 @@ impl<'a> Cluster<'a> {
         let rates: Vec<_> = files.map(|file| (unit * popularity(file)) as u64).collect();
         (0..rates.len() as u64).for_each(|file| _ = harness.place(file));
         let balancer = Balancer::new(Config::default(), harness.now);
-        let mut cluster = Self { harness, balancer, disks, rates, liar: None };
+        let mut cluster = Self {
+            harness,
+            balancer,
+            noise: vec![1.0; disks.len()],
+            disks,
+            rates,
+            liar: None,
+            moved_writers: 0,
+        };
         cluster.run(30);
         cluster
     }
@@ -68,7 +80,8 @@ impl<'a> Cluster<'a> {
         let delay = |(disk, load): (&Disk, u64)| {
             disk.sync.div_f64((1.0 - load as f64 / disk.capacity as f64).max(0.02))
         };
-        self.disks.iter().zip(self.loads()).map(delay).collect()
+        let quiet = self.disks.iter().zip(self.loads()).map(delay);
+        quiet.zip(&self.noise).map(|(delay, noise)| delay.mul_f64(*noise)).collect()
     }
 
     /// The delay within which 99% of the bytes are acknowledged.
@@ -103,6 +116,7 @@ impl<'a> Cluster<'a> {
                     is_backlogged: false,
                     batches: 20,
                     delays: servers.map(|server| delays[server as usize].mul_f64(noise())),
+                    senders: senders(rate).into(),
                 };
                 let lie = self.liar.filter(|(liar, _)| *liar == servers[0]);
                 reports.entry(servers[0]).or_default().push(lie.map_or(report, |(_, lie)| lie(report)));
@@ -114,7 +128,9 @@ impl<'a> Cluster<'a> {
             }
             for hand_over in self.balancer.poll_moves(&mut self.harness.registry, self.harness.now) {
                 self.harness.registry.refresh_lease_rates(&self.harness.log, hand_over.file);
-                self.harness.place(leases.iter().position(|(lease, ..)| lease.file == hand_over.file).unwrap() as u64);
+                let file = leases.iter().position(|(lease, ..)| lease.file == hand_over.file).unwrap();
+                self.harness.place(file as u64);
+                self.moved_writers += u64::from(senders(self.rates[file]).writers);
                 moves += 1;
             }
         }
@@ -124,6 +140,12 @@ impl<'a> Cluster<'a> {
     fn slow_servers(&self) -> BTreeSet<u64> {
         self.harness.registry.slow_servers().map(|state| state.server.incarnation.0).collect()
     }
+}
+
+/// Each writer has its own client, and sends 1.3 records of 46 kB a second.
+fn senders(rate: u64) -> Senders {
+    let writers = (rate / 60_000) as u32;
+    Senders { appends_per_second: (rate / 46_000) as u32, writers, clients: writers }
 }
 
 #[test]
@@ -299,5 +321,114 @@ fn a_server_that_claims_absurd_rates_leaves_the_others_as_evenly_loaded() {
         cluster.run(30);
         assert!(cluster.p99() < healthy.mul_f64(1.3), "{:?}", cluster.loads());
         assert_eq!(cluster.run(30), 0);
+    });
+}
+
+impl Cluster<'_> {
+    /// Runs on hosts like those of `journal/moving-fewer-leases.md`, whose noise partly lasts for ten seconds, and partly
+    /// for one. Returns the share of appends that were a writer's first in a new lease.
+    fn run_on_noisy_hosts(&mut self, seconds: u64) -> f64 {
+        let normal = || (0..12).map(|_| runtime::random_below(1000) as f64 / 1000.0).sum::<f64>() - 6.0;
+        let mut lasting = Vec::from_iter(self.disks.iter().map(|_| normal()));
+        self.moved_writers = 0;
+        for _ in 0..seconds {
+            for (lasting, noise) in lasting.iter_mut().zip(&mut self.noise) {
+                *lasting = 0.89 * *lasting + 0.46 * normal();
+                let stall = if runtime::random_below(100) == 0 { 4.0 } else { 1.0 };
+                *noise = stall * (0.35 * *lasting + 0.35 * normal()).exp();
+            }
+            self.run(1);
+        }
+        let appends = u64::from(senders(self.rates.iter().sum()).appends_per_second) * seconds;
+        self.moved_writers as f64 / appends as f64
+    }
+}
+
+const SHARED_HOST: Disk = Disk { capacity: 2000 * MB, sync: Duration::from_millis(28) };
+
+#[test]
+fn on_noisy_hosts_few_appends_meet_a_move_and_a_sick_disk_is_still_left() {
+    with_servers(48, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![SHARED_HOST; 48], 60 * MB);
+        cluster.run_on_noisy_hosts(30);
+        let disturbed = cluster.run_on_noisy_hosts(90);
+        eprintln!("XX noisy {disturbed} {:?}", cluster.slow_servers());
+        assert!(disturbed < 0.003, "{disturbed}");
+        assert!(cluster.slow_servers().len() <= 1, "{:?}", cluster.slow_servers());
+
+        cluster.disks[5].sync = Duration::from_millis(300);
+        cluster.disks[6].sync = Duration::from_secs(3);
+        cluster.run_on_noisy_hosts(3);
+        assert_eq!(cluster.loads()[6], 0);
+        cluster.run_on_noisy_hosts(7);
+        assert_eq!(cluster.loads()[5], 0);
+    });
+}
+
+#[test]
+fn slowness_that_wanders_from_server_to_server_is_soon_not_followed() {
+    with_servers(24, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 24], 10 * MB);
+        let mut wander = |seconds| {
+            let one_second = |_| {
+                cluster.noise.fill(1.0);
+                cluster.noise[runtime::random_below(24) as usize] = 10.0;
+                cluster.run(1)
+            };
+            (0..seconds).map(one_second).sum::<usize>()
+        };
+        let first = wander(10);
+        let later = wander(60);
+        eprintln!("XX wander {first} {later}");
+        assert!(later <= 30, "{later}");
+    });
+}
+
+#[test]
+fn slowness_that_moves_on_whenever_it_is_left_is_followed_only_within_the_budget() {
+    with_servers(24, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 24], 30 * MB);
+        let mut slow = 0;
+        for second in 0..300 {
+            if second == 100 {
+                cluster.moved_writers = 0;
+            }
+            cluster.noise.fill(1.0);
+            cluster.noise[slow % 24] = 3.0;
+            slow += usize::from(cluster.run(1) > 0);
+        }
+        let appends = 200 * u64::from(senders(cluster.rates.iter().sum()).appends_per_second);
+        eprintln!("XX budget {}", cluster.moved_writers as f64 / appends as f64);
+        assert!(
+            (appends / 1000..appends * 3 / 1000).contains(&cluster.moved_writers),
+            "{} of {appends}",
+            cluster.moved_writers
+        );
+    });
+}
+
+#[test]
+#[ignore]
+fn xx_replay() {
+    with_servers(144, 12, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![SHARED_HOST; 144], 60 * MB);
+        let text = std::fs::read_to_string("/dev/shm/tmp-balance/trace.txt").unwrap();
+        let mut moves = 0;
+        for (n, line) in text.lines().enumerate() {
+            if n == 6 {
+                cluster.moved_writers = 0;
+                moves = 0
+            }
+            cluster.noise = line.split(' ').map(|it| it.parse::<f64>().unwrap() / 29.0).collect();
+            moves += cluster.run(5);
+        }
+        let secs = 5 * (text.lines().count() as u64 - 6);
+        let appends = secs * u64::from(senders(cluster.rates.iter().sum()).appends_per_second);
+        eprintln!(
+            "XX replay {secs} s {moves} moves {} named {} max load {}",
+            cluster.moved_writers as f64 / appends as f64,
+            cluster.slow_servers().len(),
+            cluster.loads().iter().max().unwrap() / MB
+        );
     });
 }

@@ -143,6 +143,7 @@ impl Harness {
             is_backlogged: false,
             batches: 0,
             delays,
+            senders: Default::default(),
         };
         self.report(server, vec![report]);
     }
@@ -613,5 +614,25 @@ fn a_disk_that_its_server_does_not_report_is_down() {
         it.heartbeat(0, TERABYTE, Vec::new());
         it.registry.refresh_server(&it.log, server, it.now);
         assert_eq!([0, 9].map(|disk| it.registry.is_up(it.log.number(disk))), [true, false]);
+    });
+}
+
+#[test]
+fn the_successors_of_a_merge_count_once_though_each_of_its_leases_has_them_placed() {
+    with_servers(12, 4, |harness| {
+        harness.load(24, 10 * MB);
+        harness.hand_over(0, 8);
+        let leases = harness.leases(0);
+        harness.run_at(&Vec::from_iter(leases.iter().map(|lease| (*lease, 10 * MB))));
+        let total = |harness: &Harness| -> u64 {
+            harness.registry.disks().map(|disk| harness.registry.disk_rate(disk)).sum()
+        };
+        let before = total(harness);
+        let predecessors = &Vec::from_iter(leases.iter().map(|lease| lease.version));
+        for lease in &leases {
+            let request = PlacementRequest { predecessors, ..PlacementRequest::new(lease.file, 2) };
+            harness.registry.place(request, harness.now).unwrap();
+        }
+        assert_eq!(total(harness), before);
     });
 }

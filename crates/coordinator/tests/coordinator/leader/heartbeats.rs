@@ -38,6 +38,12 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
         is_backlogged: true,
         batches: count as u32,
         delays: [time; 3],
+        senders: protocol::messages::heartbeat::Senders {
+            appends_per_second: count as u32,
+            writers: count as u32,
+            clients: count as u32,
+        }
+        .into(),
     };
     let tally = AppendTally { bytes: count, waited: time, by_latency: [count; LATENCY_BUCKETS] };
     let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };

@@ -247,6 +247,34 @@ fn a_client_can_move_two_leases_of_a_file_at_once_but_each_only_once() {
 }
 
 #[test]
+fn once_the_budget_is_spent_a_crowds_lease_moves_only_for_reports_that_go_on() {
+    use protocol::messages::heartbeat::{LeaseReport, Senders};
+    for (clients, is_spent, reports_needed) in [(500, true, 3), (500, false, 1), (5, true, 1)] {
+        let (mut leader, [lease]) = Leader::with_leases();
+        leader.servers.refresh_lease_rates(&leader.log, leader.file);
+        let report = LeaseReport {
+            lease,
+            bytes_per_second: 1000,
+            divisible_into: 1,
+            is_backlogged: false,
+            batches: 1,
+            delays: Default::default(),
+            senders: Senders { appends_per_second: 1, writers: clients, clients }.into(),
+        };
+        leader.heartbeat(&Heartbeat { leases: vec![report], ..heartbeat(0) });
+        while is_spent && leader.servers.can_afford_moves() {
+            leader.servers.charge_move(lease);
+        }
+        let client = Principal::at([127, 0, 0, 1].into());
+        let is_moved = |_: &u32| {
+            leader.advance(1000);
+            leader.step(|manager, cx| manager.handle_cannot_reach(lease, client, cx)).is_some()
+        };
+        assert_eq!((1..20).find(is_moved), Some(reports_needed));
+    }
+}
+
+#[test]
 fn a_clients_second_report_fences_only_a_primary_that_has_not_acknowledged_the_hand_over() {
     for is_acknowledged in [true, false] {
         let (mut leader, [lease]) = Leader::with_leases();

@@ -18,6 +18,7 @@ fn a_file_below_its_minimum_is_widened_once_it_has_the_writers_for_that() {
             is_backlogged: false,
             batches: 0,
             delays: Default::default(),
+            senders: Default::default(),
         };
         leader.heartbeat(&Heartbeat { leases: vec![report], ..heartbeat(0) });
         leader.advance(250);
