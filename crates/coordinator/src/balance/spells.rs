@@ -19,6 +19,9 @@ const DURATION_MIN: f64 = 2.1;
 const EXCESS_MIN: f64 = 0.3;
 const PASSED_FACTOR: f64 = 2.0;
 const PASSED_MEMORY: Duration = Duration::from_secs(120);
+/// A disk with this many times the median delay is sick. Its appends are slow whether they move or stay, so the price is capped.
+const DELAY_RATIO_SICK: f64 = 4.0;
+const SICK_PRICE_MAX: f64 = 8.0;
 /// The most that a second adds to the excess, so that a few pauses don't set a standard which a sick disk is slow to meet.
 const EXCESS_RATE_MAX: f64 = 1.5;
 
@@ -81,6 +84,7 @@ impl Spells {
         let delay = registry.delays().delay(disk).unwrap_or_default();
         let is_urgent =
             delay >= STALL_DELAY || (lag > DELAY_RATIO_URGENT.ln() && delay >= DELAY_URGENT.mul_f64(price));
+        let price = if lag > DELAY_RATIO_SICK.ln() { price.min(SICK_PRICE_MAX) } else { price };
         // A spell that has cost the disk leases has already shown that it is no noise.
         let noise = if spell.has_lost_leases { 0.0 } else { PASSED_FACTOR * self.second_worst_passed() };
         let is_lasting = spell.duration >= DURATION_MIN && spell.excess >= (EXCESS_MIN * price).max(noise);

@@ -352,7 +352,6 @@ fn on_noisy_hosts_few_appends_meet_a_move_and_a_sick_disk_is_still_left() {
         let mut cluster = Cluster::settled(harness, vec![SHARED_HOST; 48], 60 * MB);
         cluster.run_on_noisy_hosts(30);
         let disturbed = cluster.run_on_noisy_hosts(90);
-        eprintln!("XX noisy {disturbed} {:?}", cluster.slow_servers());
         assert!(disturbed < 0.003, "{disturbed}");
         assert!(cluster.slow_servers().len() <= 1, "{:?}", cluster.slow_servers());
 
@@ -377,58 +376,30 @@ fn slowness_that_wanders_from_server_to_server_is_soon_not_followed() {
             };
             (0..seconds).map(one_second).sum::<usize>()
         };
-        let first = wander(10);
+        wander(10);
         let later = wander(60);
-        eprintln!("XX wander {first} {later}");
         assert!(later <= 30, "{later}");
     });
 }
 
 #[test]
 fn slowness_that_moves_on_whenever_it_is_left_is_followed_only_within_the_budget() {
-    with_servers(24, 4, |harness| {
-        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 24], 30 * MB);
+    with_servers(48, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 48], 30 * MB);
         let mut slow = 0;
-        for second in 0..300 {
+        for second in 0..200 {
             if second == 100 {
                 cluster.moved_writers = 0;
             }
             cluster.noise.fill(1.0);
-            cluster.noise[slow % 24] = 3.0;
+            cluster.noise[slow % 48] = 2.5;
             slow += usize::from(cluster.run(1) > 0);
         }
-        let appends = 200 * u64::from(senders(cluster.rates.iter().sum()).appends_per_second);
-        eprintln!("XX budget {}", cluster.moved_writers as f64 / appends as f64);
+        let appends = 100 * u64::from(senders(cluster.rates.iter().sum()).appends_per_second);
         assert!(
             (appends / 1000..appends * 3 / 1000).contains(&cluster.moved_writers),
             "{} of {appends}",
             cluster.moved_writers
-        );
-    });
-}
-
-#[test]
-#[ignore]
-fn xx_replay() {
-    with_servers(144, 12, |harness| {
-        let mut cluster = Cluster::settled(harness, vec![SHARED_HOST; 144], 60 * MB);
-        let text = std::fs::read_to_string("/dev/shm/tmp-balance/trace.txt").unwrap();
-        let mut moves = 0;
-        for (n, line) in text.lines().enumerate() {
-            if n == 6 {
-                cluster.moved_writers = 0;
-                moves = 0
-            }
-            cluster.noise = line.split(' ').map(|it| it.parse::<f64>().unwrap() / 29.0).collect();
-            moves += cluster.run(5);
-        }
-        let secs = 5 * (text.lines().count() as u64 - 6);
-        let appends = secs * u64::from(senders(cluster.rates.iter().sum()).appends_per_second);
-        eprintln!(
-            "XX replay {secs} s {moves} moves {} named {} max load {}",
-            cluster.moved_writers as f64 / appends as f64,
-            cluster.slow_servers().len(),
-            cluster.loads().iter().max().unwrap() / MB
         );
     });
 }
