@@ -477,6 +477,7 @@ impl Shared {
     }
 
     fn fail(&self, error: &io::Error) {
+        self.identity.handle_socket_error(error);
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
             Some(BadWire::Secured) => self.end(|_| Refusal::Unauthenticated(error.to_string()).into()),
             _ => self.close(&error.to_string()),

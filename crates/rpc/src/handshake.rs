@@ -41,6 +41,8 @@ pub struct Identity {
     pub(crate) calls_coordinators: bool,
     allows_aliases: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,
+    /// When a connection last couldn't be opened or accepted for want of descriptors or memory.
+    last_shortage: Arc<parking_lot::Mutex<Option<runtime::Instant>>>,
 }
 
 /// What an accepted connection turned out to speak.
@@ -72,6 +74,17 @@ impl Identity {
 
     pub fn is_node(&self) -> bool {
         self.is_node
+    }
+
+    /// Whether this process has just been unable to open or accept a connection, through no fault of the other end.
+    pub fn is_short_of_descriptors(&self) -> bool {
+        self.last_shortage.lock().is_some_and(|at| at.elapsed() < Duration::from_secs(1))
+    }
+
+    pub(crate) fn handle_socket_error(&self, error: &io::Error) {
+        if runtime::is_resource_exhaustion(error) {
+            *self.last_shortage.lock() = Some(runtime::now());
+        }
     }
 
     /// A caller that belongs to no cluster, and so may call the nodes of any. It speaks to each at that node's level.

@@ -31,6 +31,7 @@ pub struct Pool {
     sweep_at: Mutex<Instant>,
     /// The addresses that are known not to be aliases, though `identity` allows those.
     advertised: Mutex<FxHashSet<Addr>>,
+    capacity: usize,
 }
 
 impl Pool {
@@ -41,7 +42,14 @@ impl Pool {
             closing_idle: Mutex::default(),
             sweep_at: Instant::BOOT.into(),
             advertised: Mutex::default(),
+            capacity: usize::MAX,
         }
+    }
+
+    /// Bounds the descriptors of a pool that calls thousands of servers in turn. A full one forgets the half of its
+    /// connections that were asked for longest ago, and calls that are waiting on those go on.
+    pub fn keeping_at_most(self, capacity: usize) -> Self {
+        Self { capacity: capacity.max(1), ..self }
     }
 
     /// Notes addresses that the cluster has given out. From now on only the nodes that advertise them are called there.
@@ -64,6 +72,11 @@ impl Pool {
         if *sweep_at <= now {
             *sweep_at = now + SWEEP_INTERVAL;
             connections.retain(|_, (it, last_used)| !it.is_closed() && now - *last_used < IDLE_TIMEOUT);
+        }
+        if connections.len() >= self.capacity {
+            let mut times = Vec::from_iter(connections.values().map(|(_, last_used)| *last_used));
+            let median = *times.select_nth_unstable((connections.len() - 1) / 2).1;
+            connections.retain(|_, (_, last_used)| *last_used > median);
         }
         let identity = self.identity.clone();
         let identity = if is_advertised() { identity.allowing_aliases(false) } else { identity };

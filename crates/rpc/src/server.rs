@@ -80,6 +80,7 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, mut rout
                 });
             }
             Err(error) => {
+                server.identity.handle_socket_error(&error);
                 tracing::warn!(%error, "can't accept a connection");
                 runtime::sleep(ACCEPT_RETRY_DELAY).await;
             }

@@ -22,3 +22,10 @@ pub use host::{
 };
 pub use linux::{guard_look_ups_against_forks, overflow_from, sleep_between_turns, wake_idle_overflow};
 pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, with_panic_handler, yield_now};
+
+/// The process is short of memory or of file descriptors, which says nothing about the disk or the peer that it was using.
+pub fn is_resource_exhaustion(error: &std::io::Error) -> bool {
+    const ENFILE: i32 = 23;
+    const EMFILE: i32 = 24;
+    error.kind() == std::io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
+}

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use protocol::frame::BadFrame;
 use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ClusterId, Handle, Refusal, Version};
+pub(crate) use runtime::is_resource_exhaustion;
 
 /// What to do with a disk that has no sound identity. An older file would have it deny what it has seen since (S19).
 pub(crate) const LOST_IDENTITY_ADVICE: &str = "don't put an older identity back; move the directory's contents elsewhere, \
@@ -103,11 +104,4 @@ impl From<StoreError> for Refusal {
 
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-}
-
-/// The process is short of memory or of file descriptors, which says nothing about the disk.
-pub(crate) fn is_resource_exhaustion(error: &io::Error) -> bool {
-    const ENFILE: i32 = 23;
-    const EMFILE: i32 = 24;
-    error.kind() == io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }

@@ -40,6 +40,7 @@ pub(crate) struct Hardware {
     volumes: RefCell<Vec<(PathBuf, Volume)>>,
     powered: Cell<bool>,
     pub cpu_quota: Cell<Option<CpuQuota>>,
+    pub is_out_of_sockets: Cell<bool>,
     process: RefCell<Option<Rc<Process>>>,
 }
 
@@ -53,6 +54,7 @@ impl Hardware {
             volumes: RefCell::new(vec![("/".into(), root)]),
             powered: Cell::new(true),
             cpu_quota: Cell::default(),
+            is_out_of_sockets: Cell::default(),
             process: RefCell::default(),
         }
     }
@@ -163,6 +165,11 @@ impl Machine {
     /// Starves this process and later ones, or with `None` lets them run freely from the end of the period.
     pub fn set_cpu_quota(&self, quota: Option<CpuQuota>) {
         self.hardware.cpu_quota.set(quota);
+    }
+
+    /// While this is set, its processes have no descriptor with which to connect.
+    pub fn set_out_of_sockets(&self, is_out: bool) {
+        self.hardware.is_out_of_sockets.set(is_out);
     }
 
     /// Makes the monotonic clock run fast, or slow if negative.

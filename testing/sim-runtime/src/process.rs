@@ -147,6 +147,11 @@ impl Net for Process {
     }
 
     fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>> {
+        if self.hardware.is_out_of_sockets.get() {
+            return Box::pin(std::future::ready(Err(io::Error::from_raw_os_error(
+                crate::disk::calls::EMFILE,
+            ))));
+        }
         let network = self.world.network().clone();
         Box::pin(network.connect(self.hardware.id, self.hardware.clock.clone(), addr.to_owned(), first))
     }

@@ -49,9 +49,7 @@ pub struct Lifecycle {
 
 enum Phase {
     /// It has yet to be told its stage.
-    New {
-        is_inherited: bool,
-    },
+    New,
     Announcing(Announcement),
     /// It is rotated at `check_at`, if it is too [old](age) by then.
     Serving {
@@ -81,19 +79,15 @@ impl Lifecycle {
             is_draining: false,
             hand_over_cause: None,
             writers_commit: Offset(0),
-            phase: Phase::New { is_inherited: false },
+            phase: Phase::New,
             actions: Vec::new(),
         }
     }
 
-    /// A lease of an earlier leader. One that has committed nothing may have been granted just before the election, so it
-    /// is announced again.
-    pub fn inherited(grant: &Grant, cx: Context) -> Self {
-        Self {
-            is_announced: grant.commit > cx.catalog.chunk_size().start_of(grant.lease.first),
-            phase: Phase::New { is_inherited: true },
-            ..Self::granted(cx.now)
-        }
+    /// A lease of an earlier leader counts as announced, since each server's first heartbeat brings it all of its leases.
+    /// To announce thousands of idle ones again would put the leader behind just as every server is looking for it.
+    pub fn inherited(now: Instant) -> Self {
+        Self { is_announced: true, ..Self::granted(now) }
     }
 
     /// Begins what the lease's stage in the catalog calls for, unless that is under way.
@@ -104,16 +98,12 @@ impl Lifecycle {
             }
             (Phase::FailingOver(_), _) => {}
             (_, Stage::Ending { .. } | Stage::Skipped) => self.fail_over(grant, cx),
-            (&mut Phase::New { is_inherited }, _) if !self.is_announced => {
-                let mut timeout = cx.servers.notify_timeout(&grant.disks, cx.now);
-                if is_inherited {
-                    // Its servers may be in use, and still backing off from their search for the new leader.
-                    timeout = timeout.max(cx.config.heartbeat_interval);
-                }
+            (Phase::New, _) if !self.is_announced => {
+                let timeout = cx.servers.notify_timeout(&grant.disks, cx.now);
                 self.phase =
                     Phase::Announcing(Announcement::start(&grant.lease, timeout, cx, &mut self.actions));
             }
-            (Phase::New { .. }, _) | (Phase::Serving { .. }, Stage::HandOver) => self.serve(grant, cx),
+            (Phase::New, _) | (Phase::Serving { .. }, Stage::HandOver) => self.serve(grant, cx),
             (Phase::Proposing { from: Stage::Active, .. }, Stage::HandOver) if self.is_announced => {
                 self.serve(grant, cx);
             }
@@ -166,7 +156,7 @@ impl Lifecycle {
             return;
         }
         match &mut self.phase {
-            Phase::New { .. } => {}
+            Phase::New => {}
             Phase::Announcing(announcement) => announcement.handle_timeout(&mut self.actions),
             Phase::Serving { check_at } => match age::next_check(grant, self.since, cx) {
                 Some(next) => *check_at = next,
@@ -193,7 +183,7 @@ impl Lifecycle {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         match &self.phase {
-            Phase::New { .. } => None,
+            Phase::New => None,
             Phase::Announcing(announcement) => announcement.poll_timeout(),
             Phase::Serving { check_at } => Some(*check_at),
             Phase::HandingOver { deadline } => Some(*deadline),

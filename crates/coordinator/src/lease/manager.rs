@@ -73,7 +73,7 @@ impl LeaseManager {
             actions: VecDeque::new(),
         };
         for grant in cx.catalog.leases() {
-            manager.insert(grant, Lifecycle::inherited(grant, cx), cx);
+            manager.insert(grant, Lifecycle::inherited(cx.now), cx);
             manager.step(grant.lease.id, cx, |_, _| ());
         }
         manager

@@ -117,7 +117,7 @@ pub(crate) struct Repair {
 impl Repair {
     pub fn new(identity: Identity, limits: Limits) -> Self {
         Self {
-            connections: Pool::new(identity),
+            connections: Pool::new(identity).keeping_at_most(1000),
             unreadable_frames: Mutex::default(),
             strays: Mutex::default(),
             status_table: Mutex::default(),

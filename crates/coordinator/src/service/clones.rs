@@ -224,7 +224,7 @@ impl Leader {
     async fn process_at(&self, addr: &Addr) -> Option<Incarnation> {
         let new = Connection::open(addr.clone(), self.identity.clone());
         let on_new = pin!(new.call(&Ping, PING_TIMEOUT));
-        let on_pooled = pin!(self.leases.fences.call(addr, &Ping, PING_TIMEOUT));
+        let on_pooled = pin!(self.leases.connections.call(addr, &Ping, PING_TIMEOUT));
         match select(on_new, on_pooled).await {
             Either::Left((Ok(process), _)) => Some(process),
             Either::Left((Err(_), on_pooled)) => on_pooled.await.ok(),

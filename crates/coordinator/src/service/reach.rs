@@ -90,6 +90,9 @@ async fn check(leader: &Leader, server: Addr, peers: Vec<Addr>) -> ReachOutcome 
         let (Err(ours), Err(theirs)) = tokio::join!(biased; ours, ask(&identity, followers, &server)) else {
             return ReachOutcome::Reached;
         };
+        if leader.identity.is_short_of_descriptors() {
+            return ReachOutcome::NoVerdict;
+        }
         causes.push(ours);
         causes.extend(theirs);
     }

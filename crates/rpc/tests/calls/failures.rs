@@ -55,6 +55,15 @@ on_both_networks! {
         assert_eq!(pool.call(&node.addr, &Echo(2), TIMEOUT).await, Ok(2));
     }
 
+    async fn a_full_pool_forgets_its_oldest_connection_and_fails_no_call(node) {
+        let pool = Pool::new(Identity::node()).keeping_at_most(1);
+        let connection = pool.get(&node.addr);
+        assert_eq!(connection.call(&Echo(1), TIMEOUT).await, Ok(1));
+        pool.get(&"127.0.0.1:0".into());
+        assert!(!pool.has(&node.addr));
+        assert_eq!(connection.call(&Echo(2), TIMEOUT).await, Ok(2));
+    }
+
     async fn a_request_that_is_dropped_unanswered_is_in_doubt(node) {
         node.service.permits.add_permits(1);
         let pending = node.connect().send(&Keep(0), &[]);

@@ -49,6 +49,8 @@ enum Trial {
     Restart,
     /// The same, with the members' files put out of the page cache
     ColdRestart,
+    /// Every member is killed and restarted while the fake servers keep their leases
+    PlainRestart,
     /// Leases and seals alone, to compare the next ones with
     Baseline,
     /// A follower loses its disk, and is sent the whole table
@@ -99,14 +101,14 @@ impl Options {
     async fn run_trial(&self, table: &FullTable<'_>, trial: Trial) -> Result<()> {
         println!("\n{}", trial.to_possible_value().and_then(|it| it.get_help().cloned()).unwrap_or_default());
         let epochs = table.epochs();
-        table
-            .send_leases_to_real_servers(matches!(trial, Trial::Leader | Trial::Restart | Trial::ColdRestart))
-            .await?;
+        let needs_real_servers = matches!(trial, Trial::Leader | Trial::Restart | Trial::ColdRestart);
+        table.send_leases_to_real_servers(needs_real_servers).await?;
         match trial {
             Trial::Idle => table.idle().await?,
             Trial::Leader => table.kill_leader().await?,
             Trial::Restart => table.kill_all(false).await?,
             Trial::ColdRestart => table.kill_all(true).await?,
+            Trial::PlainRestart => table.restart_with_leases().await?,
             Trial::Baseline => table.baseline().await?,
             Trial::Wipe => table.wipe().await?,
             Trial::Load => table.load().await?,
@@ -134,7 +136,7 @@ impl FullTable<'_> {
     async fn hold_leases(&self, count: usize) -> Result<()> {
         self.send_leases_to_real_servers(false).await?;
         let lease = |opened: Opened| next_lease(&self.bench.client, opened.file, Version(0));
-        let leases = stream::iter(self.open("/held", count).await?).map(lease).buffer_unordered(64);
+        let leases = stream::iter(self.open("/held", count).await?).map(lease).buffer_unordered(256);
         leases.map_ok(drop).try_collect().await
     }
 
@@ -143,6 +145,8 @@ impl FullTable<'_> {
         let [now, peak] =
             ["VmRSS", "VmHWM"].map(|key| self.bench.memory(self.bench.rig.coordinators.clone(), key));
         let [now, peak] = [now, peak].map(|bytes| bytes as f64 / chunks as f64);
+        let pid = self.bench.rig.pid(self.leader().await?).context("the leader has stopped")?;
+        show("leader's descriptors", std::fs::read_dir(format!("/proc/{pid}/fd"))?.count());
         show("largest member", format!("{now:.1} B for each of {chunks} chunks, {peak:.1} at its peak"));
         Ok(())
     }

@@ -60,6 +60,22 @@ impl FullTable<'_> {
         Ok(())
     }
 
+    /// Has no real appends, since to put the fake servers under maintenance would end all their leases.
+    pub async fn restart_with_leases(&self) -> Result<()> {
+        let TestCluster { rig, client, .. } = self.bench;
+        let members = Vec::from_iter(rig.coordinators.clone());
+        let killed = runtime::now();
+        rig.kill(&members);
+        members.iter().try_for_each(|&member| rig.restart(member))?;
+        let newcomer = new_client(rig);
+        next_lease(&newcomer, newcomer.open(&new_path(), true).await?.file, Version(0)).await?;
+        show("next lease", format!("{:.2?}", killed.elapsed()));
+        self.await_servers(killed).await?;
+        runtime::sleep(REPAIR_WATCH_DURATION).await;
+        show("failovers", client.call(&Status).await?.failover_count);
+        Ok(())
+    }
+
     async fn begin_appending(&self) -> Result<(BackgroundLoad, LatencyRecorder)> {
         let mut load = BackgroundLoad::default();
         let appends = load.append(&self.bench.client, &[(); 4].map(|()| new_path())).await?;

@@ -17,7 +17,7 @@ use super::directories::{Node, children, key};
 use super::{Hang, State, UNLIMITED_BYTES, Volume, inode};
 use crate::process::LivenessFlag;
 
-const EMFILE: i32 = 24;
+pub(crate) const EMFILE: i32 = 24;
 const EIO: i32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

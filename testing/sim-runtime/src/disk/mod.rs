@@ -1,6 +1,6 @@
 //! A disk with a file system that promises no more than POSIX does.
 
-mod calls;
+pub(crate) mod calls;
 mod contents;
 mod directories;
 

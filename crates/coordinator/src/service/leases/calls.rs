@@ -148,7 +148,7 @@ async fn confirm_quorum(leader: Arc<Leader>) {
 }
 
 async fn fence(leader: Arc<Leader>, addr: Addr, requests: Vec<Fence>) -> Vec<Option<FenceReply>> {
-    let (pool, count) = (&leader.leases.fences, requests.len());
+    let (pool, count) = (&leader.leases.connections, requests.len());
     if let [request] = &requests[..] {
         return vec![pool.call(&addr, request, FENCE_TIMEOUT).await.ok()];
     }
@@ -168,24 +168,29 @@ async fn announce(leader: Arc<Leader>, addr: Addr, leases: Vec<LeaseId>, timeout
 }
 
 /// The server needs the reply to a heartbeat, and gives up if that is slow to come. So a leader that is behind asks again,
-/// unless the server is gone.
+/// unless the server is gone. One that can't open a connection for want of descriptors asks until it can.
 async fn notify(
     leader: &Leader,
     addr: &Addr,
     leases: &[LeaseId],
     timeout: Duration,
 ) -> Result<Vec<bool>, CallError> {
-    let (pool, began) = (&leader.leases.notifications, runtime::now());
+    let (pool, began) = (&leader.leases.connections, runtime::now());
+    let allowance = || leader.registry.read().lateness_allowance(runtime::now());
     loop {
+        // A timeout can close the connection, which fences share.
+        let wait = timeout + allowance();
         let outcome = match *leases {
-            [lease] => pool.call(addr, &NotifyLease { lease }, timeout).await.map(|()| vec![true]),
-            _ => pool.call(addr, &NotifyLeases(Added, leases.to_vec()), timeout).await,
+            [lease] => pool.call(addr, &NotifyLease { lease }, wait).await.map(|()| vec![true]),
+            _ => pool.call(addr, &NotifyLeases(Added, leases.to_vec()), wait).await,
         };
         let Err(error) = &outcome else { return outcome };
         tracing::debug!(?leases, %error, "a notification failed");
-        let allowance = leader.registry.read().lateness_allowance(runtime::now());
-        let is_behind = allowance > leader.config.notify_timeout && began.elapsed() < timeout + allowance;
-        if !is_behind || matches!(error, CallError::Unreachable { .. }) {
+        let is_ours = match error {
+            CallError::Unreachable { .. } => leader.identity.is_short_of_descriptors(),
+            _ => allowance() > leader.config.notify_timeout && began.elapsed() < timeout + allowance(),
+        };
+        if !is_ours {
             return outcome;
         }
         runtime::sleep(leader.config.progress_interval).await;

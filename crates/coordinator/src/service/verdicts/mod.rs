@@ -89,7 +89,7 @@ impl Judging {
             watchers: FileWatchers::default(),
             finds: Mutex::default(),
             turns: FairQueue::with_spare_turns(SEARCHES_MAX, SPARE_SEARCHES),
-            pool: rpc::Pool::new(identity.clone()),
+            pool: rpc::Pool::new(identity.clone()).keeping_at_most(250),
         }
     }
 

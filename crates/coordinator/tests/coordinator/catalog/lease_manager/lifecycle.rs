@@ -193,7 +193,7 @@ fn a_hand_over_waits_for_the_announcement() {
 fn a_new_leader_carries_on_from_each_stage() {
     type Prepare = fn(&mut Log, LeaseId);
     let cases: [(Prepare, &[&str]); 4] = [
-        (|log, lease| log.report(progress(lease, 0, 0)), &["notify 0", "notify 1", "notify 2"]),
+        (|log, lease| log.report(progress(lease, 0, 0)), &[]),
         (|log, lease| log.report(progress(lease, 0, 10)), &[]),
         (
             |log, lease| {
@@ -212,13 +212,12 @@ fn a_new_leader_carries_on_from_each_stage() {
 }
 
 #[test]
-fn a_new_leader_gives_the_servers_of_an_inherited_lease_time_to_find_it() {
-    let mut leader = Leader::elect(Leader::with_leases::<1>().0.log);
-    leader.transcript();
-    leader.advance(999);
+fn a_new_leader_offers_an_unused_lease_without_calling_its_servers() {
+    let (earlier, [lease]) = Leader::with_leases();
+    let mut leader = Leader::elect(earlier.log);
+    assert!(leader.manager.is_announced(lease));
+    leader.advance(5000);
     assert_eq!(leader.transcript(), NOTHING);
-    leader.advance(1);
-    assert_eq!(leader.transcript(), ["confirm quorum"]);
 }
 
 #[test]
