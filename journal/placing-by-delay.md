@@ -2,6 +2,7 @@
 
 What was chosen: **rates decide how wide a file is, and delay, judged against peers, decides which disks are used. Nothing estimates a capacity.** The code is
 [`servers/delays.rs`](../crates/coordinator/src/servers/delays.rs) and [`balance/`](../crates/coordinator/src/balance). It replaces [the earlier policy](widening.md).
+[A later entry](moving-fewer-leases.md) replaces its rule for moves, and its budget.
 
 | | The rule |
 |---|---|

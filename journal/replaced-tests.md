@@ -2858,3 +2858,13 @@ These have had no independent check. No limit has changed.
 | `one_number` | It never noted the number of a frame that only a primary had stored before a seal kept it. So `commit_once` blamed a pool that was rightly told of a trim, if its batches had one record. It now reads such a frame from the disks, and so checks more |
 | `readers_agree` (seed 7100292 at a0fdabf0) | A follower from a wide file's end passes older records that were numbered after newer ones. That was allowed for the first reader, but not for one that went on from its cursor, which lists those numbers |
 | The scans by windows and from offsets (seed 2007100050 at a0fdabf0) | Since W1065 they fail with `Lost` across a lost history. That is accepted if it names exactly the offsets of such an amendment. The rest must then be read with gaps allowed, or by a seek |
+
+## Inherited leases count as announced
+
+These have had no independent check. They asserted the announcement that [was removed](moving-fewer-leases.md#a-new-leaders-leases).
+
+| Test | Change |
+|---|---|
+| `a_new_leader_gives_the_servers_of_an_inherited_lease_time_to_find_it` | Its replacement demands that an unused lease is offered with no call to its servers |
+| `a_new_leader_carries_on_from_each_stage` | Its first case demands no notification |
+| `a_closed_leases_successor_is_announced_at_once…` | It no longer acknowledges announcements that the new leader doesn't make. Its assertions are the same |

@@ -165,11 +165,10 @@ fn a_closed_leases_successor_is_announced_at_once_and_a_drain_that_is_overdue_is
     let (mut leader, [lease]) = Leader::with_leases();
     leader.hand_over(&[lease], 1);
     assert_eq!(leader.transcript(), ["notify 0"]);
-    let [successor] = leader.close(lease, 1)[..] else { panic!() };
+    assert_eq!(leader.close(lease, 1).len(), 1);
     assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2"]);
 
     let mut leader = Leader::elect(leader.log);
-    [lease, successor].into_iter().for_each(|lease| leader.announce(lease));
     leader.transcript();
     leader.advance(5000);
     assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
