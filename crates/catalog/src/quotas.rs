@@ -281,6 +281,16 @@ impl Catalog {
         self.check_quota_for_leases(token, 1)
     }
 
+    /// Whether the lease's token, its servers and the cluster each have at most half of the leases that they may.
+    pub fn has_leases_to_spare(&self, grant: &crate::Grant) -> bool {
+        let (ledger, quota) = (&self.ledgers.leases, self.ledgers.quotas.leases);
+        let owner = self.lease_owner(grant);
+        let has_room = |server| self.lease_count_on(server) <= self.lease_room_on(server, owner);
+        ledger.total <= quota.cluster / 2
+            && (owner.is_none() || ledger.used_by(owner) <= quota.per_token / 2)
+            && grant.lease.replicas.iter().all(|replica| has_room(replica.incarnation))
+    }
+
     pub(super) fn check_quota_for_leases(&self, token: Option<TokenId>, count: u64) -> Result<(), Refusal> {
         let remedy = "append to fewer files at once";
         let checked = self.ledgers.leases.check(self.ledgers.quotas.leases, token, count, "leases", remedy);

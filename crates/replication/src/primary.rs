@@ -55,6 +55,7 @@ pub(crate) struct Primary<A> {
     stage: Stage,
     live_until: Instant,
     last_append: Instant,
+    stays_when_idle: bool,
     sequencer: Sequencer,
     inflights: Inflights,
     barrier: ReadBarrier,
@@ -109,6 +110,7 @@ impl<A> Primary<A> {
             stage: Stage::Serving,
             live_until: Instant::default(),
             last_append: now,
+            stays_when_idle: *assignment.stays_when_idle,
             sequencer: Sequencer::new(lease, chunk_size, frame_key, config).storing(*assignment.resends),
             inflights: Inflights::new(chunk_size, lease.first),
             barrier: ReadBarrier::default(),
@@ -407,7 +409,7 @@ impl<A> Primary<A> {
             return false;
         }
         self.sequencer.window.tick(now);
-        if now - self.last_append >= self.config.idle_timeout {
+        if !self.stays_when_idle && now - self.last_append >= self.config.idle_timeout {
             self.hand_over(true, out);
         }
         let (lease, waits) = (self.lease, self.waits(now));

@@ -98,7 +98,9 @@ impl LeaseManager {
             }
         }
         self.width.handle_reports(&heartbeat.leases);
-        self.sent.next_reply(server, heartbeat, cx.catalog)
+        let (since, mut changes) = self.sent.next_reply(server, heartbeat, cx.catalog);
+        changes.new_or_changed.iter_mut().for_each(|assignment| self.quiet_files.mark(assignment, cx));
+        (since, changes)
     }
 
     /// Its peers usually report a server long before this, unless it is cut off from the coordinator alone, or all three

@@ -16,6 +16,7 @@ use super::hand_over::HandOverCause;
 use super::heartbeats::{LeasesByDisk, Listing};
 use super::lifecycle::Lifecycle;
 use super::progress::ProgressQueue;
+use super::quiet_files::QuietFiles;
 use super::width_limits::WidthEnforcer;
 use super::{Action, Context, Event, LeaseAction};
 use crate::catalog::{Command, DiskNumber, Grant, Stage};
@@ -39,6 +40,7 @@ pub struct LeaseManager {
     pub(super) failovers: FailoverQueue,
     pub(super) progress: ProgressQueue,
     pub(super) sent: SentAssignments,
+    pub(super) quiet_files: QuietFiles,
     sweep_at: Instant,
     /// The lease at which the next look at quotas begins, unless that is the first.
     quota_sweep_from: Option<LeaseId>,
@@ -68,6 +70,7 @@ impl LeaseManager {
             failovers: FailoverQueue::default(),
             progress: ProgressQueue::default(),
             sent: SentAssignments::default(),
+            quiet_files: QuietFiles::default(),
             sweep_at: cx.now + cx.servers.tick_interval(),
             quota_sweep_from: None,
             actions: VecDeque::new(),
@@ -275,6 +278,7 @@ impl LeaseManager {
     fn sweep(&mut self, cx: Context) {
         self.sweep_at = cx.now + cx.servers.tick_interval();
         self.reports.prune(cx);
+        self.quiet_files.prune(cx);
         while let Some((_, lease)) = self.sealed_until.pop_front_if(|(until, _)| *until <= cx.now) {
             self.sealed.remove(&lease);
         }

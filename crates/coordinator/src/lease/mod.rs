@@ -17,6 +17,7 @@ mod lifecycle;
 mod manager;
 pub mod offers;
 mod progress;
+mod quiet_files;
 pub mod seal;
 mod width_limits;
 

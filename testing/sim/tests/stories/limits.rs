@@ -51,6 +51,32 @@ fn a_hand_over_does_not_start_the_idle_time_afresh() {
 }
 
 #[test]
+fn a_file_that_comes_back_keeps_its_idle_lease_until_its_age_ends_it_unless_leases_are_scarce() {
+    use protocol::messages::quotas::{Resource, SetQuota};
+    for is_scarce in [false, true] {
+        let mut settings = Settings::plain(1 << 20);
+        settings.chunkserver.replication.idle_timeout = Duration::from_secs(5);
+        settings.coordinator.lease_age_max = Duration::from_secs(100);
+        tallyfs_sim::Story::on(settings).as_operator().tell(async move |cluster, client| {
+            if is_scarce {
+                client
+                    .call(&SetQuota { resource: Resource::Leases, cluster: Some(1), per_token: None })
+                    .await
+                    .unwrap();
+            }
+            let appender = client.appender("/queues/0").await.unwrap();
+            let mut leases = Vec::new();
+            for pause in [10, 10, 10, 100] {
+                cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+                runtime::sleep(Duration::from_secs(pause)).await;
+                leases.push(client.call(&Status).await.unwrap().open_leases);
+            }
+            assert_eq!(leases, if is_scarce { [0; 4] } else { [0, 1, 1, 0] });
+        });
+    }
+}
+
+#[test]
 fn an_idle_file_is_not_handed_from_lease_to_lease_for_ever() {
     sim_runtime::run(0, |world| async move {
         // Each lease is handed over long before it could go idle.

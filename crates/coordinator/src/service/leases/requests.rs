@@ -163,6 +163,9 @@ pub async fn release(leader: Arc<Leader>, Release { progress, idle }: Release) -
         let cause = if idle { HandOverCause::Idle } else { HandOverCause::Exhausted };
         leader.leases.manager().record_cause(lease, cause);
     }
+    if idle && leader.read(|catalog| catalog.lease(lease).is_some()) {
+        leader.leases.manager().handle_idle_release(lease.file, runtime::now());
+    }
     let next = if idle { Vec::new() } else { placement::successor_terms(&leader, lease) };
     unless_ended(placement::propose_placed(&leader, lease.file, Command::Release { progress, next }).await)
 }
