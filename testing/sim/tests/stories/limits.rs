@@ -60,7 +60,7 @@ fn a_file_that_comes_back_keeps_its_idle_lease_until_its_age_ends_it_unless_leas
         tallyfs_sim::Story::on(settings).as_operator().tell(async move |cluster, client| {
             if is_scarce {
                 client
-                    .change(SetQuota { resource: Resource::Leases, cluster: Some(1), per_token: None })
+                    .change(&SetQuota { resource: Resource::Leases, cluster: Some(1), per_token: None })
                     .await
                     .unwrap();
             }
