@@ -33,7 +33,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Where a kill's time goes](where-a-kill-goes.md): the kernel's teardown of the process, and nine syncs that became six.
 - [Failing leases over together](failing-over-together.md): thousands of leases share a few log entries and calls, and the leader's periodic work at 48,000 disks.
 - [Rotation interval](rotation-interval.md): a lease stayed put for a minute, and now for a tenth of its file's retention.
-- [Moving fewer leases](moving-fewer-leases.md): a lease moves only for lasting slowness, a new leader announces none again, and a quiet file keeps its own.
+- [Moving fewer leases](moving-fewer-leases.md): a lease moves only for lasting slowness, a new leader announces none again, and a quiet file may keep its own.
 - [Placing leases by rate and delay](placing-by-delay.md): rates decide how wide a file is, and delay beside its peers' decides which disks are used.
 - [Placement](placement.md): hashed rings for few copysets, and the least busy of them for each lease.
 - [Measuring what a disk can do](disk-capacity.md): from its own syncs and its server's CPU time. Placement no longer uses it.

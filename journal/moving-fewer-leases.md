@@ -45,3 +45,11 @@ A new leader announced every unused lease again, fell behind, and failed them ov
 A lease that was granted just before the election may so be offered before a server has heard of it. That costs a refusal, or at worst a failover.
 
 Notifications and fences share one connection to each server, and the leader's other pools keep 1,500 between them. A leader that can't open or accept a connection for want of descriptors counts that as its own lateness.
+
+## Quiet files
+
+The design keeps every idle lease until its age ends it. But a job that writes each of many files once would then hold its token's quota of leases for an hour, where it now holds it for a minute.
+So a file gives its lease back once, and keeps the next only if it comes back within two hours, while half of each limit on leases is free.
+
+That is behind `--keep-quiet-leases`, which is off. With it on, the simulator's check of recovery failed in several seeds of twenty, since it waits two minutes for every idle lease to end.
+That check has to end such leases itself before the switch can be on by default.
