@@ -42,6 +42,8 @@ Four scripted cases tried most kinds of reader on a seal that proves short, a de
 - Before finalizing, a writer that resent after its first copy had been trimmed stopped every reader with `MayRepeat`. Later runs trimmed only after finalizing.
 - Followers that allow repeats got copies that a seal then cut, and the resends too. None of the 122 such copies that were checked had been acknowledged.
 - Twice a pool's worker over HTTP got 204 and ended while it lacked some records. Gateways had been killed under it, and a lost batch stays claimed for 30 s. The runs didn't wait to see those come again.
+  A later reading of the code found that such a batch only waits. A range leaves its pool only by a commit under its own claim, and a gateway commits by itself only a range that it has read to the end and found empty.
+  A request doesn't wait for other claims, so it gets 204 until the lapse, which an election postpones. `a_dead_workers_batch_reaches_one_that_asks_as_a_gateway_does` covers that. The guide now says that 204 isn't the end.
 - Readers that allowed gaps got records again after forced trims, give-ups and restores.
 - A frame that rots on all three disks of a sealed chunk stops readers with a true error, which `--allow-gaps` doesn't pass. Nor does it pass a destroyed lease, and windows on either side of one can fail until it is trimmed.
 

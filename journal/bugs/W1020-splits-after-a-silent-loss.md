@@ -22,7 +22,23 @@ The price is that a follower which has read a failed lease to its end waits for 
 
 The two marked tests in `scripted/lost_ends.rs` pass, and a third covers the bounded read. The scripted model cuts committed frames again.
 
-## What is left
+## A cut that another hole hid
 
-This comes from reading the code, and has no test. A position at the very start of a chunk shows no cut. A reader rests there after a pad, but also after a lease's short last chunk, and saved cursors don't say which.
-So the repeat remains if a reader had passed a pad, had taken nothing from the next chunk, and three disks lose that chunk's end before the primary has reported it. A flag in the position would close it.
+The scripted model then found a silent repeat. The marks were checked only at a live resend. This one also pointed into a trim, so its verdict was doubtful, and named only the trim, which was below all that the job had given.
+The fault was there from the first fix, and a change of the seeds' draws showed it. Every doubtful delivery now checks the marks. `a_job_of_splits_notices_a_cut_though_the_resend_also_points_into_a_trim` failed before.
+
+## A position after a pad
+
+A position at the very start of a chunk showed no cut. A reader rests there after a pad, but also after a lease's short last chunk.
+So the repeat remained if a reader had passed a pad, had taken nothing from the next chunk, and three disks lost that chunk's end before the primary had reported it.
+
+A place now says that it follows a pad of an open lease. Such a reader looks at the chunk before whenever it asks for a layout there. It waits while a second seal could cut that chunk in silence, and stops if the pad is gone.
+A lease's last chunk is padded only by a hand-over, after which its primary gives no mark, so no such place is at the end of a lease's range.
+
+| Option | Outcome |
+|---|---|
+| Clear the place's `is_boundary`, which says nothing at a chunk's start | Chosen. No release has written such a cursor, and 0.3.0 reads one as the chunk's start |
+| Add a field to the cursor | It lost. 0.3.0 would refuse those cursors during an upgrade |
+| Rest before the pad | It lost. A trim of that chunk would stop a reader which had missed nothing, and a commit mark doesn't say where its pad is |
+
+Two tests in `lost_ends.rs` failed before, and the model also runs with primaries that report full chunks late. A cursor that 0.3.0 saved at such a place can't show the cut.

@@ -138,7 +138,8 @@ def two_images(p, age, timeout=()):
     p.expect(26, rc in LOUD, f"{case}. cat exits {rc} with {len(got)} of 20 acknowledged records")
     verified = read(c, "/f", "--allow-repeats")[1]
     what = f"{case}. Of the ten records that they have, cat gives {got}, and with `--allow-repeats` {verified}"
-    p.expect(2, verified == TWENTY[:10] and got == verified[:len(got) if rc else 10], what)
+    may_stop_early = rc in LOUD and not age  # Only then has no heartbeat reported them all.
+    p.expect(2, verified == TWENTY[:10] and got == verified[:len(got) if may_stop_early else 10], what)
     if rc == 0:
         return expect_late_records(p, c, f"{case}, and then it returns with ten more records", appender, c.start)
     c.start()

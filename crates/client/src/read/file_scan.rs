@@ -154,7 +154,7 @@ impl FileScanner {
 
     fn stream(&self, scope: Scope, from: Place, until: Offset) -> LeaseStream {
         let mode = if self.merge.order() == Order::Bounded { ReadMode::Snapshot } else { ReadMode::Follow };
-        let mut locator = Locator::new(self.source.clone(), mode).for_delivery().scoped(
+        let mut locator = Locator::new(self.source.clone(), mode).for_delivery(from).scoped(
             scope,
             self.position().history(),
             self.watch.clone(),

@@ -161,12 +161,8 @@ impl<S: FrameSource> JudgedReader<S> {
         let delivered_from = self.lowest_delivered.unwrap_or(Offset(u64::MAX));
         let outcome = self.verdicts.of_first(&self.unjudged, self.lease, delivered_from).await?;
         self.find_cut_mark().await?;
-        let bound = match self.unjudged[0].header.kind {
-            Kind::Resent { look_back_to } => look_back_to,
-            _ => Offset(0),
-        };
         match outcome {
-            Outcome::Live if let Some(mark) = self.cut_mark.filter(|mark| bound < *mark) => {
+            Outcome::Live if let Some(mark) = self.cut_after_bound() => {
                 self.judge_doubtful(mark, false).await
             }
             Outcome::Live => Ok(RecordKind::Record),
@@ -191,9 +187,9 @@ impl<S: FrameSource> JudgedReader<S> {
     /// A search can't see that all three disks have lost committed frames, but whoever read up to the lease's mark can. The
     /// verdict has waited for the seals of the leases that matter. A follower leaves no lease before its seal.
     async fn find_cut_mark(&mut self) -> Result<(), Error> {
-        let left = self.scan.progress().end.leases.into_iter().map(|lease| lease.next);
-        let left = left.filter(|place| place.is_boundary && !self.verdicts.follows());
-        let marks = Vec::from_iter(left.map(|place| place.offset).chain(self.earlier_marks.iter().copied()));
+        let left = self.scan.progress().end.leases.into_iter().filter(|_| !self.verdicts.follows());
+        let left = left.filter_map(|lease| self.source.mark_at(lease.next));
+        let marks = Vec::from_iter(left.chain(self.earlier_marks.iter().copied()));
         for mark in marks {
             if mark < self.unjudged[0].offset && self.source.is_sealed_below(mark).await? {
                 self.cut_mark = self.cut_mark.max(Some(mark));
@@ -202,15 +198,24 @@ impl<S: FrameSource> JudgedReader<S> {
         Ok(())
     }
 
-    /// Delivers or stops at a frame whose earlier copy, if it had one, was below `gone_to` and is gone.
+    /// The cut that may have taken the first frame's earlier copy.
+    fn cut_after_bound(&self) -> Option<Offset> {
+        let kind = self.unjudged[0].header.kind;
+        self.cut_mark.filter(|mark| !matches!(kind, Kind::Resent { look_back_to } if *mark <= look_back_to))
+    }
+
+    /// Delivers or stops at a frame whose earlier copy, if it had one, is gone. That was below `gone_to`, or in a cut that no
+    /// verdict knows of.
     async fn judge_doubtful(&mut self, gone_to: Offset, may_be_late: bool) -> Result<RecordKind, Error> {
         let offset = self.unjudged[0].offset;
         if self.is_counting {
             return Ok(RecordKind::Record);
         }
         if !self.source.allows_repeats {
-            if self.may_have_delivered_below(gone_to).await? {
-                return Err(Error::MayRepeat { offset });
+            for gone_to in self.cut_after_bound().into_iter().chain([gone_to]) {
+                if self.may_have_delivered_below(gone_to).await? {
+                    return Err(Error::MayRepeat { offset });
+                }
             }
             // A primary takes a writer's records in order (S8), so a later one can only have come from an earlier lease.
             if may_be_late

@@ -115,7 +115,7 @@ impl LeaseStream {
         Stretch {
             frames: Vec::new(),
             lease,
-            end: self.stopped_at.unwrap_or(Place::boundary(self.at)),
+            end: self.stopped_at.unwrap_or(self.locator.place(self.at)),
             finality,
         }
     }
@@ -135,6 +135,7 @@ impl LeaseStream {
             match self.step().await {
                 Ok(frames) if self.at > from => {
                     self.locator.handle_progress();
+                    self.locator.handle_arrival(self.at);
                     return Ok(Some(Stretch { frames, ..self.empty_stretch() }));
                 }
                 Ok(_) => {}
@@ -171,8 +172,7 @@ impl LeaseStream {
     /// damage to every replica, so this reads up to it from the chunk's first void.
     async fn enclosing_void(&mut self, error: &Error) -> Option<Range<Offset>> {
         let source = self.locator.source();
-        let chunk_start = source.chunk_size.start_of(source.chunk_size.index_of(self.at));
-        let first_void = source.given_up.within(chunk_start..self.at).ranges().first()?.start;
+        let first_void = source.given_up.within(source.chunk_start(self.at)..self.at).ranges().first()?.start;
         if *error != (Error::Damaged { offset: self.at }) {
             return None;
         }

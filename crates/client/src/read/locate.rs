@@ -59,6 +59,8 @@ pub struct Locator {
     failing_since: Option<(Instant, u32)>,
     /// It sees only frames that no seal can cut (S16).
     is_committed_only: bool,
+    /// The last place of the reader's that [follows a pad](Place::after_pad).
+    after_pad: Option<Offset>,
     seal_wait: Option<Arc<SealWait>>,
 }
 
@@ -79,6 +81,7 @@ impl Locator {
             watch: None,
             lease_watch: None,
             failing_since: None,
+            after_pad: None,
             seal_wait: None,
         }
     }
@@ -88,9 +91,21 @@ impl Locator {
         Self { scope, history, lease_watch, ..self }
     }
 
-    /// Has it plan only what may be delivered.
-    pub fn for_delivery(self) -> Self {
-        Self { is_committed_only: !self.source.allows_repeats, ..self }
+    /// Has it plan only what may be delivered to a reader from this place.
+    pub fn for_delivery(self, from: Place) -> Self {
+        let after_pad = self.source.follows_pad(from).then_some(from.offset);
+        Self { is_committed_only: !self.source.allows_repeats, after_pad, ..self }
+    }
+
+    /// Notes that the reader has followed the last plan to this boundary.
+    pub fn handle_arrival(&mut self, at: Offset) {
+        if self.open.as_ref().is_some_and(|lease| self.source.follows_pad(self.source.place_in(lease, at))) {
+            self.after_pad = Some(at);
+        }
+    }
+
+    pub fn place(&self, at: Offset) -> Place {
+        if self.after_pad == Some(at) { Place::after_pad(at) } else { Place::boundary(at) }
     }
 
     pub fn source(&self) -> &SourceFile {
@@ -134,10 +149,10 @@ impl Locator {
     /// If the last plan ended at a concurrent lease's commit mark, leaves that lease, and says what is left of its
     /// range.
     pub fn pass_open_lease(&mut self, plan: &ReadPlan) -> Option<LeasePosition> {
-        let &Lease { id, limit, .. } = self.open.as_ref().filter(|open| self.is_concurrent(open))?;
+        let lease = self.open.clone().filter(|open| self.is_concurrent(open))?;
         self.open = None;
-        let end = self.source.chunk_size.start_of(limit);
-        Some(LeasePosition { version: id.version, next: Place::boundary(plan.end), end })
+        let end = self.source.chunk_size.start_of(lease.limit);
+        Some(LeasePosition { version: lease.id.version, next: self.source.place_in(&lease, plan.end), end })
     }
 
     fn is_concurrent(&self, lease: &Lease) -> bool {
@@ -152,7 +167,10 @@ impl Locator {
             let (from, last) = (chunk_size.index_of(at), chunk_size.index_of(until));
             let layout = self.source.locate(from, (last.0 - from.0).saturating_add(1)).await?;
             self.check_history(layout.version, at).await?;
-            let planned = self.read_layout(layout, &mut plan, until);
+            let mut planned = self.read_layout(layout, &mut plan, until);
+            if planned.is_ok() && self.is_committed_only && self.after_pad == Some(at) {
+                planned = Box::pin(self.source.is_pad_cut(at)).await.map(|is_cut| plan.follows_cut = is_cut);
+            }
             self.note_seal_wait(&planned);
             planned?;
         }

@@ -96,7 +96,8 @@ pub struct Reader {
     ready: Unpacker,
     /// The concurrent lease that the current batch is from.
     ready_lease: Option<Version>,
-    /// The position after the current batch.
+    /// The positions before the current batch and after it.
+    before: Position,
     end: Position,
     /// The same for a numbered read.
     end_number: Option<RecordNumber>,
@@ -122,6 +123,7 @@ impl Reader {
             ready: Unpacker::default(),
             ready_lease: None,
             start: start.head,
+            before: start.clone(),
             end: start,
             end_number: cursor.number,
             newest_lease: None,
@@ -197,7 +199,7 @@ impl Reader {
             };
         self.ready = Unpacker::new(deliveries, self.pipeline.source.client.config().reader_memory.clone());
         self.ready_lease = lease;
-        self.end = end;
+        self.before = std::mem::replace(&mut self.end, end);
         self.end_number = next_number;
         self.newest_lease = newest_lease;
         Ok(true)
@@ -275,7 +277,10 @@ impl Reader {
         let mut position = self.end.clone();
         let is_catching_up = self.pipeline.pending().is_some();
         if let Some(next) = self.ready.front().filter(|next| !is_catching_up && next.frame.number.is_none()) {
-            *position.place_mut(self.ready_lease) = next.frame.place();
+            let is_after_pad =
+                |it: &Place| it.offset == next.frame.offset && self.pipeline.source.follows_pad(*it);
+            *position.place_mut(self.ready_lease) =
+                self.before.places().find(is_after_pad).unwrap_or(next.frame.place());
         }
         position
     }

@@ -137,7 +137,7 @@ impl Pipeline {
             // Numbers leap at each amendment, so such a reader deals with it when it gets there (T5).
             self.amended = amendments::last_version(&self.amendments);
         }
-        self.source.given_up = self.given_up();
+        self.source.given_up = self.offsets_of(AmendmentKind::GivenUp);
         self.source.marking = Marking::new(&self.amendments);
         let steps = match (self.error_of_split(), self.pending()) {
             (Some(error), _) => stream::repeat_with(move || Err(error.clone())).boxed(),
@@ -147,9 +147,9 @@ impl Pipeline {
         self.steps = steps.take_until(outdated.notified_owned()).fuse().boxed();
     }
 
-    fn given_up(&self) -> OffsetSet {
+    fn offsets_of(&self, kind: AmendmentKind) -> OffsetSet {
         let mut offsets = OffsetSet::default();
-        let losses = self.amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp);
+        let losses = self.amendments.iter().filter(|it| it.kind == kind);
         losses.for_each(|it| offsets.insert(it.offsets.clone()));
         offsets
     }
@@ -217,8 +217,7 @@ impl Pipeline {
         reader.earlier_marks.clone_from(&self.query.earlier_marks);
         // Any loss since the read began may have taken a copy that it had.
         if amendments::last_version(&self.amendments) <= self.query.first_amended {
-            let losses = self.amendments.iter().filter(|it| it.kind == AmendmentKind::LostHistory);
-            losses.for_each(|it| reader.earlier_losses.insert(it.offsets.clone()));
+            reader.earlier_losses = self.offsets_of(AmendmentKind::LostHistory);
         }
         let next = |mut reader: JudgedReader<_>| async move {
             let step = match reader.next().await {

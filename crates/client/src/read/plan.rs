@@ -92,10 +92,14 @@ impl ReadPlan {
         self.chunk_size.start_of(index)
     }
 
-    /// Whether `end` is within a chunk that has ended before it, by a layout from that chunk on.
+    /// Whether `end` is within a chunk that has ended before it, by a layout from that chunk on. A chunk's last byte stands for its pad.
     pub fn is_beyond_frames(&self, layout: &Layout) -> bool {
         let index = self.chunk_size.index_of(self.end);
+        let is_last_byte = index < self.chunk_size.index_of(Offset(self.end.0.saturating_add(1)));
         let length = match (layout.chunks.first(), &layout.tail) {
+            (Some(chunk), _) if chunk.handle.index == index && chunk.digest.padded && is_last_byte => {
+                u32::MAX
+            }
             (Some(chunk), _) if chunk.handle.index == index => chunk.digest.length,
             (None, LayoutTail::Open(lease)) if lease.unrecorded <= index => u32::MAX,
             (None, LayoutTail::Unsealed { indices, .. }) if indices.start <= index => u32::MAX,

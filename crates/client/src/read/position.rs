@@ -12,6 +12,7 @@ use super::offset_set::OffsetSet;
 pub struct Place {
     pub offset: Offset,
     /// Whether a frame or a packed record is known to start at `offset`. If not, `offset` is a number that a user gave.
+    /// A chunk's start needs no such word, so there false means that it [follows a pad](Self::after_pad).
     pub is_boundary: bool,
     /// If that is within a pack, how many of the pack's records come before it.
     #[serde(default)]
@@ -21,6 +22,12 @@ pub struct Place {
 impl Place {
     pub fn boundary(offset: Offset) -> Self {
         Self { offset, is_boundary: true, index_in_pack: 0 }
+    }
+
+    /// A chunk's start, reached by a pad that the leader hadn't recorded. Should a seal lack that pad, it has cut what was read.
+    /// The offset alone wouldn't show that, since a reader also gets there from a lease's short last chunk.
+    pub fn after_pad(offset: Offset) -> Self {
+        Self { is_boundary: false, ..Self::boundary(offset) }
     }
 
     /// Where the frame of a boundary starts.
@@ -72,6 +79,10 @@ impl Position {
     /// Every offset that hasn't been passed is this one or higher.
     pub fn lowest(&self) -> Offset {
         self.leases.iter().find(|lease| !lease.is_finished()).map_or(self.head, |lease| lease.next).offset
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.leases.iter().map(|lease| lease.next).chain([self.head])
     }
 
     pub fn history(&self) -> Option<History> {

@@ -14,7 +14,6 @@ use super::frame::Frame;
 use super::gaps::Gap;
 use super::judged::RecordBatch;
 use super::lease_stream::{LeaseStream, Stretch};
-use super::position::Position;
 use super::source_file::SourceFile;
 use super::unpack::Delivery;
 use super::visibility::ReadMode;
@@ -37,8 +36,7 @@ impl SourceFile {
         let start = last_delivered.map_or(offsets.start, |last| last + 1);
         let missed = start..cursor.position().passed().end_below(offsets.end);
         // A place within a chunk of them was reached by reading them, before the seal had cut them.
-        let Position { head, leases, .. } = cursor.position();
-        let is_among_them = leases.iter().map(|lease| lease.next).chain([head]).any(|place| {
+        let is_among_them = cursor.position().places().any(|place| {
             let is_in_chunk = place.is_boundary && self.chunk_start(place.offset) < place.offset;
             is_in_chunk && offsets.start < place.offset && place.offset <= offsets.end
         });

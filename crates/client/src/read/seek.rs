@@ -12,7 +12,7 @@ use super::frame::Frame;
 use super::lease_stream::{LeaseStream, Stretch};
 use super::locate::Locator;
 use super::plan::ReadPlan;
-use super::position::{LeasePosition, Place, Position};
+use super::position::{LeasePosition, Position};
 use super::source_file::SourceFile;
 use super::unpack::Unpacker;
 use super::visibility::ReadMode;
@@ -109,7 +109,7 @@ impl SourceFile {
     pub fn end_of(&self, list: LeaseList, marks: Vec<Offset>) -> Position {
         let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
         for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {
-            let (version, next) = (lease.id.version, Place::boundary(mark));
+            let (version, next) = (lease.id.version, self.place_in(lease, mark));
             if concurrent.is_some() {
                 end.leases.push(LeasePosition { version, next, end: self.chunk_size.start_of(lease.limit) });
             } else {
@@ -155,6 +155,20 @@ impl SourceFile {
     pub async fn is_sealed_below(&self, mark: Offset) -> Result<bool, Error> {
         let layout = self.locate(self.chunk_size.index_of(mark), 1).await?;
         Ok(layout.start <= mark && ReadPlan::new(self.chunk_size, mark, 0).is_beyond_frames(&layout))
+    }
+
+    /// Whether a seal has cut the pad before this chunk's start. It fails while a second seal could still do so in silence.
+    pub async fn is_pad_cut(&self, offset: Offset) -> Result<bool, Error> {
+        let mark = Offset(offset.0 - 1);
+        let layout = self.locate(self.chunk_size.index_of(mark), 1).await?;
+        if let Some(chunk) = layout.chunks.first().filter(|chunk| chunk.provisional)
+            && self.chunk_size.start_of(chunk.handle.index) < offset
+            && layout.mark_of(chunk.handle.lease.version)
+                < Some(self.chunk_start(mark) + u64::from(chunk.digest.length))
+        {
+            return Err(Error::Unfinalized { offset });
+        }
+        self.is_sealed_below(mark).await
     }
 
     /// Whether the frame that began at `offset` can still be read. It fails if its holders are only out of reach.

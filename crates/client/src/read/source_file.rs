@@ -7,7 +7,7 @@ use protocol::level::Added;
 use protocol::messages::amendments::{Amendment, ListAmendments};
 use protocol::messages::layout::{Layout, Locate};
 use protocol::verdict::Marking;
-use protocol::{ChunkIndex, ChunkSize, ClusterId, FileId, Offset, Request, Version};
+use protocol::{ChunkIndex, ChunkSize, ClusterId, FileId, Lease, Offset, Request, Version};
 use tokio::sync::Notify;
 
 use super::Cursor;
@@ -96,8 +96,25 @@ impl SourceFile {
         Place { offset, is_boundary: self.chunk_start(offset) == offset, index_in_pack: 0 }
     }
 
+    /// The place at a frame boundary, for a reader that has come to this open lease.
+    pub fn place_in(&self, lease: &Lease, offset: Offset) -> Place {
+        let follows_pad =
+            self.chunk_start(offset) == offset && self.chunk_size.start_of(lease.unrecorded) < offset;
+        if follows_pad { Place::after_pad(offset) } else { Place::boundary(offset) }
+    }
+
+    pub fn follows_pad(&self, place: Place) -> bool {
+        !place.is_boundary && place.offset > Offset(0) && self.chunk_start(place.offset) == place.offset
+    }
+
+    /// The offset that a seal [ends below](Self::is_sealed_below) if it has cut frames before `place`, unless a user gave that.
+    pub fn mark_at(&self, place: Place) -> Option<Offset> {
+        let in_padding = self.follows_pad(place).then(|| Offset(place.offset.0 - 1));
+        in_padding.or(place.is_boundary.then_some(place.offset))
+    }
+
     pub fn boundary_at_or_after(&self, place: Place) -> Offset {
-        if place.is_boundary && place.index_in_pack == 0 {
+        if (place.is_boundary && place.index_in_pack == 0) || self.follows_pad(place) {
             place.offset
         } else {
             self.chunk_end(place.offset)

@@ -265,7 +265,7 @@ impl Client {
                 return Ok(splitter.splits);
             }
             splitter.marks.extend(mark);
-            splitter.all_marks.extend(mark.map(|mark| mark.next.offset));
+            splitter.all_marks.extend(mark.and_then(|mark| locator.source().mark_at(mark.next)));
             at = mark.map_or(plan.end, |mark| mark.end);
         }
     }

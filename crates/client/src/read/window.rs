@@ -108,10 +108,11 @@ impl SourceFile {
 
     /// Whether every lease before `first` precedes the lease of the last frame before `offset`.
     async fn follows_leases_below(&self, offset: Offset, first: Version) -> Result<bool, Error> {
-        let Some((chunk, lease)) = self.chunk_before(offset).await? else { return Ok(false) };
-        let concurrent = self.locate(self.chunk_size.index_of(chunk), 1).await?.concurrent;
-        let mut overlaps = concurrent.iter().filter(|it| it.version == lease).flat_map(|it| &it.overlaps);
-        Ok(overlaps.all(|other| first <= *other))
+        let Some((chunk, _)) = self.chunk_before(offset).await? else { return Ok(false) };
+        Ok(self
+            .concurrent_lease_at(chunk)
+            .await?
+            .is_none_or(|it| it.overlaps.iter().all(|other| first <= *other)))
     }
 
     /// How far a trim may go, if the window that starts at `time` is still to know that it is whole. Where the catalog keeps

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use protocol::frame::{Header, Kind};
+use protocol::level::Feature;
 use protocol::messages::kafka_batches::NextSequences;
 use protocol::messages::places::SETTLING_DELAY;
 use protocol::{FileId, Offset, RecordNumber, TimeOfDay};
@@ -128,12 +129,15 @@ pub(crate) fn may_depend_on_unread_stamp(cluster: &Cluster, file: FileId, time: 
         header_at(cluster, file, *offset).and_then(|it| TimeOfDay::of(&it))
             == Some(request.time.whole_second())
     };
+    // From level 3 even a forced trim keeps the stamps that it can read.
+    let may_be_unkept = !cluster.settings.cluster.level.has(Feature::OrderlyTrims);
     is_trimmed
-        && (candidates
-            .any(|it| it.if_held_back().is_some() || it.trimmed.0.is_some_and(|it| !it.unknown.is_empty()))
-            || (!cluster.are_trims_orderly()
-                && may_have_trimmed_since(cluster, file, time)
-                && resends.iter().any(is_rounded_past)))
+        && (candidates.any(|it| {
+            (may_be_unkept && it.if_held_back().is_some())
+                || it.trimmed.0.is_some_and(|it| !it.unknown.is_empty())
+        }) || (may_be_unkept
+            && may_have_trimmed_since(cluster, file, time)
+            && resends.iter().any(is_rounded_past)))
 }
 
 /// No trim has reached a window of a narrow file, if a record from well before the window has never been released.

@@ -153,7 +153,8 @@ fn a_group_that_was_behind_when_its_topic_was_moved_is_stopped_until_it_is_reset
             client.ending_topics().rename("/next", PATH, true).await.unwrap();
             sleep(2 * SECOND).await;
             let mut member = Member::join(cluster).await;
-            _ = member.committed().await;
+            let first = member.committed().await;
+            assert!(first.is_ok() || (committed < 3 && first == Err(PolicyViolation)), "{first:?}");
             sleep(5 * SECOND).await;
             if committed < 3 {
                 assert_eq!(member.committed().await, Err(PolicyViolation), "the group passes unread records");

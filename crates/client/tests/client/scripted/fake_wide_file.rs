@@ -51,6 +51,8 @@ pub struct FakeLease {
     pub frames: Vec<Header>,
     /// How many frames are below the commit mark.
     pub committed: usize,
+    /// A full chunk is recorded once this many later frames are committed, or the lease is full.
+    pub report_lag: usize,
     /// Its primary answers nobody.
     pub is_silent: bool,
     /// Its primary answers only the leader.
@@ -73,6 +75,8 @@ pub struct WideFile {
     pub start: ChunkIndex,
     /// A closed lease gives its commit mark, as if it had been asked just before its hand-over began (W9).
     pub has_late_marks: bool,
+    /// That of each new lease.
+    pub report_lag: usize,
     pub chunks_read: Vec<ChunkIndex>,
     pub longest_read: u32,
     pub layouts_served: usize,
@@ -94,7 +98,8 @@ impl FakeLease {
 
     /// The first frame that isn't in a recorded chunk, unless the lease is finalized.
     pub fn first_unrecorded(&self) -> usize {
-        self.committed - self.committed % FRAMES_PER_CHUNK
+        let lag = if self.chunk_of(self.committed) < self.chunks().end { self.report_lag } else { 0 };
+        self.committed.saturating_sub(lag) / FRAMES_PER_CHUNK * FRAMES_PER_CHUNK
     }
 
     /// Leaves a void in place of a frame, as `repair give-up` does.
@@ -129,7 +134,7 @@ impl FakeLease {
             id: LeaseId { file: FILE, version: self.version },
             replicas: [0, 1, 2].map(replica),
             first: self.first,
-            unrecorded: self.chunk_of(self.committed),
+            unrecorded: self.chunk_of(self.first_unrecorded()),
             limit: self.chunks().end,
         }
     }
@@ -190,6 +195,7 @@ impl WideFile {
             stage,
             frames,
             committed: 0,
+            report_lag: self.report_lag,
             is_silent: false,
             is_cut_off: false,
             is_closed: false,

@@ -200,3 +200,112 @@ fn a_scan_that_has_left_an_open_lease_repeats_nothing_in_silence_after_all_three
         assert_eq!(next(&mut reader).await, Err(Error::MayRepeat { offset }));
     });
 }
+
+/// The verdict names only the trim, which is below all that the job has given.
+#[test]
+fn a_job_of_splits_notices_a_cut_though_the_resend_also_points_into_a_trim() {
+    on_wide_cluster(async |cluster| {
+        let trimmed = cluster.file().grant();
+        let first_sent = cluster.file().append(trimmed, "u0");
+        cluster.file().seal(trimmed);
+        let lease = cluster.file().grant();
+        {
+            let mut file = cluster.file();
+            file.start = file.leases[lease].chunks().start;
+            file.resend(lease, "x0", first_sent);
+        }
+        let successor = cluster.file().grant_early();
+        cluster.file().resend(successor, "x0", first_sent);
+        let [first, last] = cluster.client.splits("/file", 1).await.unwrap().try_into().unwrap();
+        assert_eq!(given(&mut cluster.client.read_split(&first).await.unwrap()).await, "x0");
+
+        cluster.file().leases[lease].committed = 0;
+        cluster.file().seal_without_tail(lease);
+        let offset = cluster.file().leases[successor].offset_of(0);
+        let mut reader = cluster.client.read_split(&last).await.unwrap();
+        assert_eq!(next(&mut reader).await, Err(Error::MayRepeat { offset }));
+    });
+}
+
+/// Grants a lease whose three records fill a chunk, which its primary has yet to report.
+fn add_padded_chunk(cluster: &WideCluster, grant: fn(&mut WideFile) -> usize) -> usize {
+    let mut file = cluster.file();
+    file.report_lag = 2;
+    let lease = grant(&mut file);
+    ["y0", "x0", "x1"].into_iter().for_each(|record| _ = file.append(lease, record));
+    lease
+}
+
+#[test]
+fn a_reader_that_has_passed_a_pad_notices_a_cut_and_nothing_else() {
+    for (grant, kept) in [WideFile::grant_exclusive, WideFile::grant]
+        .into_iter()
+        .flat_map(|grant| [0, 2, 3].map(|it| (grant, it)))
+    {
+        on_wide_cluster(async move |cluster| {
+            let lease = add_padded_chunk(&cluster, grant);
+            let mut follower = cluster.follower(Start::Beginning).await;
+            let since = follower.cursor();
+            assert_eq!(given(&mut follower).await, "y0 x0 x1");
+            let mut idle = cluster.follower(saved(&follower)).await;
+            assert_eq!(given(&mut idle).await, "");
+            let scanned = Start::Cursor(cluster.client.cursor_at_end("/file", &since).await.unwrap());
+            cluster.file().append(lease, "z0");
+            let mut peeking = cluster.reader(saved(&follower)).await;
+            assert_eq!(name(peeking.peek().await.unwrap().unwrap()), "z0");
+
+            let (first_sent, offset) = {
+                let mut file = cluster.file();
+                file.end(lease, Stage::Provisional);
+                (file.leases[lease].offset_of(0), file.leases[lease].offset_of(3))
+            };
+            cluster.file().leases[lease].frames.truncate(3);
+            let successor = cluster.file().grant_exclusive();
+            cluster.file().append(successor, "v0");
+            let mut waiting = cluster.follower(saved(&idle)).await;
+            assert_eq!(given(&mut waiting).await, "", "a second seal could still cut the pad");
+
+            cluster.file().leases[lease].committed = kept;
+            cluster.file().seal_without_tail(lease);
+            cluster.file().resend(successor, "x1", first_sent);
+            let mut readers = Vec::new();
+            for from in [saved(&follower), saved(&idle), saved(&peeking), scanned] {
+                readers.push(cluster.reader(from).await);
+            }
+            for mut reader in readers.into_iter().chain([follower, waiting]) {
+                match kept {
+                    3 => assert_eq!(given(&mut reader).await, "v0"),
+                    _ => assert_eq!(next(&mut reader).await, Err(Error::MayRepeat { offset })),
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_job_or_a_scan_that_has_left_an_open_lease_after_a_pad_notices_a_cut_and_nothing_else() {
+    for kept in [2, 3] {
+        on_wide_cluster(async move |cluster| {
+            let lease = add_padded_chunk(&cluster, WideFile::grant);
+            let successor = cluster.file().grant_early();
+            let first_sent = cluster.file().leases[lease].offset_of(0);
+            cluster.file().append(successor, "v0");
+            cluster.file().resend(successor, "x1", first_sent);
+            cluster.file().resend(successor, "x2", first_sent);
+            let [_, last] = cluster.client.splits("/file", 1).await.unwrap().try_into().unwrap();
+            let mut scan = cluster.reader(Start::Beginning).await;
+            for expected in ["y0", "x0", "x1", "v0"] {
+                assert_eq!(next(&mut scan).await.unwrap(), expected);
+            }
+            cluster.file().leases[lease].committed = kept;
+            cluster.file().seal_without_tail(lease);
+
+            let mut split = cluster.client.read_split(&last).await.unwrap();
+            assert_eq!(next(&mut split).await.unwrap(), "v0");
+            let offset = cluster.file().leases[successor].offset_of(1);
+            let expected = if kept == 3 { Ok("x2".to_owned()) } else { Err(Error::MayRepeat { offset }) };
+            assert_eq!(next(&mut scan).await, expected);
+            assert_eq!(next(&mut split).await, expected);
+        });
+    }
+}

@@ -352,3 +352,15 @@ fn no_reader_repeats_skips_or_reorders_in_silence_or_stops_without_cause() {
 fn no_job_of_splits_does_though_an_open_lease_loses_what_it_has_given() {
     on_wide_cluster_with(0..6, read_splits_of_closed_leases);
 }
+
+#[test]
+fn no_reader_does_though_a_lease_loses_a_full_chunk_that_it_had_yet_to_report() {
+    on_wide_cluster_with(0..4, async |cluster| {
+        cluster.file().report_lag = 2;
+        read_every_way(cluster).await;
+    });
+    on_wide_cluster_with(0..4, async |cluster| {
+        cluster.file().report_lag = 2;
+        read_splits_of_closed_leases(cluster).await;
+    });
+}

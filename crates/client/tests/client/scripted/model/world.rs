@@ -211,7 +211,7 @@ pub fn trim_a_chunk(file: &mut WideFile) {
     if lease.stage == Stage::Finalized {
         let has_more = offset_of(next.0.into(), 0) < lease.offset_of(lease.frames.len());
         file.start = if has_more { next } else { lease.chunks().end };
-    } else if next <= lease.chunk_of(lease.committed) && next < lease.chunks().end {
+    } else if next <= lease.chunk_of(lease.first_unrecorded()) && next < lease.chunks().end {
         file.start = next;
     }
 }
