@@ -2784,7 +2784,7 @@ Eight tests now start from directories that 0.2.0 stored, in place of running it
 
 ## The last marks of wrong answers at old levels
 
-These have had no independent check.
+[An independent check](#an-independent-check-of-the-changes-from-a8b58da3-to-859048ee) has read these.
 
 | Test | Change |
 |---|---|
@@ -2800,7 +2800,7 @@ These have had no independent check.
 
 ## The Kafka matrix
 
-Its changes are listed in [the runs with real clients](real-kafka-clients.md#replaced-tests). Nobody else has checked them.
+Its changes are listed in [the runs with real clients](real-kafka-clients.md#replaced-tests). [An independent check](#an-independent-check-of-the-changes-from-a8b58da3-to-859048ee) has read them.
 ## The check of the promises, for 0.4.0
 
 Each of these probes expected a behaviour that the changelog says has changed.
@@ -2815,9 +2815,43 @@ Each of these probes expected a behaviour that the changelog says has changed.
 | `two_new_images`, `two_old_images`, `two_images_with_timeout`, `separate_log` | While the seal waits, `cat` must give a prefix and fail. The records that it had to give must come with `--allow-repeats` |
 | `rolling_upgrade` | The new format that is refused before finalizing is a forced trim |
 
+## An independent check of the changes from a8b58da3 to 859048ee
+
+Somebody who wrote none of them read each old test beside the new one. That includes those listed under [seals](seals-that-never-change.md), [trims](trims-that-change-no-answer.md) and [the suite](test-suite.md).
+Three were looser without need, and have been restored.
+
+| Restored | What it had let through |
+|---|---|
+| The simulator's two new excuses for `WindowTrimmed` | One took the catalog's word at any level, and the other held after a forced trim at level 3, which keeps its stamps. Both now need a cluster that began below level 3 |
+| `two_old_images`, and the old images of `two_images_with_timeout` | A failing `cat` could give nothing, though heartbeats had reported all ten records. It must give them again. Both probes fail before and after this, for L210 |
+| `a_group_that_was_behind_when_its_topic_was_moved…` | It ignored any error of the member's first request. Only a group that is behind may get one, and only `POLICY_VIOLATION` |
+
+These are looser, for a reason that the design forces.
+
+| Test | Reason |
+|---|---|
+| The scripted model's judge, at a stop just after a cut frame | A position can't tell whether a resend will come, or which of the cut frames its reader was given. The stop must be exactly at the end of such a frame |
+| The same judge, after repeats were allowed | That read leaves the cut behind, and no later one can know of it. The excuse needs a copy that this chain was given, and that was then cut |
+| The three-server stories, and BH9's control | With the primary dead, nothing says whether the last batch was acknowledged. The plain read must give exactly the 25 reported records and `Unfinalized`, and all 26 once the servers return or are forgotten. |
+| The two stories whose seal is now cut to its mark | They lack only a record that was never acknowledged. New stories demand no loss after one wipe or two |
+| `two_new_images` | No heartbeat has reported its records. `--allow-repeats` must give all ten |
+| `three_clones`, and W301's story | Copies of all three disks are outside the fault model. The probe still counts the false end of file against promise 26, and demands every record in the file or the alarms' copies |
+| The three tests in `catalog/batches.rs` | After a trim, the catalog can't tell a wholly lost batch from a partly lost one, which it would store twice |
+| The groups' reads in `test_released_data.py` | The two groups send the same fetch, so both must stop for one to be spared a repeat |
+| L803's test | A server that is still running hasn't moved, so a new disk is no stand-in for it |
+| The three tests of the limit on look-backs | They hold only where repeats are allowed, since any other reader would have to guess. They had been deleted, so this is stricter than a8b58da3 |
+
+The rest are as strict, or stricter.
+
+- **The two tests with an extra second.** The windows' boundaries moved, but gained no tolerance: each window must have exactly the same records, and the guide counts time without a leader. The test of finalizing only gives a wrongly raised directory longer to show.
+- **`separate_log`** takes `--allow-repeats` for promise 98, but with fewer than three losses its next line still demands that a plain `cat` succeeds.
+- **`duplicates`** demands records where it allowed an error. It doesn't look at where the plain trim stopped, but `test_every_reader.py` does.
+- **The tail that resumes from an offset** demands each record once, where it demanded a stop. Its fixture is new, and the read that allows repeats proves that the chunk shrank.
+- **The others** are the Kafka stories and matrix, the tests of stored directories, `stopped_appends.rs`, the other probes, and the two tests of followers that relay.
+
 ## Clients call followers
 
-These have had no independent check. [The journal](followers-as-fronts.md) has the change.
+[An independent check](#an-independent-check-of-the-changes-from-a8b58da3-to-859048ee) has read these. [The journal](followers-as-fronts.md) has the change.
 
 | Test | Change |
 |---|---|
