@@ -2855,6 +2855,7 @@ The rest are as strict, or stricter.
 
 | Test | Change |
 |---|---|
+| The three tests of a wiped member under load | Whether the leader still had its whole log depended on the seed's draws, and if it had, it sent no snapshot. They now wait until it has dropped the log's start, and demand the same |
 | `a_slow_primary_sends_no_client_to_the_followers` | It is now `…_to_a_second_coordinator`. Its client starts at a follower in place of the leader, and must still open exactly one connection |
 | `a_client_that_cannot_reach_the_leader_is_served_through_a_follower_with_no_election` | Once the partition heals, it demands that every call is still relayed, where it demanded that none was |
 

@@ -230,6 +230,13 @@ fn rebuild_a_wiped_member(commands_per_second: u32) -> u64 {
                 runtime::sleep(seconds(1) / commands_per_second).await;
             }
         });
+        // A leader that still had its whole log would send that, and no snapshot.
+        let (mut fullest, filled) = (0, runtime::now());
+        while leader.consensus().unwrap().log_percent() >= fullest {
+            assert!(filled.elapsed() < seconds(300), "the leader never drops the start of its log");
+            fullest = leader.consensus().unwrap().log_percent();
+            runtime::sleep(millis(100)).await;
+        }
         wiped.machine.cut_power();
         wiped.machine.disk().wipe();
         wiped
