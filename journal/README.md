@@ -143,6 +143,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sealing from the log](sealing-from-the-log.md): seals that wait together share one pass over it, and a short replica fetches only its end.
 - [Sharing the leader](sharing-the-leader.md): a fair queue charges each request what it cost, and the Raft log pushes back.
 - [50,000 clients](fifty-thousand-clients.md): 3 GB/s for ten minutes on 214 VMs, a leader swamped by moves, and a check that fell behind.
+- [Guides](guides.md): a stalled client makes little more work than a healthy one, and a lease's servers answer its clients.
 - [Where the time goes](where-the-time-goes.md) at full size: needless moves of leases, a storm of connections, and starved clients that feed their own overload.
 - [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table.
 - [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.

@@ -47,7 +47,7 @@ Each is in [the known issues](../docs/known-issues.md). These have a test that i
 
 | What was admitted | Why it is open | Test |
 |---|---|---|
-| BH1: a slow leader stalls appends | Its extra work is fixed. [What is left](bugs/H316-an-overloaded-leader-makes-more-work.md#what-is-left) takes a new protocol | `a_slow_leader_keeps_a_crowd_waiting…` |
+| BH1: a slow leader stalls appends | Its extra work is fixed. [What is left](bugs/H316-an-overloaded-leader-makes-more-work.md#the-last-cause) takes a new protocol | `a_slow_leader_keeps_a_crowd_waiting…` |
 | H44: a crowd's cold start causes failovers | [Four remedies failed](bugs/H44-failovers-in-a-cold-start.md#what-is-left) | In that file |
 | BX4: full tables of writers end leases without limit | Each hand-over costs its writer at least 16,384 records or requests. Delaying it would stall the file's honest writers. Charging the token that meets the full table would let a hostile one put that charge on another | `a_token_that_fills_tables_of_writers…` |
 | X10 and after it: strangers keep clients out, and a fast clock costs nodes their priority | A client has no secret that a chunkserver can check. Forgetting a fast clock's proofs would let them be replayed | In [its file](bugs/X10-a-flood-of-challenges.md#what-is-left) |
@@ -86,7 +86,7 @@ These have no marked test.
 |---|---|
 | BH2, BH13 and BH14: stalls in large or overloaded runs | They haven't been reproduced or traced |
 | No leader among three of five, once, and missed limits on a starved machine | The same. H373 may have been the first |
-| A starved leader that restarts fails 19,000 leases over | [A smaller simulation didn't show it](bugs/H316-an-overloaded-leader-makes-more-work.md#what-is-left) |
+| A starved leader that restarts fails 19,000 leases over | [A smaller simulation didn't show it](bugs/H316-an-overloaded-leader-makes-more-work.md#the-last-cause) |
 | The p99 of 50,000 writers, and beside coding. Slow scrubbing on a busy host. Dead space in logs on flash | They are matters of speed or space, which benchmarks measure |
 | After H52: sixteen slow copies delay a seventeenth | It is the limit on copies at once |
 | BP5: a server that loses 1% of its packets is seldom left or named | Appends stay within their p99, and the simulator loses no single packets |

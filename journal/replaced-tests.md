@@ -2903,3 +2903,14 @@ These have had no independent check. They asserted the announcement that [was re
 | `a_new_leader_gives_the_servers_of_an_inherited_lease_time_to_find_it` | Its replacement demands that an unused lease is offered with no call to its servers |
 | `a_new_leader_carries_on_from_each_stage` | Its first case demands no notification |
 | `a_closed_leases_successor_is_announced_at_once…` | It no longer acknowledges announcements that the new leader doesn't make. Its assertions are the same |
+## Guides
+
+These have had no independent check.
+
+| Test | Change |
+|---|---|
+| The marked test of H316 | It has no mark |
+| `a_crowd_keeps_its_connections_to_a_slow_primary…` | Stricter. It demands no new connection, where it demanded one for each client's pings |
+| `a_writer_keeps_its_place_in_a_full_accept_queue…` | A connected writer opens no second connection now, so the test opens one to fill the queue. It demands the same |
+| The fake cluster in `appends/` | Its leases named their primary three times. Their secondaries are now another machine, which writers can ask |
+| `every_request_is_fuzzed` | It leaves out the methods from 20,000 up, whose numbers are computed. They are fuzzed |

@@ -1,4 +1,4 @@
-# H316: An overloaded leader made more work for itself (partly open)
+# H316: An overloaded leader made more work for itself
 
 **Found by** a reading of the journal. In [a run with 50,000 writers](../fifty-thousand-clients.md), appends took 45 s with no fault.
 
@@ -15,10 +15,10 @@ Dating a lease by the entry that ends it was dropped by reasoning: that entry is
 
 Load stays uneven while the leader is behind. A client can take 200 ms longer to look for a new leader, if the poll that was asking has just ended.
 
-## What is left
+## The last cause
 
-Each writer asks the leader for each new lease, so the leader's work grows with writers and not with files. In the simulator, 4,000 writers that needed 40 leases waited up to 20 s under a leader with an eighth of a core, and 46 s with a sixteenth.
-That is in proportion to the work, with no failover. With a thirty-second, 2,789 of them timed out. `a_slow_leader_keeps_a_crowd_waiting…` has the second case, and is expected to fail. A cure would have primaries pass their successors on to writers, which is a new protocol.
+Each writer asked the leader for each new lease, so the leader's work grew with writers and not with files. In the simulator, 4,000 writers that needed 40 leases waited up to 20 s under a leader with an eighth of a core, and 46 s with a sixteenth.
+That is in proportion to the work, with no failover. With a thirty-second, 2,789 of them timed out. `a_slow_leader_keeps_a_crowd_waiting…` has the second case. It passes now that [a lease's servers guide its writers](../guides.md).
 
 [The failovers after a large restart](../restarting-a-large-coordinator.md) didn't show in the simulator, with 300 unused leases on 60 or 300 servers, and leaders with 4% to 32% of a core.
 

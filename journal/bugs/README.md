@@ -412,7 +412,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H313](H313-a-restore-after-a-trim.md) | Fixed | A file that was trimmed since its backup couldn't be read |
 | [H314](H314-stuck-repairs-stopped-scrubbing.md) | Fixed | Stuck repairs stopped all scrubbing |
 | [H315](H315-a-drain-waited-for-a-purged-file.md) | Fixed | A drain never ended over a purged file's pieces |
-| [H316](H316-an-overloaded-leader-makes-more-work.md) | **Partly open** | An overloaded leader made more work for itself |
+| [H316](H316-an-overloaded-leader-makes-more-work.md) | Fixed | An overloaded leader made more work for itself |
 | [H317](H317-long-waits-on-slow-disks.md) | **Partly open** | Slow disks kept some appends waiting for 10 s or more |
 | [H318](H318-uncounted-memory.md) | Fixed | A chunkserver held memory that its bound didn't count |
 | [H319](H319-three-changes-with-no-upgrade-step.md) | Fixed in the changelog | Three changes from 0.1.0 had no upgrade step |

@@ -36,9 +36,16 @@ impl IssuedToken {
         TokenSecret { number: self.info.renewals.count, fingerprint: self.secret, expires: self.info.expires }
     }
 
+    fn secrets(&self) -> impl Iterator<Item = TokenSecret> {
+        std::iter::once(self.newest_secret()).chain(self.older_secrets.iter().copied())
+    }
+
     pub fn find_secret(&self, fingerprint: Fingerprint) -> Option<TokenSecret> {
-        let mut all = std::iter::once(self.newest_secret()).chain(self.older_secrets.iter().copied());
-        all.find(|it| it.fingerprint == fingerprint)
+        self.secrets().find(|it| it.fingerprint == fingerprint)
+    }
+
+    pub fn secret_numbered(&self, number: u32) -> Option<TokenSecret> {
+        self.secrets().find(|it| it.number == number)
     }
 
     pub fn renew(&mut self, request: &RenewToken, now: SystemTime) -> Result<(), Refusal> {

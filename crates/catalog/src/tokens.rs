@@ -9,8 +9,8 @@ use protocol::frame::FrameKey;
 use protocol::level::{Feature, Hint, Since};
 use protocol::messages::tokens::{CreateToken, RenewToken, RetireSecrets, TokenInfo};
 use protocol::{
-    Access, FileId, FilePath, FileToken, FileTokenRules, Fingerprint, LogIndex, Refusal, Rights, Secret,
-    TokenId, TokenKey,
+    Access, FileId, FilePath, FileToken, FileTokenRules, Fingerprint, LogIndex, Refusal, RenewalTicket,
+    Rights, Secret, TokenId, TokenKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -165,6 +165,38 @@ impl Catalog {
     ) -> Result<FileToken, Refusal> {
         self.authorise(key, Access::File(Rights::ANY, file), now)?;
         let (token, secret) = self.authenticate(key, now)?;
+        self.sign_file_token(token, secret, file, now, lifetime)
+    }
+
+    pub fn renewal_ticket(&self, of: &FileToken, now: SystemTime) -> Option<RenewalTicket> {
+        Some(RenewalTicket::new(self.head.file_tokens.key.as_ref()?, of, since_epoch(now)))
+    }
+
+    /// The file token that the secret which a ticket was given to would get now.
+    pub fn renew_file_token(
+        &self,
+        ticket: &RenewalTicket,
+        now: SystemTime,
+        lifetime: Duration,
+    ) -> Result<FileToken, Refusal> {
+        let FileToken { token: id, file, secret_number, .. } = ticket.0;
+        let rules = self.file_token_rules(now).ok_or(Refusal::BadFileToken(file))?;
+        rules.check_ticket(ticket, Duration::ZERO)?;
+        self.authorise_id(id, Access::File(Rights::ANY, file), now)?;
+        let issued = self.tokens.issued.get(&id).expect("the token has been authorised");
+        let secret =
+            issued.secret_numbered(*secret_number).filter(|it| it.problem(&issued.info, now).is_none());
+        self.sign_file_token(&issued.info, secret.ok_or(Refusal::BadFileToken(file))?, file, now, lifetime)
+    }
+
+    fn sign_file_token(
+        &self,
+        token: &TokenInfo,
+        secret: TokenSecret,
+        file: FileId,
+        now: SystemTime,
+        lifetime: Duration,
+    ) -> Result<FileToken, Refusal> {
         // Whoever may bring a file back from the trash may also check its chunks there.
         let may_undelete = token.rights.cover_one_of(Rights::ADMIN) && self.unpurged_file(file).is_ok();
         // A snapshot's chunks are read under the id of their source, which may have been removed (T13).

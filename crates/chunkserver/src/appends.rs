@@ -63,7 +63,10 @@ impl InOrder<Append> for Server {
         });
         let (records, replica, credit, arrived) = match verified {
             Ok(verified) => verified,
-            Err(refusal) => return responder.reply(Err(refusal)),
+            Err(refusal) => {
+                let refusal = self.guide.explain(refusal, request.lease, &responder);
+                return responder.reply(Err(refusal));
+            }
         };
         self.crowd.lock().count(records.writers());
         let sender = Account { principal: responder.principal(), file: Some(request.lease.file) };

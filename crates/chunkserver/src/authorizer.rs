@@ -2,7 +2,7 @@
 
 use parking_lot::RwLock;
 use protocol::messages::data::Append;
-use protocol::{Access, Authorization, FileTokenRules, Refusal, TokenId, WriterId};
+use protocol::{Access, Authorization, FileTokenRules, Refusal, RenewalTicket, TokenId, WriterId};
 use rpc::Authorizer;
 use runtime::Instant;
 
@@ -15,6 +15,12 @@ pub(crate) struct FileTokenAuthorizer {
 impl FileTokenAuthorizer {
     pub fn set_rules(&self, rules: Option<FileTokenRules>, asked: Instant) {
         *self.rules.write() = rules.map(|rules| (rules, asked));
+    }
+
+    pub fn check_ticket(&self, ticket: &RenewalTicket) -> Result<(), Refusal> {
+        let rules = self.rules.read();
+        let (rules, asked) = rules.as_ref().ok_or_else(no_rules)?;
+        rules.check_ticket(ticket, asked.elapsed())
     }
 
     /// The id to store a request's records under, which no other token can write under (S8).

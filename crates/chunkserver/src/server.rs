@@ -21,6 +21,7 @@ use crate::coding::state::CodingState;
 use crate::credits::Credits;
 use crate::crowd::CrowdMeter;
 use crate::disks::Disks;
+use crate::guide::Guide;
 use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
 use crate::meter::AppendMeter;
@@ -59,6 +60,7 @@ pub(crate) struct Server {
     pub coordinators: CoordinatorClient,
     pub authorizer: Arc<FileTokenAuthorizer>,
     pub leases: Leases,
+    pub guide: Guide,
     pub peers: Peers,
     pub unsent_reports: Mutex<Vec<UnsentReport>>,
     pub heartbeat: HeartbeatState,
@@ -96,6 +98,7 @@ impl Server {
             checked_disks: CheckedDisks::default(),
             authorizer: Arc::default(),
             leases: Leases::default(),
+            guide: Guide::new(),
             peers: Peers::new(identity.clone(), &options.config),
             unsent_reports: Mutex::default(),
             heartbeat: HeartbeatState::default(),

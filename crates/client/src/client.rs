@@ -139,8 +139,8 @@ impl Client {
             config,
             coordinators,
             file_tokens,
-            appends: Pool::new(identity.clone()),
-            floods: Pool::new(identity.clone()),
+            appends: Pool::new(identity.patient()),
+            floods: Pool::new(identity.patient()),
             reads: Pool::new(identity.clone()),
             control: Pool::new(identity.clone()),
             identity,
@@ -364,6 +364,14 @@ impl Client {
 
     pub(crate) fn token_id(&self) -> Option<protocol::TokenId> {
         self.shared.file_tokens.as_ref().map(|it| it.token_id())
+    }
+
+    /// Like [`prepare`](Self::prepare), without the coordinators. It returns whether there is a file token.
+    pub(crate) async fn prepare_at(&self, guide: &rpc::Connection, access: Access<'_>) -> bool {
+        match (&self.shared.file_tokens, access) {
+            (Some(file_tokens), Access::File(_, file)) => file_tokens.ensure_at(guide, file).await,
+            _ => true,
+        }
     }
 
     /// Fetches the file token that a request about a file needs, and checks that it grants `access`. Chunkservers

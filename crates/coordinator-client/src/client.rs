@@ -337,7 +337,7 @@ impl Caller {
         let discovery = async {
             // A user is stalled for as long as one of these lasts. Other long polls may wait with nothing wrong.
             if ![AwaitLease::METHOD, CommitRange::METHOD, ChangeConsumer::METHOD].contains(&R::METHOD)
-                && request.access() != Access::Chunkserver
+                && (request.access() != Access::Chunkserver || R::IS_READ_ONLY)
             {
                 runtime::sleep(R::MAX_WAIT).await;
             }

@@ -1,13 +1,14 @@
 //! A client's file tokens, one for each file in use. Using one has it renewed in the background, long before it
-//! expires, so that an election interrupts nothing.
+//! expires, so that an election interrupts nothing. The chunkserver that it is being used at renews it, if that can.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::tokens::{GetFileToken, GrantedFileToken};
-use protocol::{Access, Authorization, FileId, FileToken, Refusal, TokenKey};
-use rpc::{AuthorizationSource, CallError};
+use protocol::level::Added;
+use protocol::messages::tokens::{GetFileToken, GrantedFileToken, RenewFileToken};
+use protocol::{Access, Authorization, FileId, FileToken, Refusal, RenewalTicket, TokenKey};
+use rpc::{AuthorizationSource, CallError, Connection};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -25,6 +26,8 @@ pub struct FileTokenCache {
 
 struct Entry {
     file_token: Option<FileToken>,
+    /// With the time until which it is worth showing.
+    ticket: Option<(RenewalTicket, Instant)>,
     fetched_at: Instant,
     /// `None` while a renewal is under way.
     renew_at: Option<Instant>,
@@ -53,19 +56,53 @@ impl FileTokenCache {
         file: FileId,
         timeout: Duration,
     ) -> Result<FileToken, CallError> {
-        let valid = |entry: &Entry| entry.file_token.filter(|_| entry.expires_at > runtime::now());
-        let cached = self.entries.lock().get(&file).and_then(valid);
-        match cached {
+        match self.valid(file) {
             Some(file_token) => Ok(file_token),
             None => self.fetch(purpose, file, timeout).await,
         }
     }
 
-    async fn renew(&self, file: FileId) {
+    /// Makes sure of a valid file token without asking the coordinators, and returns whether it could.
+    pub async fn ensure_at(&self, guide: &Connection, file: FileId) -> bool {
+        self.valid(file).is_some() || self.renew_at(guide, file).await.is_ok_and(|is_renewed| is_renewed)
+    }
+
+    fn valid(&self, file: FileId) -> Option<FileToken> {
+        let entries = self.entries.lock();
+        entries.get(&file).filter(|entry| entry.expires_at > runtime::now())?.file_token
+    }
+
+    /// Gives `false` if only the coordinators can renew it, and an error if the guide doesn't answer.
+    async fn renew_at(&self, guide: &Connection, file: FileId) -> Result<bool, CallError> {
+        let asked_at = runtime::now();
+        let ticket = self.entries.lock().get(&file).and_then(|entry| entry.ticket);
+        let Some((ticket, _)) = ticket.filter(|(_, until)| asked_at < *until) else { return Ok(false) };
+        match guide.send(&RenewFileToken { added: Added, ticket }, &[]).await {
+            Ok((granted, _)) => {
+                self.insert(file, granted, asked_at);
+                Ok(true)
+            }
+            Err(CallError::Refused(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn renew(&self, file: FileId, guide: Connection) {
         runtime::cover("a client renews a file token");
-        if self.fetch(Purpose::Background, file, RENEWAL_TIMEOUT).await.is_err() {
+        let is_renewed = match runtime::timeout(RENEWAL_TIMEOUT, self.renew_at(&guide, file)).await {
+            Ok(Ok(true)) => true,
+            // A server that is behind sends none of its clients to the coordinators until they are short of time.
+            Ok(Err(_)) | Err(_) if self.has_half_its_life_left(file) => false,
+            _ => self.fetch(Purpose::Background, file, RENEWAL_TIMEOUT).await.is_ok(),
+        };
+        if !is_renewed {
             self.retry_renewal(file);
         }
+    }
+
+    fn has_half_its_life_left(&self, file: FileId) -> bool {
+        let entries = self.entries.lock();
+        entries.get(&file).is_some_and(|it| it.fetched_at.elapsed() < (it.expires_at - it.fetched_at) / 2)
     }
 
     fn retry_renewal(&self, file: FileId) {
@@ -76,47 +113,56 @@ impl FileTokenCache {
 
     async fn fetch(&self, purpose: Purpose, file: FileId, timeout: Duration) -> Result<FileToken, CallError> {
         let fetched_at = runtime::now();
-        let GrantedFileToken { file_token, lifetime } =
-            self.coordinators.call_as(purpose, &GetFileToken { token: self.token, file }, timeout).await?;
+        let request = GetFileToken { token: self.token, file };
+        let granted = self.coordinators.call_as(purpose, &request, timeout).await?;
+        Ok(self.insert(file, granted, fetched_at))
+    }
+
+    /// Keeps a file token that was asked for at `fetched_at`.
+    pub fn insert(&self, file: FileId, granted: GrantedFileToken, fetched_at: Instant) -> FileToken {
+        let GrantedFileToken { file_token, lifetime, ticket } = granted;
         let mut entries = self.entries.lock();
         if entries.len() == entries.capacity() {
-            entries.retain(|_, entry| entry.expires_at > fetched_at);
+            let is_useful =
+                |entry: &Entry| entry.ticket.map_or(entry.expires_at, |(_, until)| until) > fetched_at;
+            entries.retain(|_, entry| is_useful(entry));
         }
-        let renew_at = Some(fetched_at + runtime::jitter(lifetime / 3));
-        entries.insert(
-            file,
-            Entry {
-                file_token: Some(file_token),
-                fetched_at,
-                renew_at,
-                renewal_began: fetched_at,
-                expires_at: fetched_at + lifetime,
-            },
-        );
-        Ok(file_token)
+        // Clients that started together come back to the coordinators over half an hour.
+        let ticket = ticket.map(|it| (it, fetched_at + runtime::jitter(RenewalTicket::LIFETIME * 3 / 4)));
+        let entry = Entry {
+            file_token: Some(file_token),
+            ticket: ticket.or_else(|| entries.get(&file)?.ticket),
+            fetched_at,
+            renew_at: Some(fetched_at + runtime::jitter(lifetime / 3)),
+            renewal_began: fetched_at,
+            expires_at: fetched_at + lifetime,
+        };
+        entries.insert(file, entry);
+        file_token
     }
 }
 
 impl AuthorizationSource for FileTokenCache {
     /// If the cached file token is missing or stale, the request is refused, and its retry finds a new one.
-    fn authorization(self: Arc<Self>, access: Access) -> Option<Authorization> {
+    fn authorization(self: Arc<Self>, access: Access, connection: &Connection) -> Option<Authorization> {
         let Access::File(_, file) = access else { return None };
         let now = runtime::now();
         let mut entries = self.entries.lock();
         let entry = entries.entry(file).or_insert(Entry {
             file_token: None,
+            ticket: None,
             fetched_at: now,
             renew_at: Some(now),
             renewal_began: now,
             expires_at: now,
         });
         // A renewal that is long overdue has vanished with its tokio runtime.
-        if entry.renew_at.unwrap_or(entry.renewal_began + 2 * RENEWAL_TIMEOUT) <= now {
+        if entry.renew_at.unwrap_or(entry.renewal_began + 3 * RENEWAL_TIMEOUT) <= now {
             entry.renew_at = None;
             entry.renewal_began = now;
-            let cache = self.clone();
+            let (cache, guide) = (self.clone(), connection.clone());
             runtime::spawn(async move {
-                runtime::with_panic_handler(cache.renew(file), || cache.retry_renewal(file)).await
+                runtime::with_panic_handler(cache.renew(file, guide), || cache.retry_renewal(file)).await
             });
         }
         entry.file_token.map(Authorization::FileToken)
@@ -127,6 +173,9 @@ impl AuthorizationSource for FileTokenCache {
         let Refusal::BadFileToken(file) = refusal else { return };
         runtime::cover("a chunkserver refuses a file token");
         if let Some(entry) = self.entries.lock().get_mut(file) {
+            // A guide might give the same one again. One that has only just come isn't the one that was refused.
+            let now = runtime::now();
+            entry.ticket.take_if(|_| entry.fetched_at + FETCH_INTERVAL_MIN <= now && now < entry.expires_at);
             entry.renew_at = entry.renew_at.map(|time| time.min(entry.fetched_at + FETCH_INTERVAL_MIN));
         }
     }

@@ -201,6 +201,22 @@ impl FileToken {
     }
 }
 
+/// Lets its holder renew a file token at a chunkserver, which must never see the token itself. It is signed with another key than
+/// file tokens are, so neither can stand for the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewalTicket(pub FileToken);
+
+impl RenewalTicket {
+    pub const LIFETIME: Duration = Duration::from_secs(3600);
+    const KEY_PURPOSE: &str = "Tallyfs renewal ticket";
+
+    /// `now` is the coordinator's time, since the Unix epoch.
+    pub fn new(key: &Secret, of: &FileToken, now: Duration) -> Self {
+        let key = key.derive(Self::KEY_PURPOSE);
+        Self(FileToken::new(&key, of.token, *of.secret_number, of.file, of.rights, now + Self::LIFETIME))
+    }
+}
+
 impl WriterId {
     /// The id that is stored when a token's holder appends under this one (S8).
     ///
@@ -235,15 +251,27 @@ impl FileTokenRules {
         file: FileId,
         age: Duration,
     ) -> Result<(), Refusal> {
+        self.check_signed_by(&self.key, file_token, needed, file, age)
+    }
+
+    /// Checks that a ticket is genuine and has yet to expire. It may outlast the news of its token's end, so only the leader can
+    /// say that it is good.
+    pub fn check_ticket(&self, RenewalTicket(ticket): &RenewalTicket, age: Duration) -> Result<(), Refusal> {
+        let key = self.key.derive(RenewalTicket::KEY_PURPOSE);
+        self.check_signed_by(&key, ticket, Rights::ANY, ticket.file, age)
+    }
+
+    fn check_signed_by(
+        &self,
+        key: &Secret,
+        file_token: &FileToken,
+        needed: Rights,
+        file: FileId,
+        age: Duration,
+    ) -> Result<(), Refusal> {
         let &FileToken { token, secret_number: Since(secret_number), .. } = file_token;
-        let genuine = FileToken::new(
-            &self.key,
-            token,
-            secret_number,
-            file_token.file,
-            file_token.rights,
-            file_token.until,
-        );
+        let genuine =
+            FileToken::new(key, token, secret_number, file_token.file, file_token.rights, file_token.until);
         let retirement = self.retired.binary_search_by_key(&token, |(token, _)| *token);
         if file_token.mac != genuine.mac || file_token.until <= self.now.saturating_add(age) {
             Err(Refusal::BadFileToken(file))

@@ -349,6 +349,10 @@ pub enum Feature {
     /// A disk's log keeps a pool of files that are all filler, and its sectors' checksums outlast a restart.
     #[error("a pool of segments")]
     FilledSegments,
+
+    /// A lease's servers answer its clients' questions, and renew their file tokens.
+    #[error("guides")]
+    Guides,
 }
 
 impl Feature {
@@ -416,6 +420,7 @@ impl Feature {
             | Self::OrderlyTrims
             | Self::EndedTopics
             | Self::TimeLeads
+            | Self::Guides
             | Self::MovedStandIns
             | Self::FilledSegments
             | Self::KafkaConfigs

@@ -26,7 +26,8 @@ mod writer_run;
 
 pub use access::{Access, Rights, Role};
 pub use authorization::{
-    Authorization, BadToken, FileToken, FileTokenRules, Fingerprint, NodeKey, Secret, Token, TokenKey,
+    Authorization, BadToken, FileToken, FileTokenRules, Fingerprint, NodeKey, RenewalTicket, Secret, Token,
+    TokenKey,
 };
 pub use chunk::{Chunk, ChunkDigest, ChunkSize, Coding, Handle, Holder};
 pub use committed_records::{COMMITTED_RUNS_MAX, CommittedRecords};

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::level::Added;
 use crate::messages::consumers::Superseded;
+use crate::messages::layout::LeaseOffer;
 use crate::{Addr, FileId, FilePath, LogIndex, Offset};
 
 /// Unless it is [`InDoubt`](Self::InDoubt) or [`Unconfirmed`](Self::Unconfirmed), a refusal means that this send of the
@@ -84,6 +85,9 @@ pub enum Refusal {
     /// A resent record may be in an earlier lease, and this one has no window for it. The leader can find out (S9).
     #[error("a record was resent too late to be stored unchecked, and is being looked for")]
     AskLeader(Added<3>),
+    /// Like `NoLease`, with the answer that an `AwaitLease` for that lease would get.
+    #[error("the lease has ended")]
+    Moved(Added<3>, Vec<LeaseOffer>),
 }
 
 impl From<Superseded> for Refusal {

@@ -1,22 +1,24 @@
 //! The caller's end of a connection.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
 use std::mem;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use protocol::level::{Level, OUTDATED_CLUSTER};
+use protocol::messages::data::Ping;
 use protocol::messages::reach::Identify;
 use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::wire::{BadWire, Envelope, decode_at, encode_at};
-use protocol::{Addr, Refusal, Request};
+use protocol::{Addr, Incarnation, Refusal, Request};
 use runtime::Instant;
 use runtime::net::{Stream, WriteHalf};
 use rustc_hash::FxHashMap;
@@ -59,6 +61,7 @@ struct Shared {
     closed: SetOnce<CallError>,
     /// Set when the handshake is done and the level is known, or the connection has closed before that.
     opened: SetOnce<()>,
+    incarnation: Arc<OnceLock<Incarnation>>,
 }
 
 #[derive(Default)]
@@ -71,6 +74,8 @@ struct Calls {
     is_callee_outdated: bool,
     sent: u64,
     answered: u64,
+    /// For how long at least a ping has been waiting, if one has been sent since the last reply of any kind.
+    ping_wait: Option<Duration>,
     /// Counts the replies of several connections to one server.
     shared_count: Option<Arc<AtomicU64>>,
     waiting: FxHashMap<u64, Waiter>,
@@ -101,6 +106,7 @@ impl Connection {
             calls: Mutex::default(),
             closed: SetOnce::new(),
             opened: SetOnce::new(),
+            incarnation: Arc::default(),
         });
         shared.outbox.push_without_call(Identify::METHOD, &shared.identity.identify(&shared.addr));
         if shared.asks_level {
@@ -173,7 +179,7 @@ impl Connection {
     /// The reply has no deadline. This is for a stream of requests, whose owner watches its progress.
     pub fn send<R: Request>(&self, request: &R, payload: &[Bytes]) -> Pending<R> {
         let (answer, reply) = oneshot::channel();
-        let message = self.shared.identity.with_authorization(request);
+        let message = self.shared.identity.with_authorization(request, self);
         let mut calls = self.shared.calls.lock();
         if !self.is_closed() {
             calls.sent += 1;
@@ -215,7 +221,7 @@ impl Connection {
     ) -> Result<(), CallError> {
         let callback: Callback =
             Box::new(|message, shared| then(message.and_then(|message| shared.decode_reply::<R>(message))));
-        let message = self.shared.identity.with_authorization(request);
+        let message = self.shared.identity.with_authorization(request, self);
         let mut calls = self.shared.calls.lock();
         if self.is_closed() {
             let reason = "the connection was closed".to_owned();
@@ -242,6 +248,42 @@ impl Connection {
     /// How many replies have arrived. While this rises, the connection is alive, however slow.
     pub fn answered(&self) -> u64 {
         self.shared.calls.lock().answered
+    }
+
+    /// Whether a chunkserver gives any reply on this connection within `patience`, which leaves out this process's own lateness.
+    /// All who ask share one ping, and the time for which it has been unanswered already counts.
+    pub async fn answers_within(&self, patience: Duration) -> bool {
+        let (before, waited) = {
+            let mut calls = self.shared.calls.lock();
+            let waited = calls.ping_wait;
+            calls.ping_wait.get_or_insert_default();
+            (calls.answered, waited)
+        };
+        if waited.is_none() {
+            let incarnation = self.shared.incarnation.clone();
+            let _ = self.send_then(&Ping, 0, |_| {}, move |reply| drop(reply.map(|it| incarnation.set(it))));
+        }
+        // This looks at each of the timeout's turns, so that no reply has to wake anybody.
+        let replied = poll_fn(|_| if self.answered() == before { Poll::Pending } else { Poll::Ready(()) });
+        let (replied, closed) = (pin!(replied), pin!(self.shared.closed.wait()));
+        let waiting = futures::future::select(replied, closed);
+        let _ = runtime::timeout_unpaused(patience.saturating_sub(waited.unwrap_or_default()), waiting).await;
+        let mut calls = self.shared.calls.lock();
+        if calls.answered == before {
+            calls.ping_wait = calls.ping_wait.max(Some(patience));
+        }
+        calls.answered != before
+    }
+
+    /// Whether the connection is open, and has brought nothing since [`answers_within`](Self::answers_within) last gave up on it.
+    pub fn is_overdue(&self) -> bool {
+        let calls = self.shared.calls.lock();
+        calls.established && calls.ping_wait.is_some_and(|waited| !waited.is_zero())
+    }
+
+    /// The process at the other end, if that has answered a ping from [`answers_within`](Self::answers_within).
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.shared.incarnation.get().copied()
     }
 
     /// A call with payloads both ways, which may take `timeout` beyond the request's `MAX_WAIT`.
@@ -331,7 +373,7 @@ impl Connection {
 
 impl Shared {
     async fn drive(&self) -> io::Result<Infallible> {
-        let opening = runtime::timeout(HANDSHAKE_TIMEOUT, async {
+        let opening = async {
             let (stream, has_sent_proof) = self.connect().await?;
             self.calls.lock().accepted_at = Some(runtime::now());
             let stream = self.identity.handshake_as_caller(stream, has_sent_proof).await?;
@@ -340,8 +382,13 @@ impl Shared {
                 self.check_level(&mut inbox, &mut writer).await?;
             }
             io::Result::Ok((inbox, writer))
-        });
-        let (inbox, writer) = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
+        };
+        let mut opening = pin!(opening);
+        let (inbox, writer) = match runtime::timeout_unpaused(HANDSHAKE_TIMEOUT, &mut opening).await {
+            Ok(opened) => opened?,
+            Err(_) if self.identity.is_patient && self.calls.lock().accepted_at.is_some() => opening.await?,
+            Err(_) => return Err(io::ErrorKind::TimedOut.into()),
+        };
         self.calls.lock().established = true;
         if self.closed.initialized() {
             // Callers have been told that their requests never left.
@@ -411,6 +458,7 @@ impl Shared {
             }
             let mut calls = self.calls.lock();
             calls.answered += 1;
+            calls.ping_wait = None;
             if let Some(count) = &calls.shared_count {
                 count.fetch_add(1, Ordering::Relaxed);
             }

@@ -7,6 +7,8 @@ use futures::future::BoxFuture;
 use protocol::{Access, Authorization, NodeKey, Refusal, Role, TokenKey};
 use runtime::net::Stream;
 
+use crate::Connection;
+
 /// How a node or a client proves who it is, and knows the cluster's nodes from impostors.
 #[derive(Clone)]
 pub struct Credentials {
@@ -38,8 +40,8 @@ pub trait TransportSecurity: Send + Sync {
 
 /// Supplies the authorization to send with each request to a chunkserver. It must not wait.
 pub trait AuthorizationSource: Send + Sync {
-    /// It takes an `Arc` so that it can start a renewal in the background.
-    fn authorization(self: Arc<Self>, access: Access) -> Option<Authorization>;
+    /// It takes an `Arc` so that it can start a renewal in the background, on the `connection` that the request is for.
+    fn authorization(self: Arc<Self>, access: Access, connection: &Connection) -> Option<Authorization>;
 
     /// Sees every refusal, since one may say that an authorization has gone stale.
     fn handle_refusal(&self, refusal: &Refusal);

@@ -17,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use crate::levels::KnownLevel;
 use crate::node_proof::{NodeProof, SeenProofs};
 use crate::peer::PeerAuth;
-use crate::{AuthorizationSource, Credentials};
+use crate::{AuthorizationSource, Connection, Credentials};
 
 /// How long a connection may take to open.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,6 +40,7 @@ pub struct Identity {
     credentials: Option<Credentials>,
     pub(crate) calls_coordinators: bool,
     allows_aliases: bool,
+    pub(crate) is_patient: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,
     /// When a connection last couldn't be opened or accepted for want of descriptors or memory.
     last_shortage: Arc<parking_lot::Mutex<Option<runtime::Instant>>>,
@@ -134,6 +135,12 @@ impl Identity {
     /// cluster gave out is never an alias, so by default a node of another name is the wrong node.
     pub fn allowing_aliases(self, allows_aliases: bool) -> Self {
         Self { allows_aliases, ..self }
+    }
+
+    /// For connections whose owner watches them, and closes those that are stuck. Their handshakes have no timeout of their own,
+    /// since one that is begun again takes as long, and adds to the load of a server that is behind.
+    pub fn patient(&self) -> Self {
+        Self { is_patient: true, ..self.clone() }
     }
 
     pub(crate) fn identify(&self, addr: &Addr) -> Identify {
@@ -240,10 +247,14 @@ impl Identity {
 
     /// Adds the authorization that the request needs. A token goes only to coordinators, so a
     /// compromised chunkserver can't collect any.
-    pub(crate) fn with_authorization<'a, R: Request>(&self, request: &'a R) -> AuthorizedRequest<'a, R> {
+    pub(crate) fn with_authorization<'a, R: Request>(
+        &self,
+        request: &'a R,
+        connection: &Connection,
+    ) -> AuthorizedRequest<'a, R> {
         let authorization = match (&self.credentials, &self.authorization_source) {
             (Some(credentials), _) if self.calls_coordinators => credentials.token.map(Authorization::Token),
-            (_, Some(source)) => source.clone().authorization(request.access()),
+            (_, Some(source)) => source.clone().authorization(request.access(), connection),
             _ => None,
         };
         AuthorizedRequest(request, authorization)

@@ -268,6 +268,11 @@ impl<R: Request> Responder<R> {
         *self.replies.label.get_or_init(|| proposed)
     }
 
+    /// The level that the request was sent at, which is that of its reply too.
+    pub fn level(&self) -> protocol::level::Level {
+        self.envelope.level
+    }
+
     pub(crate) fn is_without_call(&self) -> bool {
         self.envelope.call == Envelope::NO_CALL
     }

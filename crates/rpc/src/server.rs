@@ -123,14 +123,18 @@ async fn serve_connection(
     // Boxed, so that a connection doesn't carry the handshake's state for life.
     let handshake = Box::pin(async {
         // This takes no turn, since the first bytes may be a node's.
-        let opened = identity.open_as_server(stream, seen_proofs).await?;
+        let began = runtime::now();
+        let opened = runtime::timeout(HANDSHAKE_TIMEOUT, identity.open_as_server(stream, seen_proofs)).await;
+        let opened = opened.map_err(|_| io::ErrorKind::TimedOut)??;
         if opened.is_from_node {
             permit.stop_counting();
         }
-        scheduler.run(&share, pin!(identity.handshake_as_server(opened))).await
+        // Waiting for a turn doesn't count, or a node that is behind would drop each handshake that it had half done.
+        let time_left = HANDSHAKE_TIMEOUT.saturating_sub(began.elapsed());
+        let handshake = runtime::timeout_unpaused(time_left, identity.handshake_as_server(opened));
+        scheduler.run(&share, pin!(handshake)).await.map_err(|_| io::ErrorKind::TimedOut)?
     });
-    let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, handshake);
-    let (stream, auth, protocol) = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
+    let (stream, auth, protocol) = handshake.await?;
     let peer = Peer { auth, ip, authorizer: router.authorizer.clone() };
     if permit.principal().is_none() && peer.is_limited() {
         return Err(io::Error::other("the caller has the node key, but no node's certificate"));

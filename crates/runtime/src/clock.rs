@@ -92,3 +92,16 @@ pub async fn timeout_at<T>(deadline: Instant, work: impl Future<Output = T>) -> 
 pub async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, Elapsed> {
     timeout_at(now() + limit, work).await
 }
+
+/// Like [`timeout`], but it leaves out the time by which this task is woken late, as it is in a process that is paused or short of CPU.
+/// The `work` gets several turns however late each of them is.
+pub async fn timeout_unpaused<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, Elapsed> {
+    const TURNS: u32 = 5;
+    let mut work = std::pin::pin!(work);
+    for _ in 1..TURNS {
+        if let Ok(done) = timeout(limit / TURNS, &mut work).await {
+            return Ok(done);
+        }
+    }
+    timeout(limit / TURNS, work).await
+}

@@ -14,7 +14,8 @@ mod task;
 
 pub use backoff::Backoff;
 pub use clock::{
-    Clock, Elapsed, Instant, cpu_time, now, rest_until, sleep, sleep_until, timeout, timeout_at, wall_time,
+    Clock, Elapsed, Instant, cpu_time, now, rest_until, sleep, sleep_until, timeout, timeout_at,
+    timeout_unpaused, wall_time,
 };
 pub use failure_detector::FailureDetector;
 pub use host::{

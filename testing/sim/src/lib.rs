@@ -47,6 +47,7 @@ pub use crate::security::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
 pub use crate::stored::StoredCluster;
 pub use crate::story::Story;
+pub use crate::wiretap::{RequestTap, Sent};
 pub use crate::workload::ScriptedReader;
 
 /// The billion seeds from this one on have Kafka's groups and administrators, and some of them are secured.

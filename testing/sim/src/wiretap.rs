@@ -124,6 +124,44 @@ impl Stream {
     }
 }
 
+/// Lists what callers send, for a story that starts its own nodes. It must be made before any of them.
+pub struct RequestTap {
+    tapped: mpsc::UnboundedReceiver<TappedBytes>,
+    streams: FxHashMap<u64, Stream>,
+}
+
+pub struct Sent {
+    pub caller: Arc<str>,
+    pub callee: Arc<str>,
+    /// `None` for the first bytes of a connection.
+    pub method: Option<u16>,
+}
+
+impl RequestTap {
+    pub fn new(world: &World) -> Self {
+        Self { tapped: world.network().tap(), streams: FxHashMap::default() }
+    }
+
+    /// What has been sent since the last call.
+    pub fn take(&mut self) -> Vec<Sent> {
+        let mut sent = Vec::new();
+        for tapped in std::iter::from_fn(|| self.tapped.try_recv().ok()).filter(|it| it.from_caller) {
+            let mut note = |method| {
+                sent.push(Sent { caller: tapped.caller.clone(), callee: tapped.callee.clone(), method })
+            };
+            let stream = self.streams.entry(tapped.connection).or_insert_with(|| {
+                note(None);
+                Stream::default()
+            });
+            stream.buffer.extend_from_slice(&tapped.bytes);
+            while let Some((envelope, _)) = stream.next() {
+                note(Some(envelope.method));
+            }
+        }
+        sent
+    }
+}
+
 impl Wiretap {
     pub fn new(world: &World) -> Self {
         Self {

@@ -57,6 +57,10 @@ impl HeartbeatState {
         }
     }
 
+    pub fn has_reply_within(&self, time: Duration) -> bool {
+        self.last_reply.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
     pub fn members(&self) -> Vec<Addr> {
         self.members.lock().clone()
     }

@@ -5,10 +5,11 @@ mod renewal;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use protocol::{LeaseId, Refusal};
+use protocol::{FileId, LeaseId, Refusal};
 use runtime::Task;
 use rustc_hash::FxHashMap;
 
+use crate::peers::Peer;
 use crate::replica::Replica;
 
 #[derive(Default)]
@@ -24,12 +25,24 @@ struct Table {
 struct Entry {
     replica: Arc<Replica>,
     /// A primary watches both secondaries, and each of them watches the primary.
+    watched: Vec<Arc<Peer>>,
     _watches: Vec<Task>,
 }
 
 impl Leases {
     pub fn get(&self, lease: LeaseId) -> Result<Arc<Replica>, Refusal> {
         self.0.read().entries.get(&lease).map(|entry| entry.replica.clone()).ok_or(Refusal::NoLease)
+    }
+
+    pub fn has_any_of(&self, file: FileId) -> bool {
+        self.0.read().entries.keys().any(|lease| lease.file == file)
+    }
+
+    /// Whether this server is the lease's primary, and suspects both of its secondaries.
+    pub fn is_isolated(&self, lease: LeaseId) -> bool {
+        let is_isolated =
+            |it: &Entry| it.replica.primary.is_none() && it.watched.iter().all(|peer| peer.is_suspected());
+        self.0.read().entries.get(&lease).is_some_and(is_isolated)
     }
 
     pub fn is_empty(&self) -> bool {

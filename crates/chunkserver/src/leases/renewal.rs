@@ -40,6 +40,7 @@ impl Leases {
                 table.entries.insert(lease.id, Entry::new(server, &driver, lease, renewal));
             }
             for entry in changes.forgotten.iter().filter_map(|lease| table.entries.remove(lease)) {
+                server.guide.note_served(entry.replica.lease.file);
                 entry.replica.readable.notify_waiters();
                 entry.replica.synced.notify_waiters();
             }
@@ -59,9 +60,9 @@ impl Entry {
             synced: Notify::new(),
         });
         let mode = if is_ours(1) { KeepaliveMode::Always } else { KeepaliveMode::WhileInUse };
-        let spawn_watch =
-            |slot| Task::spawn(watch(server.clone(), replica.clone(), server.peers.get(slot), mode));
         let watched = if is_ours(0) { &lease.replicas[1..] } else { &lease.replicas[..1] };
-        Self { _watches: watched.iter().map(spawn_watch).collect(), replica }
+        let watched = Vec::from_iter(watched.iter().map(|slot| server.peers.get(slot)));
+        let spawn_watch = |peer| Task::spawn(watch(server.clone(), replica.clone(), peer, mode));
+        Self { _watches: watched.iter().cloned().map(spawn_watch).collect(), watched, replica }
     }
 }

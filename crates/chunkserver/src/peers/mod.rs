@@ -106,6 +106,10 @@ impl Peer {
         self.link.control.get(&self.link.peer.addr)
     }
 
+    pub fn is_suspected(&self) -> bool {
+        self.link.failure.borrow().is_some()
+    }
+
     pub fn count_batch(&self) {
         self.link.messages.fetch_add(1, Ordering::Relaxed);
     }

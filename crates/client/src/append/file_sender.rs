@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::messages::data::Appended;
 use protocol::messages::layout::LeaseOffer;
 use protocol::messages::namespace::Opened;
-use protocol::{ChunkSize, FileId, Version, WriterId};
-use rpc::CallError;
+use protocol::{ChunkSize, FileId, Refusal, Version, WriterId};
+use rpc::{CallError, Connection};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -316,14 +317,29 @@ impl FileSender {
     ) {
         let (now, state) = (runtime::now(), &mut *self.state.lock());
         let Some(lease) = state.leases.get_mut(&version) else { return };
+        let reply = match reply {
+            Err(CallError::Refused(Refusal::Moved(_, offers))) => {
+                // A writer that keeps to a bucket can't take just any successor.
+                if self.bucket.is_none() && lease.handle_offers(Ok(offers), lease.connection.clone()) {
+                    lease.wake_supervisor.notify_one();
+                }
+                Err(Refusal::NoLease.into())
+            }
+            other => other,
+        };
         lease.handle_reply(sent, reply, now, self.client.config());
         if state.fatal_error.is_none() {
             self.send(lease, now);
         }
     }
 
-    /// Takes the coordinator's reply to an `AwaitLease` for `past`, and returns whether it has news of its end.
-    pub fn handle_offers(&self, past: Version, reply: Result<Vec<LeaseOffer>, Error>) -> bool {
+    /// Takes the reply to an `AwaitLease` for `past`, and returns whether it has news of its end.
+    pub fn handle_offers(
+        &self,
+        past: Version,
+        reply: Result<Vec<LeaseOffer>, Error>,
+        guide: Option<Connection>,
+    ) -> bool {
         let (now, mut state) = (runtime::now(), self.state.lock());
         if let Err(
             cause @ (Error::Removed | Error::OverQuota(_) | Error::Unauthenticated(_) | Error::Forbidden(_)),
@@ -331,7 +347,7 @@ impl FileSender {
         {
             state.fatal_error.get_or_insert((cause.clone(), now));
         }
-        state.lease_mut(past).handle_offers(reply)
+        state.lease_mut(past).handle_offers(reply, guide)
     }
 
     /// The writers that have become late on a lease since the last call.
@@ -349,14 +365,15 @@ impl FileSender {
     }
 
     /// For one lease: fails the records that have timed out, sends what a back-off had delayed, moves its writers on if
-    /// it has ended, and says what its supervisor should do next.
-    pub fn tick(self: &Arc<Self>, version: Version) -> NextAction {
+    /// it has ended, and says what its supervisor should do next. `lateness` is that of the timer which prompted this.
+    pub fn tick(self: &Arc<Self>, version: Version, lateness: Duration) -> NextAction {
         let (now, state) = (runtime::now(), &mut *self.state.lock());
         if state.has_panicked {
             return NextAction::Exit { abandoned_requests: false };
         }
         let lease = state.leases.get_mut(&version).expect("only its supervisor removes a lease's sender");
         let fatal_error = state.fatal_error.as_ref().map(|(cause, since)| (cause, now - *since));
+        lease.route.handle_lateness(lateness, now, self.client.config());
         lease.give_up(fatal_error, now, self.client.config());
         let abandoned_requests = lease.queue.wire_bytes() > 0;
         if fatal_error.is_none() {
@@ -380,7 +397,7 @@ impl FileSender {
     fn move_writers(self: &Arc<Self>, state: &mut State, from: Version, now: Instant) {
         let old = state.lease_mut(from);
         let Some(Successors { offers, .. }) = old.route.successors().cloned() else { return };
-        let flood = old.flood.for_next_lease();
+        let (flood, offered_by) = (old.flood.for_next_lease(), old.successors_offered_by.clone());
         for (id, entry) in old.take_leavers() {
             if entry.writer.is_pinned() {
                 state.lease_of.remove(&id);
@@ -391,7 +408,11 @@ impl FileSender {
             let offer = picker.pick(&offers);
             let to = offer.lease.id.version;
             state.lease_of.entry(id).and_modify(|version| *version = to);
-            let new = state.leases.entry(to).or_insert_with(|| self.start(Some(offer.clone()), flood, now));
+            let new = state.leases.entry(to).or_insert_with(|| {
+                let mut new = self.start(Some(offer.clone()), flood, now);
+                new.offered_by = offered_by.clone();
+                new
+            });
             new.expect_records(now);
             new.queue.insert(id, entry, self.client.config());
             // Its tick sends the writer's records, or moves the writer on if this lease has ended too.

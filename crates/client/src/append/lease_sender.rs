@@ -24,6 +24,10 @@ use super::route::Route;
 use super::writer::{Batch, Reply, RequestId};
 use crate::{Client, Config, Error};
 
+/// A request of this size fits in one packet on any path, and one of [`FULL_PACKET_BYTES`] fills one on most.
+const SMALL_PACKET_BYTES: usize = 1000;
+const FULL_PACKET_BYTES: usize = 1500;
+
 pub struct LeaseSender {
     pub route: Route,
     pub queue: SendQueue,
@@ -33,6 +37,12 @@ pub struct LeaseSender {
     pub picker: OfferPicker,
     /// The connection to the lease's primary.
     pub connection: Option<Connection>,
+    /// The connection on which this lease was offered, until its primary has answered, if that is to a chunkserver.
+    pub offered_by: Option<Connection>,
+    /// The same for its successors.
+    pub successors_offered_by: Option<Connection>,
+    /// A request that filled a packet has been answered since the last failure.
+    has_carried_full_packets: bool,
     /// `connection` is from the pool for busy leases, and not the usual one.
     set_apart: bool,
     pub wake_supervisor: Arc<Notify>,
@@ -51,6 +61,7 @@ pub struct SentRequest {
     writer: WriterId,
     request_id: RequestId,
     at: Instant,
+    bytes: usize,
     /// What the receipts of its frames have in common.
     receipt: Receipt,
 }
@@ -63,6 +74,9 @@ impl LeaseSender {
             flood,
             picker: OfferPicker::new(runtime::random()),
             connection: None,
+            offered_by: None,
+            successors_offered_by: None,
+            has_carried_full_packets: false,
             set_apart: false,
             wake_supervisor: Arc::default(),
             is_supervisor_asleep: false,
@@ -122,7 +136,13 @@ impl LeaseSender {
                 };
                 let receipt =
                     Receipt { lease: lease.id.version, lease_start: lease.first, ..Receipt::default() };
-                let sent = SentRequest { writer, request_id: batch.request_id, at: now, receipt };
+                let sent = SentRequest {
+                    writer,
+                    request_id: batch.request_id,
+                    at: now,
+                    bytes: batch.bytes,
+                    receipt,
+                };
                 connection
                     .send_then(&request, batch.bytes, write, on_reply(sent))
                     .map_err(|error| (sent, error))
@@ -148,6 +168,9 @@ impl LeaseSender {
         let reply = match reply {
             Ok(Appended { offsets, commit, commit_tag, ordinals }) => {
                 self.route.handle_commit_mark(TaggedCommit { mark: commit, tag: commit_tag }, now);
+                self.route.handle_reply_time(now - sent.at, config);
+                self.offered_by = None;
+                self.has_carried_full_packets |= sent.bytes >= FULL_PACKET_BYTES;
                 self.flood.handle_reply(commit, sent.at, self.queue.wire_bytes(), now, config);
                 if !offsets.is_empty() {
                     self.route.handle_progress(now);
@@ -190,8 +213,9 @@ impl LeaseSender {
     }
 
     fn handle_failure(&mut self, error: CallError, now: Instant, config: &Config) -> Reply {
+        self.has_carried_full_packets = false;
         let reply = if error.is_in_doubt() { Reply::InDoubt } else { Reply::Refused };
-        if self.route.handle_failure(now, config) {
+        if self.route.handle_failure(!matches!(error, CallError::Refused(_)), now, config) {
             self.last_primary_error = Some(match error {
                 CallError::Refused(refusal) => refusal.into(),
                 // Not `Unreachable`, which is for a cluster whose coordinators don't answer.
@@ -202,10 +226,18 @@ impl LeaseSender {
         reply
     }
 
-    /// Takes the coordinator's reply to `AwaitLease`, and returns whether it has news of the lease's end.
-    pub fn handle_offers(&mut self, reply: Result<Vec<LeaseOffer>, Error>) -> bool {
+    /// Takes a reply to `AwaitLease` from a `guide` or the coordinator, and returns whether it has news of the lease's end.
+    pub fn handle_offers(
+        &mut self,
+        reply: Result<Vec<LeaseOffer>, Error>,
+        guide: Option<Connection>,
+    ) -> bool {
         self.last_coordinator_error = reply.as_ref().err().cloned();
-        self.route.handle_offers(reply.unwrap_or_default())
+        let is_news = self.route.handle_offers(reply.unwrap_or_default());
+        if is_news {
+            self.successors_offered_by = guide;
+        }
+        is_news
     }
 
     /// Fails the records that have timed out. After a fatal error that is all of them, though requests in flight get a
@@ -242,6 +274,11 @@ impl LeaseSender {
             }
         }
         leavers
+    }
+
+    /// Whether a path that drops full packets, as one with a wrong MTU does, could explain the primary's silence.
+    pub fn may_drop_data(&self) -> bool {
+        !self.has_carried_full_packets && self.queue.wire_bytes() > SMALL_PACKET_BYTES
     }
 
     pub fn timeout_cause(&self) -> Error {

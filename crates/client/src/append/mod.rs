@@ -14,6 +14,7 @@ mod damaged;
 mod file_sender;
 mod flood;
 mod framing;
+mod guides;
 mod late;
 mod lease_sender;
 mod limits;

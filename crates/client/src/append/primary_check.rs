@@ -1,30 +1,32 @@
-//! Pinging a primary, and telling the leader if it is out of reach.
+//! Finding out why a lease has stalled, and telling the leader if its primary is out of this client's reach.
 //!
-//! When a server stops, every lease of it stalls at once, in every client. So all of a client's leases on one server share
-//! a ping, and take turns to report it.
-//!
-//! When a server returns, every client connects to it at once, and its handshakes fall behind. Clients that took that for
-//! a failure would all start their handshakes again, and none would ever finish. So a server whose machine accepts
-//! connections is given time. If its process has stopped, its secondaries report that. A link that is cut after that is
-//! just as silent, so meanwhile the client probes the machine, which costs the server's process nothing.
+//! A primary that has stopped is reported by its secondaries, so this is only for faults on the way to it. An overload looks much
+//! the same, and whatever a stalled client does, thousands do at once. So the cheapest evidence comes first: a ping on the connection
+//! that appends use, then a probe that only the server's kernel sees, and last a ping on a second connection. No handshake is
+//! abandoned for being slow, and no wait counts this process's own lateness.
 
-use coordinator_client::Purpose;
-use protocol::ReplicaSlot;
-use protocol::messages::data;
-use protocol::messages::heartbeat::Cause;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use protocol::messages::data::Ping;
 use protocol::messages::layout::CannotReach;
 use protocol::messages::reach::Echo;
-use rpc::{CallError, GRACE, HANDSHAKE_TIMEOUT, Keepalive};
-use runtime::{FailureDetector, Instant};
+use protocol::{Addr, Lease, Version};
+use rpc::{CallError, GRACE, HANDSHAKE_TIMEOUT};
+use runtime::{Backoff, Instant, jitter, timeout_unpaused};
 use tokio::sync::Mutex;
 
-use crate::Client;
+use super::file_sender::FileSender;
+use super::guides;
+use super::supervisor::{ReplyCount, has_moved};
+use crate::{Client, Config};
 
-/// What a client's stalled leases on one server share.
+/// How many times a primary that is out of reach is reported before the reports back off.
+const QUICK_REPORTS: u32 = 4;
+
+/// What a client's stalled leases on one server share, since they all stall together.
 #[derive(Default)]
 pub struct PrimaryCheck {
-    /// Locked while a ping is under way.
-    last_ping: Mutex<Option<Ping>>,
     /// When the last probe ended, and whether it was answered. Locked while one is under way.
     last_probe: Mutex<Option<(Instant, bool)>>,
     /// When the last echo ended, and whether it was dropped. Locked while one is under way.
@@ -33,107 +35,168 @@ pub struct PrimaryCheck {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum PingOutcome {
-    Answered,
-    /// Its machine has accepted a connection, and its process has yet to answer.
+enum Finding {
+    /// The primary is slow, or paused.
     Busy,
-    Failed,
+    OutOfReach,
+    /// The fault is in this one connection.
+    Stuck,
 }
 
-#[derive(Clone, Copy)]
-struct Ping {
-    ended_at: Instant,
-    outcome: PingOutcome,
-    /// When the first was sent of the pings in a row that had a connection accepted, and no answer.
-    busy_since: Option<Instant>,
+/// A spell in which one connection has brought no reply.
+struct Silence {
+    count: ReplyCount,
+    length: Duration,
+    /// Probes have failed meanwhile, so TCP may be backing off long after they get through.
+    was_cut: bool,
+}
+
+/// Runs for as long as the lease is stalled, and keeps `is_out_of_reach` up to date.
+pub async fn check_primary(sender: &FileSender, version: Version, is_out_of_reach: &AtomicBool) {
+    let (client, config) = (&sender.client, sender.client.config());
+    let Some(lease) = sender.inspect(version, |lease| lease.route.lease().cloned()) else { return };
+    let shared = client.shared.primary_checks.get(lease.primary().incarnation);
+    let (mut last_silence, mut failures) = (None::<Silence>, 0u32);
+    loop {
+        let began = runtime::now();
+        let Some(count) = ReplyCount::of(sender, version) else {
+            return runtime::sleep(config.ping_delay).await;
+        };
+        last_silence.take_if(|it| !it.count.is_unchanged() || it.count.connection.is_closed());
+        let silence = last_silence.get_or_insert(Silence { count, length: Duration::ZERO, was_cut: false });
+        let connection = silence.count.connection.clone();
+        let finding = shared.examine(sender, &lease, silence).await;
+        let is_too_long = silence.length >= config.silence_timeout && connection.is_established();
+        if silence.count.is_unchanged() && (finding == Finding::Stuck || is_too_long) {
+            runtime::cover("an appender replaces a silent connection");
+            connection.close("timed out");
+        }
+        is_out_of_reach.store(finding == Finding::OutOfReach, Ordering::Relaxed);
+        if finding == Finding::OutOfReach {
+            runtime::cover("a client can't reach a primary");
+            client.deprioritize(&lease.primary().addr);
+            sender.inspect(version, |lease| lease.wake_supervisor.notify_one());
+            shared.report(sender, &lease).await;
+            // The leader acts on a second report soon after the first. If that hasn't helped, more of them won't.
+            let backoff = Backoff::new(config.stall_timeout, 2 * config.ping_interval);
+            runtime::sleep(jitter(backoff.delay(failures.saturating_sub(QUICK_REPORTS)))).await;
+            failures = failures.saturating_add(1);
+        } else {
+            failures = 0;
+            runtime::sleep_until(began + jitter(3 * config.ping_delay)).await;
+        }
+        silence.length += began.elapsed().min(2 * config.ping_interval.max(2 * config.ping_delay));
+    }
 }
 
 impl PrimaryCheck {
-    /// Pings the primary. A ping that is under way, or has only just ended, will do.
-    pub async fn ping(
-        &self,
-        client: &Client,
-        primary: &ReplicaSlot,
-        detector: &mut FailureDetector,
-    ) -> PingOutcome {
-        let asked_at = runtime::now();
-        let mut last_ping = self.last_ping.lock().await;
-        if let Some(ping) = last_ping.filter(|ping| ping.ended_at + client.config().stall_timeout > asked_at)
-        {
-            return ping.outcome;
+    async fn examine(&self, sender: &FileSender, lease: &Lease, silence: &mut Silence) -> Finding {
+        let (connection, config) = (silence.count.connection.clone(), sender.client.config());
+        let patience = sender.inspect(lease.id.version, |it| it.route.patience(config.ping_delay / 2));
+        let has_answered = connection.answers_within(patience).await;
+        if connection.incarnation().is_some_and(|it| it != lease.primary().incarnation) {
+            return Finding::OutOfReach;
         }
-        let mut keepalive = Keepalive::send(&client.shared.control, primary, detector);
-        let mut answer = keepalive.next().await;
-        if answer == Err(Cause::Late) {
-            answer = keepalive.next().await;
+        if has_answered || connection.is_closed() {
+            return if connection.is_established() { Finding::Busy } else { Finding::OutOfReach };
         }
-        if answer.is_err() {
-            runtime::cover("a client can't reach a primary");
-            client.deprioritize(&primary.addr);
-        }
-        let is_busy = answer == Err(Cause::Silent) && keepalive.was_accepted();
-        let busy_since = is_busy.then(|| last_ping.and_then(|ping| ping.busy_since).unwrap_or(asked_at));
-        let outcome = match answer {
-            Ok(()) => PingOutcome::Answered,
-            // There is a limit, since it may be a proxy or a firewall that accepts the connections.
-            Err(_) if busy_since.is_some_and(|since| since.elapsed() < HANDSHAKE_TIMEOUT) => {
-                PingOutcome::Busy
-            }
-            Err(_) => PingOutcome::Failed,
-        };
-        *last_ping = Some(Ping { ended_at: runtime::now(), outcome, busy_since });
-        outcome
+        let finding = self.examine_silence(sender, lease, silence).await;
+        if silence.count.is_unchanged() { finding } else { Finding::Busy }
     }
 
-    /// Whether the primary's machine answers a probe in the time that a ping gets. A probe that is under way, or has only
-    /// just ended, will do. Only silence counts against it, since a connection to a process that has gone breaks by itself.
+    async fn examine_silence(&self, sender: &FileSender, lease: &Lease, silence: &mut Silence) -> Finding {
+        let (client, config, addr) = (&sender.client, sender.client.config(), &lease.primary().addr);
+        if !self.is_within_reach(config, lease).await {
+            silence.was_cut = true;
+            return Finding::OutOfReach;
+        }
+        let (connection, length, was_cut) = (&silence.count.connection, silence.length, silence.was_cut);
+        let has_moved = has_moved(sender, lease.id.version);
+        // There is a limit, since it may be a proxy or a firewall that accepts the connections.
+        let unanswered =
+            if has_moved || length >= config.silence_timeout { Finding::OutOfReach } else { Finding::Busy };
+        if !connection.is_established() {
+            let is_stuck = match connection.is_accepted() {
+                true => was_cut && length >= HANDSHAKE_TIMEOUT,
+                false => !length.is_zero(),
+            };
+            return if is_stuck { Finding::Stuck } else { unanswered };
+        }
+        let (patience, may_drop_data) = sender
+            .inspect(lease.id.version, |it| (it.route.patience(config.ping_interval), it.may_drop_data()));
+        let is_long = length >= if may_drop_data { patience } else { config.silence_timeout };
+        if !silence.count.is_unchanged() || !(has_moved || was_cut || is_long) {
+            return Finding::Busy;
+        }
+        runtime::cover("a writer pings on a second connection");
+        let second = client.shared.control.get(addr);
+        if !second.answers_within(config.ping_delay + GRACE).await {
+            if second.is_established() && (was_cut || unanswered == Finding::OutOfReach) {
+                second.close("no answer to a ping");
+            }
+            return unanswered;
+        }
+        match is_long && self.drops_data(client, addr).await {
+            true => Finding::OutOfReach,
+            false if was_cut => Finding::Stuck,
+            false => Finding::Busy,
+        }
+    }
+
+    /// Whether the primary's machine answers a probe. One that is under way, or has only just ended, will do. Only silence counts
+    /// against it, since a connection to a process that has gone breaks by itself.
     ///
     /// A full accept queue drops probes too. So their silence is a reason to report the primary, but not to close a connection.
-    pub async fn is_within_reach(&self, client: &Client, primary: &ReplicaSlot) -> bool {
-        let (asked_at, config) = (runtime::now(), client.config());
+    async fn is_within_reach(&self, config: &Config, lease: &Lease) -> bool {
+        let asked_at = runtime::now();
         let mut last_probe = self.last_probe.lock().await;
         if let Some((_, is_answered)) = last_probe.filter(|(at, _)| *at + config.stall_timeout > asked_at) {
             return is_answered;
         }
-        // The first may be lost, and this process may be paused while it waits.
-        let second = async {
-            runtime::sleep(config.ping_delay).await;
-            runtime::timeout(GRACE, runtime::net::probe(&primary.addr)).await.is_ok()
+        let probe = |slot: usize| runtime::net::probe(&lease.replicas[slot].addr);
+        let again = async {
+            runtime::sleep(config.ping_delay / 2).await;
+            let (primary, secondary) =
+                futures::join!(timeout_unpaused(GRACE, probe(0)), timeout_unpaused(GRACE, probe(1)));
+            // If the secondary is silent too, this machine is more likely to be behind than both are to be out of reach.
+            primary.is_ok() || (secondary.is_err() && timeout_unpaused(2 * GRACE, probe(0)).await.is_ok())
         };
         let is_answered = tokio::select! {
             biased;
-            _ = runtime::net::probe(&primary.addr) => true,
-            is_answered = second => is_answered,
+            _ = probe(0) => true,
+            is_answered = again => is_answered,
         };
-        if !is_answered {
-            client.deprioritize(&primary.addr);
-        }
         *last_probe = Some((runtime::now(), is_answered));
         is_answered
     }
 
     /// Whether the path to a primary that answers pings drops full packets, as it does with a wrong MTU. That takes an echo
     /// which is unanswered, and then a ping which is answered, since a server that is only busy is late with both.
-    pub async fn drops_data(&self, client: &Client, primary: &ReplicaSlot) -> bool {
+    async fn drops_data(&self, client: &Client, addr: &Addr) -> bool {
         let (asked_at, config) = (runtime::now(), client.config());
         let mut last_echo = self.last_echo.lock().await;
-        if let Some((_, is_dropped)) = last_echo.filter(|(at, _)| *at + config.ping_interval > asked_at) {
+        let is_recent = |(at, is_dropped): &(Instant, bool)| {
+            *at + if *is_dropped { config.ping_interval } else { 2 * config.ping_interval } > asked_at
+        };
+        if let Some((_, is_dropped)) = last_echo.filter(is_recent) {
             return is_dropped;
         }
-        let (pool, addr) = (&client.shared.control, &primary.addr);
+        let pool = &client.shared.control;
         let echo = pool.call(addr, &Echo::default(), config.ping_interval.max(2 * config.ping_delay)).await;
         let is_dropped = matches!(echo, Err(CallError::Lost { .. }))
-            && pool.call(addr, &data::Ping, config.ping_delay).await.is_ok();
+            && pool.call(addr, &Ping, config.ping_delay).await.is_ok();
         if is_dropped {
             runtime::cover("a primary answers pings, but gets no data");
-            client.deprioritize(addr);
         }
         *last_echo = Some((runtime::now(), is_dropped));
         is_dropped
     }
 
-    pub async fn report(&self, client: &Client, report: CannotReach) {
+    async fn report(&self, sender: &FileSender, lease: &Lease) {
         let _turn = self.reporting.lock().await;
-        let _ = client.call_as(Purpose::Background, &report, 2 * client.config().ping_delay).await;
+        let commit = sender.inspect(lease.id.version, |it| it.route.tagged_commit());
+        let (report, timeout) =
+            (CannotReach { lease: lease.id, commit }, 2 * sender.client.config().ping_delay);
+        let _ = guides::ask(sender, lease.id.version, &report, timeout).await;
     }
 }

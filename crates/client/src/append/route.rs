@@ -1,6 +1,8 @@
 //! What a client knows of one lease: its commit mark, the back-off after failures, whether it has stalled, and where
 //! its writers go once it has ended. All of the client's writers on that lease share it.
 
+use std::time::Duration;
+
 use protocol::messages::layout::{LeaseOffer, TaggedCommit};
 use protocol::{ChunkSize, Lease, Offset, Version};
 use runtime::Instant;
@@ -28,6 +30,10 @@ pub struct Route {
     failures: u32,
     /// When the last acknowledgement came, or when the lease went from idle to having records outstanding.
     last_progress: Instant,
+    /// How much of the wait since then has been put down to this process's own lateness.
+    excused: Duration,
+    /// The longest that a reply has lately taken. A wait that is no longer than usual is no stall.
+    slowest_reply: Duration,
     successors: Option<Successors>,
 }
 
@@ -45,7 +51,7 @@ pub struct Successors {
 /// The checks that the supervisor should be running for a lease that has records outstanding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StallChecks {
-    /// Long-poll the coordinator for the lease's successors, while still trying this one.
+    /// Long-poll for the lease's successors, while still trying this one.
     pub await_lease: bool,
     /// Ping the primary.
     pub check_primary: bool,
@@ -63,6 +69,8 @@ impl Route {
             backoff_until: None,
             failures: 0,
             last_progress: now,
+            excused: Duration::ZERO,
+            slowest_reply: Duration::ZERO,
             successors: None,
         }
     }
@@ -115,6 +123,12 @@ impl Route {
         is_news
     }
 
+    /// The successors as they would be offered now, if the lease has been fenced since, and otherwise none.
+    pub fn offers_after_fence(&self, was_fenced: bool) -> Vec<LeaseOffer> {
+        let offers = self.successors.iter().flat_map(|it| &it.offers).filter(|_| was_fenced);
+        offers.map(|offer| LeaseOffer { past_was_fenced: true, ..offer.clone() }).collect()
+    }
+
     pub fn handle_commit_mark(&mut self, commit: TaggedCommit, now: Instant) {
         self.mark = self.mark.max(commit.mark);
         self.tagged_commit = self.tagged_commit.max(Some(commit));
@@ -124,15 +138,38 @@ impl Route {
     pub fn handle_progress(&mut self, now: Instant) {
         self.last_progress = now;
         self.failures = 0;
+        self.excused = Duration::ZERO;
+    }
+
+    pub fn handle_reply_time(&mut self, took: Duration, config: &Config) {
+        self.slowest_reply = took.max(self.slowest_reply * 3 / 4).min(config.silence_timeout / 4);
+    }
+
+    /// How long to wait for a reply that a healthy primary gives within `usual`. It is longer if this one has lately been slow.
+    pub fn patience(&self, usual: Duration) -> Duration {
+        usual.max(2 * self.slowest_reply)
+    }
+
+    /// Puts the checks off if the supervisor's timer was late, since the reply is then probably waiting for its turn too.
+    pub fn handle_lateness(&mut self, lateness: Duration, now: Instant, config: &Config) {
+        if lateness > config.stall_timeout / 4 && now - self.last_progress < config.ping_delay + lateness {
+            let excuse = (2 * lateness).min(config.ping_interval.saturating_sub(self.excused));
+            self.excused += excuse;
+            self.last_progress = now.min(self.last_progress + excuse);
+        }
     }
 
     /// Starts a back-off, unless one is running, and returns whether it did. Many requests fail together, and they
-    /// count as one failure.
-    pub fn handle_failure(&mut self, now: Instant, config: &Config) -> bool {
+    /// count as one failure. After a lost connection the next attempt costs a handshake, so the back-off grows faster and further.
+    pub fn handle_failure(&mut self, is_connection_lost: bool, now: Instant, config: &Config) -> bool {
         self.mark_received_at = None;
         let is_new = !self.is_backing_off(now);
         if is_new {
-            self.backoff_until = Some(now + config.backoff(self.failures));
+            let mut delay = config.backoff(self.failures);
+            if is_connection_lost && !delay.is_zero() {
+                delay = runtime::jitter(delay * (1 << (self.failures / 2).min(2)));
+            }
+            self.backoff_until = Some(now + delay);
             self.failures = self.failures.saturating_add(1);
         }
         is_new
@@ -140,15 +177,19 @@ impl Route {
 
     pub fn stall_checks(&self, now: Instant, config: &Config) -> StallChecks {
         let waited = now - self.last_progress;
-        let check_primary = self.offer.is_some() && waited >= config.ping_delay;
+        let stall_timeout = self.patience(config.stall_timeout);
+        let check_primary = self.offer.is_some() && waited >= config.ping_delay.max(stall_timeout);
         if self.successors.is_some() {
             // The wait for replies that can't come is ended by a failed ping, which closes the connection, or by news
             // that the lease was fenced while it drained.
             let next_check = now + config.stall_timeout;
             return StallChecks { await_lease: check_primary, check_primary, next_check };
         }
-        let stalled = waited >= config.stall_timeout;
-        let next_check = if stalled { now } else { self.last_progress } + config.stall_timeout;
+        let stalled = waited >= stall_timeout;
+        let next_check = match self.last_progress + if stalled { config.ping_delay } else { stall_timeout } {
+            due if due > now => due,
+            _ => now + config.ping_delay,
+        };
         let backoff_end = self.backoff_until.filter(|_| self.is_backing_off(now));
         StallChecks {
             await_lease: self.offer.is_none() || self.failures > 0 || backoff_end.is_some() || stalled,

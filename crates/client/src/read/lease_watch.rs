@@ -4,9 +4,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::future::select_all;
 use parking_lot::Mutex;
+use protocol::level::Feature;
 use protocol::messages::layout::{LeaseList, ListLeases, Watch};
-use protocol::{ConcurrentLease, Offset, Version};
+use protocol::{Addr, ConcurrentLease, Lease, Offset, Version};
 use runtime::Task;
 use tokio::sync::Notify;
 
@@ -92,9 +94,19 @@ async fn refresh(source: SourceFile, newest: Arc<NewestList>) {
         let pause = runtime::sleep(source.client.config().stall_timeout);
         if let Ok(list) = source.client.call(&ListLeases { file: source.file }).await {
             let listed = list.version;
+            // Two, since one may stop. The reader has connections to the primaries already.
+            let open = || list.leases.iter().filter(|it| it.is_open).map(|it| &it.lease);
+            let mut guides = Vec::from_iter(
+                open()
+                    .map(Lease::primary)
+                    .chain(open().flat_map(Lease::secondaries))
+                    .map(|it| it.addr.clone()),
+            );
+            guides.dedup();
+            guides.truncate(2);
             *newest.list.lock() = Some(list);
             newest.changed.notify_waiters();
-            if watch(source.clone(), listed).await > listed {
+            if watch(source.clone(), listed, guides).await > listed {
                 continue;
             }
         }
@@ -104,11 +116,21 @@ async fn refresh(source: SourceFile, newest: Arc<NewestList>) {
 
 /// Long-polls until the file's version is above `past`. On a permanent error, such as a removal, it returns `past`,
 /// and the next `Locate` reports the error.
-pub async fn watch(source: SourceFile, past: Version) -> Version {
+///
+/// It asks the `guides`, which share one poll of the leader between all their readers, and the coordinators once one of those fails.
+pub async fn watch(source: SourceFile, past: Version, mut guides: Vec<Addr>) -> Version {
+    let (client, request) = (&source.client, &Watch { file: source.file, past });
+    guides.retain(|_| client.known_level().has(Feature::Guides));
     loop {
-        let pause = runtime::sleep(source.client.config().stall_timeout);
-        match source.client.call(&Watch { file: source.file, past }).await {
+        let pause = runtime::sleep(client.config().stall_timeout);
+        let ask = |addr| Box::pin(client.call_server(addr, request, client.config().ping_interval));
+        let answer = match guides.is_empty() {
+            true => client.call(request).await,
+            false => select_all(guides.iter().map(ask)).await.0,
+        };
+        match answer {
             Ok(version) if version > past => return version,
+            Err(_) if !guides.is_empty() => guides.clear(),
             Err(error) if !error.is_transient() => return past,
             _ => pause.await,
         }

@@ -182,7 +182,7 @@ impl Locator {
                 Err(_) => {}
             }
         } else if self.mode == ReadMode::Follow && plan.end == at && at < self.within_scope(until) {
-            self.await_new_version().await;
+            self.await_new_version(None).await;
         }
         Ok(plan)
     }
@@ -319,7 +319,7 @@ impl Locator {
     /// version may rise more often than a silent primary is timed out.
     async fn await_end_of(&mut self, lease: &Lease) {
         if !self.is_concurrent(lease) {
-            return self.await_new_version().await;
+            return self.await_new_version(Some(lease)).await;
         }
         let watch = self.lease_watch.get_or_insert_with(|| LeaseWatch::start(&self.source));
         self.version = watch.await_end_of(lease.id.version, self.version).await;
@@ -328,11 +328,17 @@ impl Locator {
 
     /// Waits for the file's version to rise, and if one lease is being watched, for that to end too. The long poll
     /// outlives the wait, so that waiting often is cheap.
-    async fn await_new_version(&mut self) {
+    async fn await_new_version(&mut self, open: Option<&Lease>) {
         let (source, past) = (&self.source, self.version);
+        // The primary says so itself if a secondary stops, and this is for when the primary does.
+        let guide = open.iter().map(|lease| lease.secondaries()[0].addr.clone());
         self.version = match (&self.scope, &self.lease_watch) {
             (Scope::Lease(version), Some(lease_watch)) => lease_watch.await_end_of(*version, past).await,
-            _ => self.watch.get_or_insert_with(|| Task::spawn(watch(source.clone(), past))).await,
+            _ => {
+                self.watch
+                    .get_or_insert_with(|| Task::spawn(watch(source.clone(), past, guide.collect())))
+                    .await
+            }
         };
         (self.watch, self.open) = (None, None);
     }
@@ -371,7 +377,7 @@ impl Locator {
         }
         tracing::debug!(file = %self.source.file, %error, "a reader waits");
         self.failing_since = Some((since, failures.saturating_add(1)));
-        _ = runtime::timeout(runtime::jitter(config.backoff(failures)), self.await_new_version()).await;
+        _ = runtime::timeout(runtime::jitter(config.backoff(failures)), self.await_new_version(None)).await;
         Ok(())
     }
 }

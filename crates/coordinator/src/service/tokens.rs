@@ -5,8 +5,8 @@ use std::sync::Arc;
 use protocol::messages::changes::Once;
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
-    CreateToken, GetFileToken, GetReadScope, GetWriterId, GrantedFileToken, ListTokens, RenewToken,
-    RetireSecrets, RevokeToken, RotateSigningKey, TokenInfo,
+    ConfirmFileToken, CreateToken, GetFileToken, GetReadScope, GetWriterId, GrantedFileToken, ListTokens,
+    RenewToken, RetireSecrets, RevokeToken, RotateSigningKey, TokenInfo,
 };
 use protocol::{Access, FilePath, Refusal, Secret, TokenId, WriterId};
 
@@ -80,10 +80,27 @@ impl Leader {
     ) -> Result<GrantedFileToken, Refusal> {
         self.check_secured()?;
         let lifetime = self.config.file_token_lifetime;
+        self.read(|catalog| {
+            self.clock.check_token(|time| {
+                let file_token = catalog.file_token(&token, file, time, lifetime)?;
+                let ticket = catalog.renewal_ticket(&file_token, time).into();
+                Ok(GrantedFileToken { file_token, lifetime, ticket })
+            })
+        })
+    }
+
+    /// The router checks neither the history nor the leadership for a chunkserver's request, and a token needs both.
+    pub async fn confirm_file_token(
+        self: Arc<Self>,
+        ConfirmFileToken { ticket, .. }: ConfirmFileToken,
+    ) -> Result<GrantedFileToken, Refusal> {
+        self.await_checked_history().await?;
+        self.confirm().await?;
+        let lifetime = self.config.file_token_lifetime;
         let file_token = self.read(|catalog| {
-            self.clock.check_token(|time| catalog.file_token(&token, file, time, lifetime))
+            self.clock.check_token(|time| catalog.renew_file_token(&ticket, time, lifetime))
         })?;
-        Ok(GrantedFileToken { file_token, lifetime })
+        Ok(GrantedFileToken { file_token, lifetime, ticket: None.into() })
     }
 
     pub async fn get_writer_id(

@@ -27,11 +27,12 @@
 //! | [`width`] | operator | coordinator | 740… |
 //! | [`coding`] | several | chunkserver, coordinator | 320, 420…, 530, 670…, 745… |
 //! | [`changes`] | operator | coordinator | 750 |
-//! | [`tokens`] | operator, client | coordinator | 760… |
+//! | [`tokens`] | operator, client | coordinator, chunkserver | 760…, 308 |
 //! | [`quotas`] | operator | coordinator | 780… |
 //! | [`upgrade`] | anyone | any node | 790… |
 //! | [`members`] | operator | coordinator | 800… |
 //! | [`relay`] | client | follower, and on to the leader | 10,000 more than the request's own |
+//! | [`guides`] | chunkserver, for its clients | leader | 20,000 more than the request's own |
 
 /// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its `MAX_WAIT`.
 /// One that `reads` is read-only, and its reply takes up to that many bytes. Any other says if it is `cancellable`.
@@ -85,6 +86,7 @@ pub mod chunkserver_control;
 pub mod coding;
 pub mod consumers;
 pub mod data;
+pub mod guides;
 pub mod heartbeat;
 pub mod housekeeping;
 pub mod kafka_batches;
@@ -144,6 +146,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     data::visit(visitor);
     visitor.visit::<data::Read>();
     visitor.visit::<data::Tail>();
+    guides::visit(visitor);
     heartbeat::visit(visitor);
     kafka_batches::visit(visitor);
     kafka_configs::visit(visitor);

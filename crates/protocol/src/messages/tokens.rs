@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::Once;
 use crate::level::{Added, Hint};
-use crate::{FileId, FilePath, FileToken, Fingerprint, Rights, TokenId, TokenKey, WriterId};
+use crate::{FileId, FilePath, FileToken, Fingerprint, RenewalTicket, Rights, TokenId, TokenKey, WriterId};
 
 requests! {
     760: CreateToken => (), |_| Admin, repeatable "the caller draws the id, which stays taken when the token is revoked";
@@ -16,6 +16,8 @@ requests! {
     764: Once<RotateSigningKey> => (), |_| Admin, once nonce;
     765: RenewToken => (), |_| Admin, repeatable "each number of a secret is taken once";
     766: RetireSecrets => (), |_| Admin, repeatable "nothing undoes a retirement";
+    308: RenewFileToken => GrantedFileToken, |_| Anyone, reads 0;
+    768: ConfirmFileToken => GrantedFileToken, |_| Chunkserver, reads 0;
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file), reads 0;
     775: GetReadScope => FilePath, |_| Somewhere(Rights::READ), reads 0;
 }
@@ -98,6 +100,22 @@ pub struct GrantedFileToken {
     pub file_token: FileToken,
     /// How long it is valid, unless its token expires or is revoked first.
     pub lifetime: Duration,
+    /// Only a caller that has shown its token gets one.
+    pub ticket: Hint<3, Option<RenewalTicket>>,
+}
+
+/// Client to chunkserver: asks for a new file token, which the server shares between all who use that token and file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewFileToken {
+    pub added: Added<3>,
+    pub ticket: RenewalTicket,
+}
+
+/// Chunkserver to leader: asks for the file token that the ticket's token would get now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmFileToken {
+    pub added: Added<3>,
+    pub ticket: RenewalTicket,
 }
 
 /// Replaces the key that signs file tokens, so that a stolen copy of the catalog can no longer forge them. Clients

@@ -19,7 +19,7 @@ pub const MAX_SUCCESSORS: u32 = 16;
 
 /// One of a file's hash buckets. Each is in at most one current lease, and moves only to a lease which that one precedes.
 /// So its writers' records are in the order of their acknowledgements, however wide the file is (W2).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Bucket(u8);
 
 impl Bucket {

@@ -45,7 +45,7 @@ use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
 use protocol::messages::time_leads::{DeclareRecordTime, ListTimeLeads};
-use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId};
+use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId, RenewFileToken};
 use protocol::messages::topics::{
     AddPartitions, CreateTopic, ForgetGroup, GetOffsetLeft, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
 };
@@ -311,6 +311,11 @@ pub fn all() -> Result<Vec<Flood>> {
         };
 
         Ping => it.call_server(&lease(it).primary().addr, Ping, &[]).await;
+        RenewFileToken => {
+            let file = lease(it).id.file;
+            let ticket = (*it.call(GetFileToken { token: it.attacker.key, file }).await?.ticket)?;
+            it.call_server(&lease(it).primary().addr, RenewFileToken { added: Default::default(), ticket }, &[]).await
+        };
         Echo => it.call_server(&lease(it).primary().addr, Echo::default(), &[]).await;
         Identify => {
             it.call_server(&lease(it).primary().addr, Identify { addr: None, must_be_coordinator: false }, &[]).await

@@ -20,6 +20,7 @@ mod failover_time;
 mod failure_detection;
 mod failures;
 mod fronts;
+mod guides;
 mod hidden_losses;
 mod hung_disks;
 mod kafka_calls;

@@ -3,6 +3,8 @@
 //!
 //! The nodes are started here, and not by `Cluster`, whose checkers are too slow for thousands of records.
 
+mod stalled_clients;
+
 use std::future::pending;
 use std::ops::Range;
 use std::rc::Rc;
@@ -321,9 +323,8 @@ fn an_idle_server_behind_a_firewall_is_soon_found_among_hundreds() {
     });
 }
 
-/// A hundred writers ask the leader for each new lease, where one answer could serve them all.
+/// One answer from the leader serves all hundred writers of a lease.
 #[test]
-#[should_panic(expected = "appends stalled with no fault")] // Known bug H316
 fn a_slow_leader_keeps_a_crowd_waiting_for_forty_leases_no_longer_than_a_round() {
     sim_runtime::run(0, move |world| async move {
         let crowd = Crowd::start(&world).await;

@@ -205,3 +205,75 @@ fn a_revocation_holds_when_clocks_that_were_slow_are_put_right() {
         assert!(matches!(refusal, Some(AppendError::Refused(Error::Unauthenticated(_)))), "{refusal:?}");
     });
 }
+
+fn renewals_by_guides(cluster: &Cluster) -> u64 {
+    cluster.world.coverage().get("a guide renews a file token").copied().unwrap_or(0)
+}
+
+#[test]
+fn a_writer_that_can_reach_no_coordinator_has_its_file_token_renewed_and_follows_its_leases() {
+    story(async |cluster| {
+        let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/").await);
+        let appender = client.appender(FILE).await.unwrap();
+        append(&appender).await.unwrap();
+        let first = cluster.lease(appender.file()).unwrap().id;
+        let coordinators = Vec::from_iter(cluster.coordinators.iter().map(|node| node.machine.clone()));
+        cluster.world.network().partition(std::slice::from_ref(&cluster.operator), &coordinators);
+        let lifetime = cluster.settings.coordinator.file_token_lifetime;
+        assert_eq!(append_for(&appender, 2 * lifetime).await, None);
+        runtime::sleep(2 * lifetime).await;
+        assert_eq!(append_for(&appender, SECOND).await, None);
+        assert!(renewals_by_guides(&cluster) > 4);
+        assert_ne!(cluster.lease(appender.file()).unwrap().id, first);
+    });
+}
+
+/// A server is told of a revocation for only fifteen minutes, which a ticket outlasts.
+#[test]
+fn a_ticket_renews_a_file_token_only_for_an_hour_and_only_while_its_token_is_good() {
+    use protocol::RenewalTicket;
+    use protocol::level::Added;
+    use protocol::messages::tokens::{GetFileToken, RenewFileToken};
+
+    let settings = Settings { secured: true, ..Settings::plain(1 << 20) };
+    Story::on(settings).after(3 * SECOND).run(async |cluster| {
+        let operator = cluster.operator_client();
+        let appender = operator.appender(FILE).await.unwrap();
+        let (file, mut tokens, mut grants) = (appender.file(), Vec::new(), Vec::new());
+        for _ in 0..3 {
+            let token = cluster.create_token(Rights::APPEND, "/").await;
+            grants.push(cluster.client_of(token).call(&GetFileToken { token, file }).await.unwrap());
+            tokens.push(token);
+        }
+        let renews = async |ticket| {
+            append(&appender).await.unwrap();
+            let guide = cluster.lease(file).unwrap().primary().addr.clone();
+            let granted =
+                operator.call_server(&guide, &RenewFileToken { added: Added, ticket }, SECOND).await;
+            granted.inspect(|it| assert_eq!(*it.ticket, None, "a ticket bought another")).is_ok()
+        };
+        let all_renew = async || {
+            let mut outcomes = Vec::new();
+            for granted in &grants {
+                outcomes.push(renews(granted.ticket.unwrap()).await);
+            }
+            outcomes
+        };
+        let skip = async |minutes: i64| {
+            cluster.nodes().for_each(|node| node.machine.step_wall_time(60 * minutes));
+            runtime::sleep(30 * SECOND).await;
+        };
+        assert_eq!(all_renew().await, [true; 3]);
+        assert!(!renews(RenewalTicket(grants[0].file_token)).await, "a file token passed for a ticket");
+
+        operator.change(&RevokeToken { id: tokens[1].id }).await.unwrap();
+        cluster.renew_token(tokens[2].id, 1, None).await.unwrap();
+        cluster.retire_secrets(tokens[2].id, 1).await.unwrap();
+        runtime::sleep(2 * cluster.settings.coordinator.heartbeat_interval).await;
+        assert_eq!(all_renew().await, [true, false, false]);
+        skip(50).await;
+        assert_eq!(all_renew().await, [true, false, false]);
+        skip(10).await;
+        assert_eq!(all_renew().await, [false; 3]);
+    });
+}

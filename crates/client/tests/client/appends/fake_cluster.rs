@@ -1,4 +1,4 @@
-//! A fake coordinator, and a fake primary for each lease, whose leases are granted and ended by the test.
+//! A fake coordinator, a fake primary for each lease and one secondary for all, whose leases are granted and ended by the test.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -108,7 +108,7 @@ impl FakeCluster {
         let script = Arc::default();
         let serve = |name: &str| {
             let (machine, router, addr) = (world.machine(name), router(&script), format!("{name}:1"));
-            let primarys_script = (name != "coordinator").then(|| script.clone());
+            let primarys_script = name.starts_with('s').then(|| script.clone());
             machine.spawn(async move {
                 let mut listener = runtime::net::listen(&addr).await.unwrap();
                 if let Some(script) = primarys_script {
@@ -120,6 +120,7 @@ impl FakeCluster {
             machine
         };
         serve("coordinator");
+        serve("backup");
         let primaries = (1..=LEASES_MAX).map(|lease| (lease, serve(&format!("s{lease}")))).collect();
         let client =
             Client::new([Addr::from("coordinator:1")], Config { pack_bytes: 0, ..Config::default() });
@@ -177,10 +178,11 @@ impl Script {
                 disk: DiskId(1),
                 incarnation: Incarnation(1),
             };
+            let secondary = ReplicaSlot { addr: "backup:1".into(), ..replica.clone() };
             let first = ChunkIndex(version * RANGE_CHUNKS);
             let lease = Lease {
                 id: LeaseId { file: FILE, version: Version(version) },
-                replicas: [replica.clone(), replica.clone(), replica],
+                replicas: [replica, secondary.clone(), secondary],
                 first,
                 unrecorded: first,
                 limit: first + RANGE_CHUNKS,

@@ -358,14 +358,14 @@ fn a_flush_that_is_cancelled_leaves_its_failure_for_the_next() {
 
 /// Has each appender append a record to a primary that takes 30 ms over each new connection. A hundred connections are
 /// three seconds' work, so every ping is late, but the primary has ample time unless clients start again.
-async fn expect_a_crowd_to_get_through(cluster: &FakeCluster, appenders: &[Appender]) {
+async fn expect_a_crowd_to_get_through(cluster: &FakeCluster, appenders: &[Appender], handshakes: usize) {
     let handshakes_before = cluster.script().handshake_count;
     cluster.script().handshake_time = 30 * MILLISECOND;
     let appending = runtime::timeout(Duration::from_secs(10), append_one_each(appenders));
     assert!(appending.await.is_ok(), "the crowd never got through its handshakes");
     runtime::sleep(Duration::from_secs(10)).await;
     let script = cluster.script();
-    assert_eq!(script.handshake_count - handshakes_before, appenders.len());
+    assert_eq!(script.handshake_count - handshakes_before, handshakes);
     assert_eq!(script.report_count, 0);
 }
 
@@ -373,18 +373,18 @@ async fn expect_a_crowd_to_get_through(cluster: &FakeCluster, appenders: &[Appen
 fn a_crowd_that_connects_at_once_makes_one_handshake_each_however_far_behind_the_primary_falls() {
     on_fake_cluster(async |cluster| {
         cluster.hand_over(&[], &[1]);
-        expect_a_crowd_to_get_through(&cluster, &cluster.separate_appenders(100).await).await;
+        expect_a_crowd_to_get_through(&cluster, &cluster.separate_appenders(100).await, 100).await;
     });
 }
 
 #[test]
-fn a_crowd_keeps_its_connections_to_a_slow_primary_though_its_pings_wait_for_their_handshakes() {
+fn a_crowd_keeps_its_connections_to_a_slow_primary_and_opens_no_others() {
     on_fake_cluster(async |cluster| {
         cluster.hand_over(&[], &[1]);
         let appenders = cluster.separate_appenders(100).await;
         append_one_each(&appenders).await;
         cluster.script().leases.get_mut(&1).unwrap().reply_delay = Duration::from_secs(4);
-        expect_a_crowd_to_get_through(&cluster, &appenders).await;
+        expect_a_crowd_to_get_through(&cluster, &appenders, 0).await;
         assert_eq!(cluster.script().leases[&1].frames.len(), 200, "a record was sent again");
     });
 }
@@ -437,6 +437,8 @@ fn a_writer_keeps_its_place_in_a_full_accept_queue_though_that_drops_its_probes(
             cluster.network.limit_accept_queue(cluster.primary(1), 1);
             let appenders = appender_of_a_paused_primary(&cluster, was_connected).await;
             let handshakes_before = cluster.script().handshake_count;
+            // A writer that has its connection opens no other, so somebody else fills the queue.
+            let _other = was_connected.then(|| rpc::Connection::open("s1:1".into(), rpc::Identity::client()));
             let _acks = queue_one_each(&appenders).await;
             runtime::sleep(4000 * MILLISECOND).await;
             assert!(cluster.script().report_count > 0, "no probe was dropped");

@@ -102,6 +102,8 @@ fn needs(method: u16) -> Needs {
         600..=609 | 620 | 630 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         510 | 511 => Needs::Nothing,
         650 => Needs::Coordinator,
+        308 => Needs::Nothing,
+        768 | 20_000.. => Needs::Chunkserver,
         520 | 527 => Needs::Chunkserver,
         660 | 661 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
