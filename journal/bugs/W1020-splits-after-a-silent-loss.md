@@ -42,3 +42,4 @@ A lease's last chunk is padded only by a hand-over, after which its primary give
 | Rest before the pad | It lost. A trim of that chunk would stop a reader which had missed nothing, and a commit mark doesn't say where its pad is |
 
 Two tests in `lost_ends.rs` failed before, and the model also runs with primaries that report full chunks late. A cursor that 0.3.0 saved at such a place can't show the cut.
+With both fixes the model passed 177 seeds of splits, 17 of every reader, and 6 of every reader with late reports. The last two are too few to rule out a rare case.
