@@ -254,7 +254,11 @@ impl Catalog {
         }
         // Ordinals count from the lease's first record, which nobody can do past a trim or a void.
         let is_trimmed = self.chunk_size().start_of(first) < self.readable_file(file)?.start;
-        if is_trimmed || self.has_given_up_in(file, first..=chunk) || rest >= u32::MAX.into() {
+        if is_trimmed
+            || self.has_given_up_in(file, first..=chunk)
+            || rest >= u32::MAX.into()
+            || self.may_be_read_at_first_copy(file, first)
+        {
             return Ok(Some(NumberOf::Unknown));
         }
         let at = |ordinal| ChunkOrdinal { chunk, ordinal };
@@ -269,6 +273,16 @@ impl Catalog {
                 Some(NumberOf::Run { ordinals: ordinal..ordinal + u64::from(run.count), first: number })
             }
             None => is_settled().then_some(NumberOf::Unknown),
+        })
+    }
+
+    /// Whether this chunk may have the retry of a Kafka batch whose first copy was put back, and numbered first (K3, S11). Readers
+    /// would pass the retry's number. That can't happen in an exclusive lease, since nothing else is numbered until it is settled.
+    fn may_be_read_at_first_copy(&self, file: FileId, chunk: ChunkIndex) -> bool {
+        self.file(file).into_iter().flat_map(|it| it.amendments.iter()).any(|it| {
+            matches!(it.kind, AmendmentKind::Reopened { successors_from, .. } if successors_from <= self.chunk_size().start_of(chunk))
+                && !it.kafka_writers.is_empty()
+                && self.concurrent_record_at(file, chunk).is_some_and(|record| record.lease.version < it.version)
         })
     }
 
@@ -318,7 +332,7 @@ impl Catalog {
             (number.is_some() || place.chunk < first_stored).then_some(NumberedBatch {
                 sequence,
                 records,
-                number,
+                number: number.filter(|_| !self.may_be_read_at_first_copy(file, place.chunk)),
                 checksum,
             })
         });

@@ -47,7 +47,8 @@ impl Appender {
     /// that waits until the seal is final. On a wide file a number comes about a second after the acknowledgement.
     ///
     /// If the record was resent after a failover, readers may get an earlier copy of it, which has a lower number. The result is
-    /// `None` if the start of the record's lease has been trimmed since, or if some of that lease was lost.
+    /// `None` if the start of the record's lease has been trimmed since, or if some of that lease was lost. Until an upgrade to
+    /// 0.4.0 is finalized, that is also so on a wide file if a late disk has put Kafka batches back just before that lease.
     ///
     /// # Errors
     ///

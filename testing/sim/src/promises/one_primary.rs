@@ -99,7 +99,11 @@ pub(crate) fn on_batch(
 pub(crate) fn on_acknowledgement(cluster: &Cluster, exchange: &Exchange, lease: LeaseId, offset: Offset) {
     is_primary(cluster, &exchange.callee, lease);
     let mut wire_state = cluster.wire_state.borrow_mut();
-    let (file, index) = (wire_state.file(lease.file), cluster.chunk_size().index_of(offset));
+    let index = cluster.chunk_size().index_of(offset);
+    // A request may repeat a record that the secondaries have had since before the lease ended.
+    let grown_at = wire_state.chunks.get(&lease.handle(index)).map(|chunk| chunk.grown_at);
+    let first_sent_by = grown_at.map_or(exchange.asked_at, |it| it.min(exchange.asked_at));
+    let file = wire_state.file(lease.file);
     let owner = *file.owners.entry(index).or_insert(lease.version);
     require!(
         owner == lease.version,
@@ -108,7 +112,7 @@ pub(crate) fn on_acknowledgement(cluster: &Cluster, exchange: &Exchange, lease: 
     if file.ends_before(cluster.world.now()).any(|(other, _)| file.precedes(lease.version, other)) {
         runtime::cover("a lease acknowledges an append after its successor has");
     }
-    for (other, end) in file.ends_before(exchange.asked_at) {
+    for (other, end) in file.ends_before(first_sent_by) {
         require!(
             !file.precedes(lease.version, other),
             "lease {lease} acknowledged an append that was sent after version {other} had acknowledged one"

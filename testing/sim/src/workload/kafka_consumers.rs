@@ -96,14 +96,26 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
         coordinator: None,
     };
     while !consumer.is_done() {
+        let before = consumer.positions();
         if let Err(failure) = consumer.poll().await {
             consumer.handle(failure);
         }
-        cluster.sleep_between_ms(50, 1000).await;
+        // A fetch may give only one batch, so a consumer that rested after each could take minutes to catch up.
+        let has_advanced = before.iter().zip(consumer.positions()).any(|pair| match pair {
+            (Position::At(before), Position::At(now)) => *before < now,
+            _ => false,
+        });
+        if !(has_advanced && cluster.is_liveness_phase.get()) {
+            cluster.sleep_between_ms(50, 1000).await;
+        }
     }
 }
 
 impl Consumer<'_> {
+    fn positions(&self) -> Vec<Position> {
+        self.assigned.iter().map(|it| it.position).collect()
+    }
+
     fn is_done(&self) -> bool {
         let cluster = self.cluster;
         let is_consumed = |file: &QueueFile| {

@@ -135,15 +135,16 @@ fn a_coded_file_is_read_in_every_way_without_three_servers_and_refused_without_f
 fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
-        // A paused primary also costs the reader a failover, which is the next story.
-        let is_primary = || cluster.lease(cluster.files()[0].id).unwrap().primary().addr == holders[0].addr;
-        if is_primary() {
+        // A paused replica of the open lease also costs the reader a failover, which is the next story.
+        let replicas = || cluster.lease(cluster.files()[0].id).unwrap().replicas;
+        let is_in_lease = || replicas().iter().any(|it| it.addr == holders[0].addr);
+        if is_in_lease() {
             holders[0].terminate.notify_one();
             until(|| !holders[0].machine.is_running()).await;
             until(|| holders[0].machine.is_running()).await;
             sleep(2 * SECOND).await;
         }
-        assert!(!is_primary());
+        assert!(!is_in_lease());
         holders[0].machine.pause();
         holders[1].disks[0].1.evict();
         holders[1].disks[0].1.hang(sim_runtime::Hang::AllCalls);

@@ -33,6 +33,7 @@ fn an_append_across_the_kill_of_its_primary_waits_for_eight_syncs() {
         while logged() == before {
             sleep(SYNC).await;
         }
+        sleep(10 * SYNC).await;
         cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
         primary.stop(Stop::Crash);
         let killed = runtime::now();

@@ -5,10 +5,12 @@ use std::rc::Rc;
 use client::{Client, ReadOptions, Start};
 use kafka_protocol::ResponseError::*;
 use protocol::level::Level;
+use protocol::messages::layout::ListLeases;
+use protocol::messages::width::WidthLimits;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Stop};
 
-use crate::hidden_losses::story::{PATH, SECOND, forget, read, while_down};
+use crate::hidden_losses::story::{PATH, SECOND, forget, read, stop_reports, while_down};
 use crate::kafka_produce::{Gateway, at, batch, replicas, tell, tell_as, tell_at, with_two_clients};
 use crate::numbered_reads::expect_by_number;
 
@@ -187,4 +189,57 @@ fn a_batch_that_a_late_disk_brings_back_is_read_once() {
             assert_eq!(gateway.produce(batch("bc")).await, Ok(Some(number)));
         });
     }
+}
+
+/// The servers of the open lease that has begun a chunk, as soon as one has.
+async fn servers_of_used_lease(cluster: &Cluster, client: &Client) -> [Rc<Node>; 3] {
+    loop {
+        for listed in client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases {
+            let (lease, servers) = (&listed.lease, cluster.replicas(&listed.lease));
+            if servers.iter().all(|it| it.stored_replica(lease.id.handle(lease.first)).is_some()) {
+                return servers;
+            }
+        }
+        sleep(SECOND / 1000).await;
+    }
+}
+
+#[test]
+fn a_retry_to_a_wide_file_is_told_no_wrong_offset_if_its_first_copy_is_put_back_and_numbered_first() {
+    tell_as(with_two_clients(Level(2)).trusting_restarts(), async |cluster, client, [mut one, mut other]| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let [primary, secondaries @ ..] = servers_of_used_lease(cluster, &client).await;
+        secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
+        one.send(batch("bc")).await;
+        sleep(SECOND / 20).await;
+        [&primary, &cluster.clients[0]].iter().for_each(|it| it.stop(Stop::PowerCut));
+        while_down(&secondaries, || cluster.world.network().heal());
+        sleep(30 * SECOND).await;
+
+        // The retry has no number until its primary reports it.
+        other.send(batch("bc")).await;
+        let [successor, ..] = servers_of_used_lease(cluster, &client).await;
+        stop_reports(cluster, &successor);
+        primary.restart();
+        while cluster.leaders_catalog().file_numbers(cluster.files()[0].id).next.0 < 3 {
+            sleep(SECOND / 100).await;
+        }
+        cluster.world.network().heal();
+        let answers = [other.answer().await, other.produce(batch("bc")).await];
+
+        assert_eq!(
+            client.stat(PATH).await.unwrap().file.unwrap().records,
+            5,
+            "the batch wasn't stored twice"
+        );
+        expect_by_number(&client, "abc").await;
+        let options = ReadOptions { number_order: true, ..ReadOptions::default() };
+        let mut reader = client.reader(PATH, options).await.unwrap();
+        let a = reader.next().await.unwrap().unwrap();
+        let b = reader.next().await.unwrap().unwrap();
+        let chunk_of = |offset| cluster.chunk_size().index_of(offset);
+        assert_eq!(chunk_of(a.offset), chunk_of(b.offset), "the retry was numbered first");
+        assert!(answers.iter().all(|it| *it == Ok(None) || *it == Ok(b.number)), "it is told {answers:?}");
+    });
 }

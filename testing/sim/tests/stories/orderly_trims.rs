@@ -18,10 +18,14 @@ const SECOND_CHUNK: Offset = Offset(CHUNK_BYTES as u64);
 const EVERYTHING: Offset = Offset(u64::MAX);
 
 fn story_at(level: Level) -> Story {
+    Story::on(settings_at(level)).damaging_disks()
+}
+
+fn settings_at(level: Level) -> Settings {
     let mut settings = Settings { clients: 1, disks_by_server: vec![1; 9], ..Settings::plain(CHUNK_BYTES) };
     settings.chunkserver.replication.eager_bytes = 1;
     settings.cluster.level = level.into();
-    Story::on(settings).damaging_disks()
+    settings
 }
 
 /// "d" and "e" are in flight on the two sides of a chunk's end when their lease fails, and are stored again in the next.
@@ -90,7 +94,10 @@ fn no_trim_parts_a_resent_record_from_its_first_copy_so_every_reader_keeps_its_w
 
 #[test]
 fn retention_keeps_a_failed_leases_last_chunks_for_as_long_as_their_resent_copies() {
-    story_at(Level::NEWEST).tell(async |cluster, client| {
+    // "h" and the letters after it must share a lease, so that they finish its chunk.
+    let mut settings = settings_at(Level::NEWEST);
+    settings.coordinator.lease_age_min = 120 * SECOND;
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
         store_de_twice(cluster, &client).await;
         append(cluster, &client, "fgh").await;
         keep_only(cluster, &client, Retention::new(None, Some(2 * FRAME_BYTES as u64))).await;

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use protocol::messages::admin::FailOver;
+use protocol::messages::layout::ListLeases;
 use protocol::messages::width::WidthLimits;
 use tallyfs_client::*;
 
@@ -49,7 +51,11 @@ impl Consumer {
 fn consume_through_failovers(width: u32) {
     on_cluster(async move |cluster| {
         const ROUNDS: u64 = 12;
-        cluster.client.open(FILE, true).await.unwrap();
+        let file = cluster.client.open(FILE, true).await.unwrap().file;
+        let leases = async || {
+            let listed = cluster.client.call(&ListLeases { file }).await.unwrap().leases;
+            Vec::from_iter(listed.iter().map(|it| it.lease.id))
+        };
         cluster.client.set_width_limits(FILE, Some(WidthLimits { min: width, max: width })).await.unwrap();
         let writers = join_all((0..4).map(|_| cluster.appender(FOREVER))).await;
         let append_five_each = async || {
@@ -64,9 +70,14 @@ fn consume_through_failovers(width: u32) {
         for round in 0..ROUNDS {
             append_five_each().await;
             let secondary = cluster.replicas().await.remove(2);
+            let earlier = leases().await;
             secondary.pause();
             append_five_each().await;
             secondary.resume();
+            // No trim passes the leases that overlap a recent one, so a lease that the pauses kept missing would prevent them all.
+            for lease in leases().await.into_iter().filter(|it| earlier.contains(it)) {
+                _ = cluster.client.call(&FailOver { lease }).await;
+            }
             runtime::sleep(25 * SECOND).await;
             for _ in 0..if (3..9).contains(&round) { 0 } else { 200 } {
                 consumer.poll(&cluster, 1).await;
@@ -74,7 +85,8 @@ fn consume_through_failovers(width: u32) {
         }
         consumer.poll(&cluster, usize::MAX).await;
         assert_eq!(Vec::from_iter(consumer.next.values().copied()), [10 * ROUNDS; 4]);
-        assert!(consumer.duplicates_stored > 0 && consumer.file_start > Offset(0));
+        assert!(consumer.duplicates_stored > 0, "no record was stored twice");
+        assert!(consumer.file_start > Offset(0), "nothing was trimmed");
 
         // Once the file has been quiet for long enough, nothing is kept for a resend's sake.
         drop(writers);
