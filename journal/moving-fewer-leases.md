@@ -38,6 +38,17 @@ The budget is a price, so it can be exceeded. With 24 servers, where one disk ha
 ## Results
 
 `on_noisy_hosts_few_appends_meet_a_move…` runs the real registry and balancer over 48 servers with noise like that run's. Over five seeds, 0 to 0.09% of appends met a move, and no server was named.
+The old rule wasn't run on that model.
+
+The lab's runs below are one each, old beside new on four cores of a very busy machine, at 12 MB/s. So trust the counts, and not the times. The old build is `a0fdabf0`.
+
+| | Old | New |
+|---|---|---|
+| `placement/noisy-wandering`: leases moved in 30 s, and the p99 in ms | 187, 176 | 7, 140 |
+| `placement/noisy-lasting`, cut to 30 s: leases moved, and the p99 from 3 s after the fault | 24, 52 | 29, 77 |
+| `wide/lone-small-records`: the hot file's width | Not run | 3 |
+
+**Both builds missed the 30 ms of `noisy-lasting` there,** and the new one was worse. It leaves a starved server about a second later, by design. That scenario, and the rest of `placement/`, need a quiet machine.
 
 ## A new leader's leases
 
@@ -46,6 +57,9 @@ A lease that was granted just before the election may so be offered before a ser
 
 Notifications and fences share one connection to each server, and the leader's other pools keep 1,500 between them. A leader that can't open or accept a connection for want of descriptors counts that as its own lateness.
 
+In one run of the lab's trial `plain-restart`, with 500 fake servers and 5,000 leases, the next lease came 1.4 s after the kill, with no failover. The leader then had 1,040 descriptors.
+The trial with 4,000 servers and 20,000 leases couldn't be set up on four shared cores, so that size is unmeasured.
+
 ## Quiet files
 
 The design keeps every idle lease until its age ends it. But a job that writes each of many files once would then hold its token's quota of leases for an hour, where it now holds it for a minute.
@@ -53,3 +67,10 @@ So a file gives its lease back once, and keeps the next only if it comes back wi
 
 That is behind `--keep-quiet-leases`, which is off. With it on, the simulator's check of recovery failed in several seeds of twenty, since it waits two minutes for every idle lease to end.
 That check has to end such leases itself before the switch can be on by default.
+
+Idle leases also cost the busy files. These are single runs of `large/rack-under-idle-leases` on the same busy cores, in which a rack of three servers dies under 100 busy files.
+
+| Files with idle leases | Failovers | The longest stall, ms | The p99 from 5 s after, ms |
+|---|---|---|---|
+| None | 53 | 183 | 15 |
+| 4,000 | 1,862 | 1,112 | 76 |
