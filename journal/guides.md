@@ -38,6 +38,23 @@ The leader still signs every file token, and checks the token each time. A serve
 
 These are from `stories/retry_storms/stalled_clients.rs`, in simulated time with one seed. It has 150 clients, which each append a record a second to one of three files.
 
+*Before* is the same commit with the old `client/src/append`, whose clients [call followers](followers-as-fronts.md) already. A poll that a follower relays is counted twice there.
+
+| | | Clients' connections | Their requests | Polls of coordinators | Longest append |
+|---|---|---|---|---|---|
+| Healthy, for 15 s | Both | 0 | 2,250 | 0 | 11 ms |
+| Each client runs four tasks in 400 ms | Before | 461 | 5,327 | 737 | 6.8 s |
+| | Now | 0 | 2,442 | 8 | 1.2 s |
+| The servers are short of CPU for 15 s | Before | 1,308 | 25,920 | 4,534 | 8.7 s |
+| | Now | 150 | 3,485 | 101 | 7.2 s |
+| All three leases are failed over | Before | 50 | 800 | 300 | 10 ms |
+| | Now | 50 | 656 | 3 | 9 ms |
+| A server is killed | Before | 100 | 701 | 200 | 13.5 ms |
+| | Now | 150 | 753 | 3 | 14.1 ms |
+
+With the slow servers, three leases ended before and none does now, and the next two seconds' appends took 8 ms at most. A kill costs the dead primary's writers one more handshake, since the old clients still had their
+connections to followers. A pause or a power cut stalls an append for 180 ms. Twenty followers of a quiet file made 200 polls of the leader in 10 s, and now make at most 12.
+
 The case of the slow servers took three tries. Each row adds a change, and all were made before clients called followers.
 
 | | Connections | Requests | Polls of the leader | Longest append |
@@ -54,4 +71,4 @@ The case of the slow servers took three tries. Each row adds a change, and all w
 - A wrong MTU that appears after large appends have got through is found after 8 s, where it took 2.
 - Consumers' `AwaitRuns` and `GetConsumer` don't go through guides.
 - We left TLS sessions unresumed. A ticket is good only at the server that gave it, and nearly every handshake that is left is with a server that the client hasn't met.
-- None of this has been run on many machines.
+- All the figures are simulated. Neither `large/crowd-12000` nor any run on many machines has been made with this.
