@@ -2879,6 +2879,7 @@ No limit or workload was loosened. These tests counted on [the old rule](rotatio
 | The seeds | They draw `lease_age_max` from the old range, so a quiet file's lease now ends as soon as a busy one's |
 | `a_hand_over_does_not_start_the_idle_time_afresh`, and the stories of `rolled_back_coordinators` | They set 70 and 75 s, so that a lease still ends within them |
 | `a_lease_that_has_finished_no_chunk_stays_ten_times_as_long` | It tested the old rule, and four tests of the new one replace it |
+| `a_busy_file_is_handed_from_lease_to_lease…`, `a_file_moves_on_to_other_servers…` and `a_cursor_is_told_of_an_acknowledged_last_batch…` | They set 60 s, which was the default that they waited for |
 | The lab's `speed/hand-overs` | Its files have a retention of 700 s, so that each lease still ends between 45 and 75 s |
 | `the_drain_keeps_up_with_a_steady_load_without_stalling_it` | It also runs with so few extents allowed that the drain can't be put off |
 

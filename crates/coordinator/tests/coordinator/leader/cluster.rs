@@ -54,6 +54,15 @@ pub fn scripted_trusting_restarts<F: Future<Output = ()> + 'static>(
     (0..SEEDS).for_each(|seed| run(seed, servers, Settings::default().repair_delay, config.clone(), script));
 }
 
+/// Like [`scripted`], with leases that are handed over after about a minute.
+pub fn scripted_with_short_leases<F: Future<Output = ()> + 'static>(
+    servers: usize,
+    script: fn(Rc<Cluster>) -> F,
+) {
+    let config = Config { lease_age_max: Duration::from_secs(60), ..Config::default() };
+    (0..SEEDS).for_each(|seed| run(seed, servers, Settings::default().repair_delay, config.clone(), script));
+}
+
 /// Runs `script` on one seed, since a script that needs other limits usually does much work to reach them.
 pub fn scripted_with_config<F: Future<Output = ()> + 'static>(config: Config, script: fn(Rc<Cluster>) -> F) {
     run(0, 6, Settings::default().repair_delay, config, script);

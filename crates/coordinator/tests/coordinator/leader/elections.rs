@@ -10,7 +10,9 @@ use tallyfs_coordinator::Settings;
 use tallyfs_coordinator::catalog::{Catalog, Stage};
 
 use crate::leader::SECOND;
-use crate::leader::cluster::{Cluster, FILE, addr, scripted, scripted_with_repair_delay};
+use crate::leader::cluster::{
+    Cluster, FILE, addr, scripted, scripted_with_repair_delay, scripted_with_short_leases,
+};
 
 /// Too short for a leader to miss a server by itself.
 const SHORT_EPOCH: Duration = Duration::from_secs(3);
@@ -168,7 +170,7 @@ fn nothing_is_copied_when_a_cluster_that_was_stopped_for_long_comes_back_bit_by_
 
 #[test]
 fn a_file_moves_on_to_other_servers_however_often_the_leader_changes() {
-    scripted(6, |cluster| async move {
+    scripted_with_short_leases(6, |cluster| async move {
         let (first, _) = cluster.lease().await;
         let appending = async {
             loop {

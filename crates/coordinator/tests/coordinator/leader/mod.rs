@@ -16,7 +16,7 @@ mod width;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cluster::{FILE, addr, scripted};
+use cluster::{FILE, addr, scripted, scripted_with_short_leases};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::housekeeping::GetRepairInfo;
@@ -126,7 +126,7 @@ fn no_append_succeeds_after_a_removal_even_at_servers_that_never_heard_of_it() {
 
 #[test]
 fn a_busy_file_is_handed_from_lease_to_lease_with_no_failover() {
-    scripted(6, |cluster| async move {
+    scripted_with_short_leases(6, |cluster| async move {
         let (first, _) = cluster.lease().await;
         while cluster.lease().await.0.id == first.id {
             cluster.append(1).await;

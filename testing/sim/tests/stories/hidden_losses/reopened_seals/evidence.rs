@@ -37,7 +37,10 @@ fn a_late_disk_that_cannot_read_its_last_frames_keeps_them_until_it_can_or_is_gi
 
 #[test]
 fn a_cursor_is_told_of_an_acknowledged_last_batch_that_was_put_back_and_then_trimmed() {
-    eager().trusting_restarts().tell(async |cluster, client| {
+    // No trim takes the late record until it has a number, which it gets when the later lease ends (W8).
+    let mut settings = eager_settings();
+    settings.coordinator.lease_age_max = 60 * SECOND;
+    at_level_2(settings).trusting_restarts().tell(async |cluster, client| {
         let (late, _) = lose_acknowledged(cluster, &client, "c").await;
         let (later, _) = append(cluster, &client, "vwxyz").await;
         let cursor = expect(&client, ReadOptions::default(), "abvwxyz").await;

@@ -51,9 +51,13 @@ impl LateDisks {
 
 /// The primary sends each record at once, so that several chunks can be in flight.
 fn eager() -> Story {
+    at_level_2(eager_settings())
+}
+
+fn eager_settings() -> Settings {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.chunkserver.replication.eager_bytes = 1;
-    at_level_2(settings)
+    settings
 }
 
 fn record(letter: u8) -> client::Bytes {
