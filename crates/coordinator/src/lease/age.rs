@@ -24,9 +24,17 @@ pub fn limit(file: FileId, catalog: &Catalog, config: &Config) -> Duration {
         .min(config.lease_age_max)
 }
 
-/// When a lease that begins to serve now is first checked.
-pub fn first_check(lease: LeaseId, cx: Context) -> Instant {
-    cx.now + jitter(cx.config.lease_age_min.min(cx.config.lease_age_max), lease)
+/// When a lease that begins to serve now is first checked. One that is inherited is at least as old as its first chunk, so
+/// elections can't keep putting its end off.
+pub fn first_check(grant: &Grant, cx: Context) -> Instant {
+    let lease = grant.lease.id;
+    let interval = jitter(cx.config.lease_age_min.min(cx.config.lease_age_max), lease);
+    let left = |age| jitter(limit(lease.file, cx.catalog, cx.config), lease).saturating_sub(age);
+    cx.now + first_chunk_age(grant, cx).map_or(interval, |age| interval.min(left(age)))
+}
+
+fn first_chunk_age(grant: &Grant, cx: Context) -> Option<Duration> {
+    cx.uptime.since(cx.catalog.table().rows(grant.lease.id.file, grant.lease.first).next()?.finished())
 }
 
 /// When a lease that this leader has had `since` then is checked again, or `None` if it is to be handed over now. The checks
@@ -45,11 +53,9 @@ pub fn next_check(grant: &Grant, since: Instant, cx: Context) -> Option<Instant>
             return None;
         }
     }
-    // An inherited lease is at least as old as its first chunk, so elections can't keep putting its end off.
-    let chunk_age = rows().next().and_then(|row| cx.uptime.since(row.finished())).unwrap_or_default();
-    let age = chunk_age.max(cx.now - since);
+    let age = first_chunk_age(grant, cx).unwrap_or_default().max(cx.now - since);
     let left = jitter(limit(file, cx.catalog, cx.config), grant.lease.id).saturating_sub(age);
-    (!left.is_zero()).then(|| first_check(grant.lease.id, cx).min(cx.now + left))
+    (!left.is_zero()).then(|| first_check(grant, cx).min(cx.now + left))
 }
 
 /// Three to four quarters of `limit`, by the lease's id, so that leases which start together drift apart.

@@ -234,7 +234,7 @@ impl Lifecycle {
             self.actions.push(LeaseAction::Call(Call::Notify { slot: 0, addr, timeout }));
             self.phase = Phase::HandingOver { deadline: cx.now + cx.config.hand_over_timeout };
         } else {
-            self.phase = Phase::Serving { check_at: age::first_check(grant.lease.id, cx) };
+            self.phase = Phase::Serving { check_at: age::first_check(grant, cx) };
         }
     }
 
