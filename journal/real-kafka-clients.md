@@ -92,6 +92,9 @@ The faults were then run again in three parts, with every check. The first and t
 In that outage of 130 s, kafka-python's batches expired, and its request for a new producer id timed out, which it takes as fatal. It then failed every send aloud. It had gone on in the first run.
 A gateway answers in order, so that request can wait behind batches for their 30 s. On Kafka the same producer went on after all three brokers had been paused for 160 s, in one run. That fault differs, since our gateways still took connections, but this may be our bug, and it is open.
 
+An earlier error for `InitProducerId` wouldn't help, since an open cluster's gateway has the id at once. By reading the code, the cause is the batch ahead of it. kafka-python gives a batch the timeout that it also waits for the answer,
+and the gateway answers only when all of that has passed. So the client gives up first, and fails every request on the connection. Answering a second or two sooner should mend that. It hasn't been tried.
+
 ## What held
 
 | Experiment | Size | Result |

@@ -37,6 +37,7 @@ heavy_scenarios! {
     orchard_zipf: "large/orchard-zipf" at "0.25",
     alone_rack_of_40: "large/rack-of-40" at "0.25",
     rack_then_leader: "large/rack-then-leader" at "0.25",
+    rack_under_idle_leases: "large/rack-under-idle-leases" at "0.25",
     repair_on_slow_disks: "large/repair-on-slow-disks" at "1",
     restart_with_a_gigabyte_open: "large/restart-with-a-gigabyte-open" at "1",
     alone_site_power_cut: "large/site-power-cut" at "1",
@@ -47,6 +48,7 @@ heavy_scenarios! {
     flood: "speed/flood" at "0.25",
     flood_slow_disks: "speed/flood-slow-disks" at "0.25",
     hand_overs: "speed/hand-overs" at "0.25",
+    kill_beside_followers: "speed/followers-at-a-kill" at "0.25",
     kill: "speed/kill" at "0.25",
     pause: "speed/pause" at "0.25",
     swamped_disk: "speed/swamped-disk" at "1",
@@ -64,6 +66,7 @@ fn alone_site_power_cut_with_no_operator() {
 /// The scenarios that a promise cites and the suite doesn't run, each with the reason.
 const NOT_RUN: &[(&str, &str)] = &[
     ("large/12000-clients", "its clients' handshakes alone need all 32 cores"),
+    ("large/5000-files-followed", "it needs four idle cores, and on starved ones its files never all open"),
     ("large/20000-files", "its coordinators keep their quorum only on an idle machine of 32 cores"),
     ("large/20000-files-three-deaths", "it needs the same idle machine, and misses its limits even there"),
     (
@@ -76,6 +79,9 @@ const NOT_RUN: &[(&str, &str)] = &[
     ),
     ("large/many-moves", "it takes over three minutes, and 10 GB of disk"),
     ("large/50000-clients", "it needs many machines"),
+    ("large/50000-clients-short", "it needs the same machines"),
+    ("large/crowd-12000", "it has as many secured clients as large/12000-clients"),
+    ("large/crowd-50000", "it takes over four minutes, with four times as many"),
     ("speed/long-overload", "it takes over ten minutes, which is its purpose"),
 ];
 
