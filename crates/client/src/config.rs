@@ -20,15 +20,15 @@ pub struct Config {
     /// The longest delay between retries.
     pub backoff_max: Duration,
 
-    /// After this long without a reply from a primary, the client also asks the coordinator for a newer lease.
+    /// After this long without a reply from a primary, or longer if its replies have been slow, the client also asks for a newer lease.
     pub stall_timeout: Duration,
-    /// After this long without an acknowledgement, an appender pings the primary. The answer is late after as long
-    /// again, or more if earlier ones were slow, and the primary is out of reach after another 250 ms.
+    /// After this long without an acknowledgement, an appender checks the primary. If that answers neither a ping nor a probe in as
+    /// long again and another 250 ms, it is out of reach.
     pub ping_delay: Duration,
     /// The time between an appender's pings. It also serves as the timeout of a reader's request for the commit mark,
     /// beyond the time that the server may hold that request.
     pub ping_interval: Duration,
-    /// A connection that brings no replies for this long is replaced, even though its server answers pings.
+    /// A connection that brings no replies for this long is replaced, even though its server is within reach.
     pub silence_timeout: Duration,
 
     /// A pack is full once its records take this much before compression. With 0, records are neither packed nor

@@ -1,4 +1,4 @@
-//! Pinging a chunkserver until it answers, which is how servers and clients alike find that it is gone.
+//! Pinging a chunkserver until it answers, which is how its peers find that it is gone.
 
 use std::mem;
 use std::time::Duration;
@@ -91,7 +91,7 @@ impl<'a> Keepalive<'a> {
 
     /// Whether the server's machine has accepted a connection for this ping. If so it is within reach, and a silent
     /// server is busy or paused.
-    pub fn was_accepted(&self) -> bool {
+    fn was_accepted(&self) -> bool {
         self.is_new_and_accepted() || self.retries.iter().any(|retry| retry.connection().is_accepted())
     }
 
