@@ -37,7 +37,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub coordinators: Arc<CoordinatorClient>,
     /// `None` without a token.
-    file_tokens: Option<Arc<FileTokenCache>>,
+    pub file_tokens: Option<Arc<FileTokenCache>>,
     /// Connections for appends alone. A server applies backpressure by not reading a connection, so no other request
     /// may queue behind an append.
     pub appends: Pool,
@@ -356,10 +356,6 @@ impl Client {
     /// A lease's servers can say where the coordinators are, should all those that this client knows be replaced.
     pub(crate) fn learn_servers(&self, lease: &Lease) {
         lease.replicas.iter().for_each(|replica| self.shared.coordinators.learn_server(&replica.addr));
-    }
-
-    pub(crate) fn has_token(&self) -> bool {
-        self.shared.file_tokens.is_some()
     }
 
     pub(crate) fn token_id(&self) -> Option<protocol::TokenId> {

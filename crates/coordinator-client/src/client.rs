@@ -39,6 +39,8 @@ pub enum Purpose {
     /// keeps its place in the window's line while the leader is answering, and an attempt that has been sent gets all the
     /// time that the leader has lately needed, so that neither is wasted.
     Background,
+    /// A query that only saves others. It is refused at once if the coordinator that it comes to is below its level.
+    Shortcut,
 }
 
 /// Sends calls to whichever coordinator leads.
@@ -182,7 +184,9 @@ impl Caller {
             let _slot = if is_from_client && !is_idle_poll && !is_past_deadline {
                 let deadline = deadline.max(began + TIMEOUT_MIN);
                 let slot = match purpose {
-                    Purpose::Query | Purpose::Change => self.window.enter_by(deadline).await,
+                    Purpose::Query | Purpose::Change | Purpose::Shortcut => {
+                        self.window.enter_by(deadline).await
+                    }
                     Purpose::Background => self.window.enter_in_background(deadline).await,
                 };
                 if slot.is_none() {
@@ -204,7 +208,7 @@ impl Caller {
             let at_least = if purpose == Purpose::Background { needed } else { TIMEOUT_MIN };
             let limit = attempt_timeout.max(needed).min(deadline - sent).max(at_least);
             let connection = self.pool.get(&addr);
-            let outcome = self.attempt(&connection, &route, request, limit).await;
+            let outcome = self.attempt(purpose, &connection, &route, request, limit).await;
             let delay = sent.elapsed().saturating_sub(R::MAX_WAIT);
 
             let failure = outcome.as_ref().err();
@@ -329,6 +333,7 @@ impl Caller {
 
     async fn attempt<R: Request>(
         &self,
+        purpose: Purpose,
         connection: &Connection,
         route: &Route,
         request: &R,
@@ -350,7 +355,7 @@ impl Caller {
             Box::pin(self.discover_leader(connection)).await
         };
         let calling = async {
-            if connection.is_too_new(request) {
+            if purpose != Purpose::Shortcut && connection.is_too_new(request) {
                 // Only the leader is sure to know the cluster's level.
                 match Box::pin(connection.call(&FindLeader, limit)).await {
                     Err(CallError::Refused(_)) if !connection.is_too_new(request) => {}

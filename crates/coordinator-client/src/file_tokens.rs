@@ -19,8 +19,8 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 const FETCH_INTERVAL_MIN: Duration = Duration::from_millis(100);
 
 pub struct FileTokenCache {
-    token: TokenKey,
-    coordinators: Arc<CoordinatorClient>,
+    pub(crate) token: TokenKey,
+    pub(crate) coordinators: Arc<CoordinatorClient>,
     entries: Mutex<FxHashMap<FileId, Entry>>,
 }
 

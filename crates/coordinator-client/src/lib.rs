@@ -8,6 +8,8 @@ mod front;
 mod members;
 mod servers;
 mod window;
+mod writers;
 
 pub use client::{CoordinatorClient, Purpose};
 pub use file_tokens::FileTokenCache;
+pub use writers::WriterIds;

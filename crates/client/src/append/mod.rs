@@ -36,11 +36,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coordinator_client::Purpose;
+use coordinator_client::{Purpose, WriterIds};
 use protocol::frame::{MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES};
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::Opened;
-use protocol::messages::tokens::GetWriterId;
 use protocol::pack::{Compression, KafkaFields, NewRecord};
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -142,27 +141,40 @@ impl Client {
         if options.linger.is_some_and(|linger| linger > LINGER_MAX) {
             return Err(Error::Invalid("a linger can be at most an hour".to_owned()));
         }
-        self.appender_of(self.open_for_appending(path, &options).await?, options).await
+        match self.open_for_appending(path, &options).await? {
+            (opened, Some(ids)) => self.new_appender(opened, ids, options).await,
+            (opened, None) => self.appender_of(opened, options).await,
+        }
     }
 
     /// The same for a file that has been looked up.
     #[doc(hidden)]
     pub async fn appender_of(&self, opened: Opened, options: AppendOptions) -> Result<Appender, Error> {
-        let writer = WriterId(runtime::random());
-        let preparing =
-            self.prepare(Purpose::Query, Access::File(Rights::APPEND, opened.file), self.config().timeout);
-        let (prepared, stored_writer) =
-            futures::future::join(preparing, self.stored_writer(opened.file, writer)).await;
-        let stored_writer = prepared.and(stored_writer)?;
+        let (mut ids, timeout) = (WriterIds::unbound(), self.config().timeout);
+        if let Some(tokens) = &self.shared.file_tokens {
+            let preparing = self.prepare(Purpose::Query, Access::File(Rights::APPEND, opened.file), timeout);
+            let (prepared, stored) =
+                futures::join!(preparing, tokens.stored_writer(opened.file, ids.sent, timeout));
+            ids.stored = prepared.and(stored.map_err(Error::from))?;
+        }
+        self.new_appender(opened, ids, options).await
+    }
+
+    async fn new_appender(
+        &self,
+        opened: Opened,
+        ids: WriterIds,
+        options: AppendOptions,
+    ) -> Result<Appender, Error> {
         self.declare_retry_time(opened.file, options.give_up_after).await?;
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let sender = FileSender::get(self, &opened, options.bucket);
-        let packer = Arc::new(Packer::new(sender.clone(), writer, room_bytes, &options));
+        let packer = Arc::new(Packer::new(sender.clone(), ids.sent, room_bytes, &options));
         Ok(Appender {
             opened,
             sender,
             packer,
-            writer: stored_writer,
+            writer: ids.stored,
             room_bytes,
             known_numbers: Default::default(),
         })
@@ -170,29 +182,34 @@ impl Client {
 
     /// Coordinators that restart without one of their members elect no leader for longer than a call's timeout, and a
     /// writer that starts meanwhile is as patient as one that was running.
-    async fn open_for_appending(&self, path: &str, options: &AppendOptions) -> Result<Opened, Error> {
+    async fn open_for_appending(
+        &self,
+        path: &str,
+        options: &AppendOptions,
+    ) -> Result<(Opened, Option<WriterIds>), Error> {
         self.refuse_in_snapshot("appended to")?;
         let began = runtime::now();
-        let opened = self.open(path, options.create).await;
+        let open = async || {
+            if let Some(tokens) = self.shared.file_tokens.as_ref().filter(|_| self.config().opens_in_one_call)
+                && let Some((opened, ids)) = tokens.open_writer(path.parse()?, self.config().timeout).await?
+            {
+                return Ok((opened, Some(ids)));
+            }
+            Ok((self.open(path, options.create).await?, None))
+        };
+        let opened = open().await;
         let time_left = options.give_up_after.saturating_sub(began.elapsed());
         if !matches!(opened, Err(Error::Unavailable(_) | Error::Unknown(_))) || time_left.is_zero() {
             return opened;
         }
         let again = async {
             self.call_within(&FindLeader, time_left).await?;
-            self.open(path, options.create).await
+            open().await
         };
         match (opened, again.await) {
             (Err(Error::Unknown(_)), Err(error)) => Err(error.after("the file may have been made")),
             (_, again) => again,
         }
-    }
-
-    async fn stored_writer(&self, file: FileId, writer: WriterId) -> Result<WriterId, Error> {
-        if !self.has_token() {
-            return Ok(writer);
-        }
-        Ok(self.shared.coordinators.call(&GetWriterId { file, writer }, self.config().timeout).await?)
     }
 }
 

@@ -62,7 +62,7 @@ impl NamedConsumer {
             let outcome = match (change, &state) {
                 // Only the catalog can say whether a token may join the pool.
                 (ConsumerChange::Open { is_shared: true }, Some(ConsumerState { is_shared: true, .. }))
-                    if !self.client.has_token() =>
+                    if self.client.token_id().is_none() =>
                 {
                     Ok(state)
                 }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use protocol::level::Added;
 use protocol::messages::changes::Once;
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
     ConfirmFileToken, CreateToken, GetFileToken, GetReadScope, GetWriterId, GrantedFileToken, ListTokens,
-    RenewToken, RetireSecrets, RevokeToken, RotateSigningKey, TokenInfo,
+    OpenWriter, OpenedWriter, RenewToken, RetireSecrets, RevokeToken, RotateSigningKey, TokenInfo,
 };
 use protocol::{Access, FilePath, Refusal, Secret, TokenId, WriterId};
 
@@ -109,6 +110,21 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<WriterId, Refusal> {
         Ok(self.stored_writer(file, writer, token))
+    }
+
+    pub async fn open_writer(
+        self: Arc<Self>,
+        OpenWriter { token, path, writer, .. }: OpenWriter,
+        caller: Option<TokenId>,
+    ) -> Result<OpenedWriter, Refusal> {
+        let file = self.read(|catalog| catalog.resolve_file(&path))?;
+        let file_token = self.clone().grant_file_token(GetFileToken { token, file }).await?;
+        let servers = self.read(|catalog| {
+            let up = catalog.servers().filter(|(number, _)| !catalog.down_since().contains_key(number));
+            up.take(3).map(|(_, server)| server.addr.clone()).collect()
+        });
+        let stored_writer = self.stored_writer(file, writer, caller);
+        Ok(OpenedWriter { added: Added, opened: self.opened(file), file_token, stored_writer, servers })
     }
 
     /// The id that primaries store for a writer that has this token (S8).

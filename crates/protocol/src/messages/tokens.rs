@@ -5,8 +5,11 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::changes::Once;
+use super::namespace::Opened;
 use crate::level::{Added, Hint};
-use crate::{FileId, FilePath, FileToken, Fingerprint, RenewalTicket, Rights, TokenId, TokenKey, WriterId};
+use crate::{
+    Addr, FileId, FilePath, FileToken, Fingerprint, RenewalTicket, Rights, TokenId, TokenKey, WriterId,
+};
 
 requests! {
     760: CreateToken => (), |_| Admin, repeatable "the caller draws the id, which stays taken when the token is revoked";
@@ -19,6 +22,7 @@ requests! {
     308: RenewFileToken => GrantedFileToken, |_| Anyone, reads 0;
     768: ConfirmFileToken => GrantedFileToken, |_| Chunkserver, reads 0;
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file), reads 0;
+    771: OpenWriter => OpenedWriter, |it| Path(Rights::APPEND, &it.path), reads 1 << 10;
     775: GetReadScope => FilePath, |_| Somewhere(Rights::READ), reads 0;
 }
 
@@ -128,4 +132,23 @@ pub struct RotateSigningKey;
 pub struct GetWriterId {
     pub file: FileId,
     pub writer: WriterId,
+}
+
+/// An [`Open`](super::namespace::Open) of a file that exists, a [`GetFileToken`] and a [`GetWriterId`], in one call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenWriter {
+    pub added: Added<3>,
+    pub token: TokenKey,
+    pub path: FilePath,
+    pub writer: WriterId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenedWriter {
+    pub added: Added<3>,
+    pub opened: Opened,
+    pub file_token: GrantedFileToken,
+    pub stored_writer: WriterId,
+    /// A few chunkservers, which can say where the coordinators are if those are all replaced while the client is idle.
+    pub servers: Vec<Addr>,
 }

@@ -45,7 +45,7 @@ use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
 use protocol::messages::time_leads::{DeclareRecordTime, ListTimeLeads};
-use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId, RenewFileToken};
+use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId, OpenWriter, RenewFileToken};
 use protocol::messages::topics::{
     AddPartitions, CreateTopic, ForgetGroup, GetOffsetLeft, IsNewToGroup, OpenTopic, PARTITIONS_MAX,
 };
@@ -263,6 +263,10 @@ pub fn all() -> Result<Vec<Flood>> {
         GetFileToken => it.call(GetFileToken { token: it.attacker.key, file: any_file(it) }).await;
         GetReadScope => it.call(GetReadScope(Default::default())).await;
         GetWriterId => it.call(GetWriterId { file: any_file(it), writer: WriterId(1) }).await;
+        OpenWriter => {
+            let (token, writer) = (it.attacker.key, WriterId(1));
+            it.call(OpenWriter { added: Default::default(), token, path: it.attacker.data.0.clone(), writer }).await
+        };
 
         GetRevision => it.call(GetRevision { path: Some(path(FULL_PAGE)) }).await;
         GetWidth => it.call(GetWidth { path: path(FULL_PAGE) }).await;

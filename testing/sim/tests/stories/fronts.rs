@@ -14,10 +14,15 @@ use tallyfs_sim::{Cluster, Node, Settings, Stop, Story};
 const SECOND: Duration = Duration::from_secs(1);
 const CLIENTS: usize = 30;
 
+fn settings() -> Settings {
+    let mut settings = Settings { coordinators: 5, secured: true, ..Settings::plain(1 << 20) };
+    settings.client.opens_in_one_call = true;
+    settings
+}
+
 fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {
     for seed in 0..2 {
-        let settings = Settings { coordinators: 5, secured: true, ..Settings::plain(1 << 20) };
-        Story::on(settings).seed(seed).after(3 * SECOND).run(tell);
+        Story::on(settings()).seed(seed).after(3 * SECOND).run(tell);
     }
 }
 
@@ -139,6 +144,21 @@ fn an_idle_writer_holds_no_connection_to_a_coordinator() {
 }
 
 #[test]
+fn one_call_opens_a_writer_which_is_then_silent_until_its_first_record() {
+    story(async |cluster| {
+        let (client, path) = (cluster.client(), cluster.files().remove(0).path);
+        keep_calling(std::slice::from_ref(&client), SECOND).await;
+        let relayed = || cluster.world.coverage()["a follower relays a call"];
+        let before = relayed();
+        let appender = client.appender(&path).await.unwrap();
+        assert_eq!(relayed() - before, 1);
+        sleep(25 * SECOND).await;
+        assert_eq!(connections(&cluster, &cluster.coordinators).len(), 0);
+        cluster.append(&appender, "record".into()).await.unwrap().await.unwrap();
+    });
+}
+
+#[test]
 fn a_follower_shares_equal_reads_but_none_that_it_sent_before_the_caller_asked() {
     story(async |cluster| {
         let (followers, network) = (followers(&cluster), cluster.world.network());
@@ -223,5 +243,16 @@ fn a_crowd_of_consumers_shares_log_entries_and_questions_to_the_primary() {
         assert!(entries() - entries_before <= 50, "{} entries", entries() - entries_before);
         assert_eq!(questions() - questions_before, 1);
         assert!(longest.get() < SECOND / 10, "{longest:?}");
+    });
+}
+
+#[test]
+fn before_the_upgrade_is_finalized_a_writer_opens_its_file_by_separate_calls_at_its_follower() {
+    crate::hidden_losses::story::at_level_2(settings()).after(3 * SECOND).run(async |cluster| {
+        let (client, path) = (cluster.client(), cluster.files().remove(0).path);
+        keep_calling(std::slice::from_ref(&client), SECOND).await;
+        let appender = client.appender(&path).await.unwrap();
+        cluster.append(&appender, "record".into()).await.unwrap().await.unwrap();
+        assert_eq!(connections(&cluster, [cluster.leader()]).len(), 0);
     });
 }

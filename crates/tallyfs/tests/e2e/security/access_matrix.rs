@@ -47,7 +47,7 @@ fn needs(method: u16) -> Needs {
         303 | 790 | 795 | 804 | 807 => Needs::Nothing,
         100 | 101 | 203 | 737 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
-        103 | 200 | 206 | 208 | 215 | 220..=222 | 300 | 770 => Needs::AppendTarget,
+        103 | 200 | 206 | 208 | 215 | 220..=222 | 300 | 770 | 771 => Needs::AppendTarget,
         160 | 280 | 281 => Needs::AnyRightSomewhere,
         161 | 240 | 310 | 311 => Needs::ReadTarget,
         230..=233 | 236..=238 | 715 | 716 => Needs::ReadTarget,
