@@ -37,6 +37,14 @@ The stories in `fronts.rs` count these, in simulated time, with five coordinator
 
 On real processes, with 250 idle workers at a gateway, three kills of the leader each stalled its appends for 0.8 s. Nine kills had taken 2.5 to 3.6 s each.
 
+`large/one-file` at a scale of 0.25 has 3,000 clients, 56 servers and three coordinators. This is one run of each build, and only the old one was fully optimised, so compare only the counts.
+
+| While clients are sending | Before | After |
+|---|---|---|
+| The leader's most descriptors, of which about 150 aren't clients' | 1,862 | 155 |
+| Its packets a second | 1,600 to 3,300 | 400 to 2,000 |
+| A follower's most descriptors | 18 | 713 |
+
 **The goal for 50,000 clients wasn't measured.** `large/crowd-12000` ran twice, with a lightly optimised build, before chunkservers guided their clients, and on four cores that other tests were using.
 For the first 16 s of one run, 300 clients started each second. The leader held 77 to 81 descriptors while the followers rose to about 1,000 each, and it took 4,100 to 4,800 packets a second.
 Then the cores ran out, and **neither run recovered.** Most files never opened, each coordinator took 100 to 300 handshakes a second, and the leader held 800 to 1,900 descriptors. The old build wasn't run beside it.
