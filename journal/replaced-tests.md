@@ -2901,6 +2901,7 @@ These have had no independent check. No limit has changed.
 | `a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment` | It kept its paused holder from being the primary, and now from being a secondary too. That case is part of [H1030](bugs/H1030-a-paused-primary-that-holds-a-piece.md), which is open |
 | `retention_keeps_a_failed_leases_last_chunks…` | Its rule on bytes now ends a lease after 20 s, so its last four letters began a new chunk, which was open and counted for nothing. Its leases outlast the story, as they did, and it demands the same |
 | `test_a_batch_whose_servers_were_all_forgotten…` | Its two cases with a trim demand 409 and that nothing is appended, where they demanded that the batch be stored again. That is the rule since 9d233ff7, which the changelog states |
+| `the_group_that_times_a_sync_takes_one_append…` | A drive that takes turns now times a sync only under a backlog, so that case first has a full group. It demands the same |
 
 ## Inherited leases count as announced
 

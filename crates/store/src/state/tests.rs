@@ -267,7 +267,14 @@ fn the_group_that_times_a_sync_takes_one_append_unless_syncs_are_slow() {
             now = now + Duration::from_millis(sync_milliseconds);
             queue.finish_group(grant, now);
         }
-        let limit_bytes = queue.group_limit(usize::MAX, now + Duration::from_secs(60)).unwrap();
+        now = now + Duration::from_secs(60);
+        // A drive that takes turns times a sync only under a backlog.
+        if queue.takes_turns() {
+            let grant = queue.start_group(2 * FLOOR_BYTES, FLOOR_BYTES, now);
+            now = now + Duration::from_millis(sync_milliseconds);
+            queue.finish_group(grant, now);
+        }
+        let limit_bytes = queue.group_limit(usize::MAX, now).unwrap();
         assert_eq!(limit_bytes > 1, takes_many, "{sync_milliseconds} ms");
     }
 }
