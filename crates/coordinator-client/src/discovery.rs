@@ -172,6 +172,12 @@ impl Caller {
                     runtime::sleep_until(began + runtime::jitter(self.window.timeout() / 10)).await;
                     any_other()
                 }
+                // Some calls need no leader. Nothing has been sent, and each further member that is off would take longer.
+                Some(Err(CallError::Refused(_))) if self.is_client && !unresponsive.is_accepted() => {
+                    self.members.lock().advance_leader(unresponsive.addr(), Some(&member));
+                    unresponsive.close("timed out");
+                    break;
+                }
                 _ => {
                     runtime::sleep_until(began + runtime::jitter(DISCOVERY_DELAY / 4)).await;
                     any_other()
