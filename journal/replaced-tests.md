@@ -2919,6 +2919,7 @@ These have had no independent check.
 | Test | Change |
 |---|---|
 | The marked test of H316 | It has no mark |
+| `coordinators_restored_from_a_backup_stop_and_raise_an_alarm` | It could note the log's end before the alarm's own entry was committed. It now demands that entry first, and then none |
 | `a_crowd_keeps_its_connections_to_a_slow_primary…` | Stricter. It demands no new connection, where it demanded one for each client's pings |
 | `a_writer_keeps_its_place_in_a_full_accept_queue…` | A connected writer opens no second connection now, so the test opens one to fill the queue. It demands the same |
 | The fake cluster in `appends/` | Its leases named their primary three times. Their secondaries are now another machine, which writers can ask |

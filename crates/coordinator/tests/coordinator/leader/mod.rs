@@ -203,6 +203,8 @@ fn coordinators_restored_from_a_backup_stop_and_raise_an_alarm() {
         while !cluster.status().await.alarms.iter().any(|alarm| alarm.contains("lost history")) {
             runtime::sleep(SECOND / 10).await;
         }
+        // The alarm shows before the entry that records it is committed.
+        cluster.until_catalog(|catalog| catalog.lost_position().is_some()).await;
         let stopped_at = cluster.leader().await.1.log_position();
         assert!(
             cluster.with_client(|client| async move { client.make_directory("/new").await }).await.is_err()
