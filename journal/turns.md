@@ -58,6 +58,20 @@ A long batch would also lose its own buffer. So `Replicate` stays, for long batc
 
 **Followers that subscribe** weren't built. All the handling of their requests is about 5% of the servers' profile besides its system calls, and half of that is copying the bytes, which a subscription would do too.
 
+## Beside 0.3.0
+
+These are three alternating runs of 0.3.0 and `af8edcee`, which has the balancer's, the clients' and the store's changes too. The cluster and the load shared 16 cores of an idle AMD EPYC VM, with the data on tmpfs and chunks of 4 MiB.
+Each step lasted 12 s, or 8 at the lowest rate, and every record was verified.
+
+| MB/s | p99 in ms, 0.3.0 | Now | p50, 0.3.0 | Now | Servers' CPU s/GB, 0.3.0 | Now |
+|---|---|---|---|---|---|---|
+| 400 | 8, 9, 9 | 18, 18, 18 | 4.0, 4.4, 4.2 | 11.2, 11.4, 11.4 | 17.9, 18.3, 17.8 | 11.2, 11.8, 13.7 |
+| 800 | **90, 74, 79** | 26, 32, 28 | 11.3, 9.5, 12.2 | 14.5, 15.6, 14.7 | 13.5, 13.4, 13.7 | 11.2, 12.0, 11.3 |
+| 1,000 | **4,260, 4,821, 6,975** | **8,090, 720, 189** | 76, 123, 150 | 688, 82, 25 | 12.5, 12.6, 13.4 | 13.9, 11.8, 10.7 |
+
+So 800 MB/s now holds, where 0.3.0 missed. But 0.3.0 wasn't tried between 400 and 800, and held 800 in one of our 3 s steps above, so **the gain in rate is far short of 2.5 times, and may be as little as a fifth.** Both fall over at about 1,000.
+The longest gap at a kill was 29, 27 and 32 ms, against 34, 43 and 37. The figures of `lone` and `small` were lost to a slip in the command.
+
 ## What is left
 
 On that Xeon, the chunkservers took 9.3 s/GB in `sustained` and the skeleton 3.0, so the ratio is still about three. The run was too short for segments to be recycled.

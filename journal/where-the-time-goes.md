@@ -87,4 +87,6 @@ The machines mostly waited, so how they coordinate has to change before their CP
 3. Take the leader out of a writer's change of lease, and out of an idle client's life. That also lifts the limit of 13,125 clients.
 4. Shorten [the primary's own wait](turns.md#what-a-primary-waited-for-in-the-large-run).
 
+The next run needs a longer retention. A lease now lasts a tenth of that, and at least 20 s, so with 60 s about 3.8% of appends would meet a new lease from age alone.
+
 Hosts like these leave almost nothing of the 50 ms at the p99, since one plain exchange takes half of it or more. A client machine with half of its CPU stolen can't meet it whatever the cluster does.
