@@ -69,7 +69,7 @@ Each step lasted 12 s, or 8 at the lowest rate, and every record was verified.
 | 800 | **90, 74, 79** | 26, 32, 28 | 11.3, 9.5, 12.2 | 14.5, 15.6, 14.7 | 13.5, 13.4, 13.7 | 11.2, 12.0, 11.3 |
 | 1,000 | **4,260, 4,821, 6,975** | **8,090, 720, 189** | 76, 123, 150 | 688, 82, 25 | 12.5, 12.6, 13.4 | 13.9, 11.8, 10.7 |
 
-So 800 MB/s now holds, where 0.3.0 missed. But 0.3.0 wasn't tried between 400 and 800, and held 800 in one of our 3 s steps above, so **the gain in rate is far short of 2.5 times, and may be as little as a fifth.** Both fall over at about 1,000.
+So 800 MB/s now holds, where 0.3.0 missed. But 0.3.0 wasn't tried between 400 and 800, and held 800 in one of our 3 s steps above, so **the gain in rate is far short of 2.5 times, and may be small.** Both fall over at about 1,000.
 The longest gap at a kill was 29, 27 and 32 ms, against 34, 43 and 37. The figures of `lone` and `small` were lost to a slip in the command.
 
 ## What is left
