@@ -2924,3 +2924,10 @@ These have had no independent check.
 | `a_writer_keeps_its_place_in_a_full_accept_queue…` | A connected writer opens no second connection now, so the test opens one to fill the queue. It demands the same |
 | The fake cluster in `appends/` | Its leases named their primary three times. Their secondaries are now another machine, which writers can ask |
 | `every_request_is_fuzzed` | It leaves out the methods from 20,000 up, whose numbers are computed. They are fuzzed |
+
+## H861's story with an election
+
+This has had no independent check.
+
+`a_copy_whose_reply_was_lost_saves_its_chunk_if_the_leader_changes_before_the_wipes` is marked for H861, and had stopped meeting that bug. The new leader used to announce the inherited lease again, fail it over, and grant the next to the three dead servers.
+It [no longer announces it](moving-fewer-leases.md#a-new-leaders-leases), so the lease lasted until those servers were known to be missing. The story now reports that lease as failed one second after the restart. Its mark and its demands are the same, and H861 is still open.

@@ -1,6 +1,7 @@
 //! States that the cluster was once stuck in. The liveness phase fails if it doesn't get out of them by itself.
 
 use protocol::messages::chunkserver_control::MakeCopy;
+use protocol::messages::heartbeat::{Cause, ReportFailure};
 use sim_runtime::{CpuQuota, Hang};
 
 use super::*;
@@ -47,19 +48,29 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
 
 #[test]
 fn a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder() {
-    lose_a_copys_reply_and_then_its_source(|_| (), |_| ());
+    lose_a_copys_reply_and_then_its_source(async |_| (), |_| ());
 }
 
 #[test]
 fn a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too() {
-    lose_a_copys_reply_and_then_its_source(|_| (), restart_the_leader);
+    lose_a_copys_reply_and_then_its_source(async |_| (), restart_the_leader);
 }
 
 /// The new leader grants a lease to the three dead servers.
 #[test]
 #[should_panic(expected = "ends in Unsealed")] // Known bug H861
 fn a_copy_whose_reply_was_lost_saves_its_chunk_if_the_leader_changes_before_the_wipes() {
-    lose_a_copys_reply_and_then_its_source(restart_the_leader, |_| ());
+    let replace_leader_and_lease = async |cluster: &Cluster| {
+        restart_the_leader(cluster);
+
+        // The inherited lease fails before the leader has missed any server, so the next avoids the three that are up.
+        sleep(SECOND).await;
+        let inherited = cluster.lease(cluster.files()[0].id).unwrap();
+        let suspect = inherited.primary().incarnation;
+        let report = ReportFailure { lease: inherited.id, reporter: suspect, suspect, cause: Cause::Gone };
+        cluster.client().call(&report).await.unwrap();
+    };
+    lose_a_copys_reply_and_then_its_source(replace_leader_and_lease, |_| ());
 }
 
 fn restart_the_leader(cluster: &Cluster) {
@@ -84,7 +95,10 @@ fn a_lease_that_no_server_took_up_is_sealed_though_its_disks_are_destroyed() {
     });
 }
 
-fn lose_a_copys_reply_and_then_its_source(meanwhile: fn(&Cluster), afterwards: fn(&Cluster)) {
+fn lose_a_copys_reply_and_then_its_source(
+    meanwhile: impl AsyncFn(&Cluster) + Copy + 'static,
+    afterwards: fn(&Cluster),
+) {
     set_trap(async move |cluster| {
         append(cluster).await;
         let old = lease_after(cluster, Version(0)).await;
@@ -102,7 +116,7 @@ fn lose_a_copys_reply_and_then_its_source(meanwhile: fn(&Cluster), afterwards: f
         let network = cluster.world.network();
         cluster.coordinators.iter().for_each(|member| network.cut(&target.machine, &member.machine));
         replicas[1].stop(Stop::PowerCut);
-        meanwhile(cluster);
+        meanwhile(cluster).await;
         sleep(10 * SECOND).await;
         for replica in &replicas {
             replica.disks[0].1.wipe();
