@@ -2931,3 +2931,11 @@ This has had no independent check.
 
 `a_copy_whose_reply_was_lost_saves_its_chunk_if_the_leader_changes_before_the_wipes` is marked for H861, and had stopped meeting that bug. The new leader used to announce the inherited lease again, fail it over, and grant the next to the three dead servers.
 It [no longer announces it](moving-fewer-leases.md#a-new-leaders-leases), so the lease lasted until those servers were known to be missing. The story now reports that lease as failed one second after the restart. Its mark and its demands are the same, and H861 is still open.
+
+## Spinning disks write once
+
+This has had no independent check.
+
+| Test | Change |
+|---|---|
+| `a_slow_disk_reads_each_open_chunk_once…` | Its drained case gave each file a segment to itself, and waited for ever for a drain, since [such a segment now stays in the log](turns-on-a-spinning-disk.md). In that case four files now share each segment. It demands the same |

@@ -112,16 +112,17 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
     const FILES: usize = 30;
     const CHUNK_BYTES: usize = 100_000;
     const READ_DURATION: Duration = Duration::from_secs(40);
-    let settings = || {
+    let settings = |is_drained| {
         let mut settings = Settings { disks_by_server: vec![1; 3], files: FILES, ..Settings::plain(1 << 20) };
         // Pieces take as long here as whole ones do on a real disk. The scrubber's reads aren't the subject.
         settings.chunkserver.store.transfer_bytes = 4096 / 16;
-        settings.chunkserver.store.segment_bytes = CHUNK_BYTES as u64;
+        // A segment that one file has to itself is never drained.
+        settings.chunkserver.store.segment_bytes = CHUNK_BYTES as u64 * if is_drained { 4 } else { 1 };
         settings.coordinator.repair.scrub_bytes_per_second = 1;
         settings
     };
     for is_drained in [true, false] {
-        Story::on(settings()).tell_each(0..2, async move |cluster, client| {
+        Story::on(settings(is_drained)).tell_each(0..2, async move |cluster, client| {
             // On flash these extents would stay in the log, so the disks seek until they have been drained.
             let set_seek_time = |time| cluster.servers.iter().for_each(|it| disk(it).set_seek_time(time));
             if is_drained {
