@@ -140,6 +140,8 @@ pub struct State<W> {
     pub quarantine_grew: bool,
     /// The reserve may be a former segment's file or a copy of one, which has yet to be erased.
     pub has_segment_in_reserve: bool,
+    /// The reserve still has the part that a disk gives up as soon as it is full.
+    pub is_reserve_intact: bool,
     /// As of the last sweep of the quarantine.
     pub late_replicas: Vec<protocol::messages::heartbeat::LateReplica>,
     /// A replica has closed, a segment has, or a file is to be created, and whoever waits for that has yet to be woken.
@@ -198,6 +200,7 @@ impl<W> State<W> {
             is_active: false,
             quarantine_grew: false,
             has_segment_in_reserve: false,
+            is_reserve_intact: false,
             late_replicas: Vec::new(),
             has_news: false,
         }

@@ -138,6 +138,7 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
             return Err(io::ErrorKind::StorageFull.into());
         }
         compact::erase_reserve(disk).await;
+        disk.state().is_reserve_intact = true;
         return resize_reserve(disk).await;
     }
     let resume_bytes = disk.config.resume_free_bytes.min(space.total_bytes / 50);
@@ -254,10 +255,13 @@ async fn keep_reserve_for_a_drain(disk: &Arc<Disk>) -> u64 {
         state.log.has_space_to_free(wanted_bytes, runtime::now()) && state.space.free_bytes < wanted_bytes
     };
     let is_wanted_now = lacks_room() && !compact::compact_log(disk).await && lacks_room();
+    // The written part goes even if the log has outgrown the drain's part, or no drain could begin. It goes only once.
+    let given_bytes = if mem::take(&mut disk.state().is_reserve_intact) { spare_bytes } else { 0 };
     let keeping = async {
         let file = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
         let length = file.length().await?;
-        let kept_bytes = wanted_bytes.min(length + disk.state().space.free_bytes.saturating_sub(spare_bytes));
+        let extra_bytes = disk.state().space.free_bytes.saturating_sub(spare_bytes - given_bytes);
+        let kept_bytes = wanted_bytes.min((length + extra_bytes).saturating_sub(given_bytes));
         match if kept_bytes < length { file.set_length(kept_bytes) } else { file.allocate(kept_bytes) }.await
         {
             Err(error) if is_out_of_space(&error) && kept_bytes >= length => Ok(length),
@@ -278,6 +282,7 @@ pub async fn fill_reserve(disk: &Disk) -> io::Result<()> {
         release_reserve(disk).await;
     }
     filled?;
+    disk.state().is_reserve_intact = true;
     file.sync().await?;
     // A reserve that went with the power would leave its room to whichever program starts first.
     disk::sync_dir(&disk.dir).await
