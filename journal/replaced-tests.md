@@ -2939,3 +2939,12 @@ This has had no independent check.
 | Test | Change |
 |---|---|
 | `a_slow_disk_reads_each_open_chunk_once…` | Its drained case gave each file a segment to itself, and waited for ever for a drain, since [such a segment now stays in the log](turns-on-a-spinning-disk.md). In that case four files now share each segment. It demands the same |
+
+## A spinning disk writes once
+
+This has had no independent check. Since `5729411d`, a spinning disk keeps the segments that one file dominates, but the liveness phase still demanded that it drain them all (seeds 22 and 1000000004, among others).
+
+| Test | Change |
+|---|---|
+| The liveness phase's check that logs are drained | From level 1, a spinning disk may keep a segment on flash's terms: it has a long extent, and a partial replica. It must still drain one of which two files each have over a third. For two files that is the store's rule of two thirds. For more, it is what the store's vote ensures in any order |
+| The same check | A spinning disk may keep a spare that it took from its pool: the log's newest segment, if it has no extents and wasn't recycled |

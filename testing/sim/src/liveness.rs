@@ -2,7 +2,7 @@
 //! then the whole history is checked.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -16,9 +16,9 @@ use protocol::messages::housekeeping::{
     DrainDisk, Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame,
 };
 use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::{Chunk, ChunkIndex, FileId, FilePath, Offset, frame};
+use protocol::{Chunk, ChunkIndex, FileId, FilePath, Handle, Offset, frame};
 use sim_runtime::Volume;
-use store::SegmentId;
+use store::{Extent, SegmentId};
 
 use crate::history::RecordId;
 use crate::node::Role;
@@ -323,14 +323,18 @@ impl LivenessPhase<'_> {
                     SegmentId::at(path).map_or(Vec::new(), |id| store::extents_in_segment(id, &bytes));
                 let config = &self.cluster.settings.chunkserver.store;
                 let is_long = |length| length as usize > config.transfer_bytes / config.run_extents;
+                if extents.is_empty() {
+                    return !self.cluster.settings.seek_time.is_zero() && is_spare_from_pool(path, &files);
+                }
                 extents.iter().any(|(handle, _)| is_partial(*handle))
                     && extents.iter().any(|(_, extent)| is_long(extent.length))
+                    && (self.cluster.settings.seek_time.is_zero() || !is_interleaved(server, &extents))
             };
             let is_left_over = |(path, length): &&(PathBuf, usize)| {
                 SegmentId::at(path).is_some()
                     && *length > 0
                     && homes.iter().any(|home| path.starts_with(home))
-                    && !(saved_on_three::has_found_flash(self.cluster) && may_stay(path))
+                    && !(saved_on_three::may_write_once(self.cluster) && may_stay(path))
                     || path.to_string_lossy().contains(store::INCOMING)
             };
             if let Some((path, _)) = files.iter().find(is_left_over)
@@ -485,6 +489,28 @@ impl LivenessPhase<'_> {
         assert!(unread.is_empty(), "read_once: a reader of file {} missed {unread:?}", file.id);
         Ok(())
     }
+}
+
+/// Whether a segment with no extents is its log's newest, and wasn't recycled. An idle log keeps such a spare, which is all filler.
+fn is_spare_from_pool(path: &Path, files: &[(PathBuf, usize)]) -> bool {
+    let is_later =
+        |other: &Path| other.parent() == path.parent() && SegmentId::at(other).is_some() && other > path;
+    !files.iter().any(|(other, _)| is_later(other) || *other == path.with_extension("before"))
+}
+
+/// Whether two files each still have over a third of a segment. The store's vote then finds no leader, in whatever order it counts.
+fn is_interleaved(server: &Node, extents: &[(Handle, Extent)]) -> bool {
+    let total_bytes: usize = extents.iter().map(|(_, extent)| extent.length as usize).sum();
+    let mut lengths = BTreeMap::new();
+    let mut live_bytes = BTreeMap::<FileId, usize>::new();
+    for &(handle, extent) in extents {
+        let length = *lengths.entry(handle).or_insert_with(|| {
+            server.stored_replica(handle).filter(|it| !it.name.is_whole).map_or(0, |it| it.length)
+        });
+        *live_bytes.entry(handle.lease.file).or_default() +=
+            length.min(extent.end() as usize).saturating_sub(extent.position as usize);
+    }
+    live_bytes.into_values().filter(|bytes| bytes * 3 > total_bytes).count() > 1
 }
 
 /// Tries until it succeeds, and ends the run if that takes too long.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::coding::PIECES;
 use protocol::frame::{self, Kind};
+use protocol::level::Feature;
 use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
 
 use super::{Contents, frames, saved_as_pieces};
@@ -121,7 +122,7 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
         if cluster.is_out_for_good(server, replica.disk) {
             return Err(format!("the replica on {addr} is counted on, though it is out of use for good"));
         }
-        let may_stay = has_found_flash(cluster) && server.log_home(mounted).0 == mounted.0;
+        let may_stay = may_write_once(cluster) && server.log_home(mounted).0 == mounted.0;
         if !replica.name.is_whole && !cluster.is_starved_for_good(server) && !may_stay {
             return Err(format!("the replica on {addr} hasn't been drained"));
         }
@@ -138,9 +139,12 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
 }
 
 /// Whether some store may be leaving long extents in its log for good.
-pub(crate) fn has_found_flash(cluster: &Cluster) -> bool {
-    cluster.settings.seek_time.is_zero()
-        && cluster.world.coverage().contains_key("a disk is found to be flash")
+pub(crate) fn may_write_once(cluster: &Cluster) -> bool {
+    if cluster.settings.seek_time.is_zero() {
+        cluster.world.coverage().contains_key("a disk is found to be flash")
+    } else {
+        cluster.catalogs.highest_level().max(*cluster.settings.cluster.level).has(Feature::Shelf)
+    }
 }
 
 /// Every acknowledgement that was ever sent still names the place of its record.
