@@ -2948,3 +2948,10 @@ This has had no independent check. Since `5729411d`, a spinning disk keeps the s
 |---|---|
 | The liveness phase's check that logs are drained | From level 1, a spinning disk may keep a segment on flash's terms: it has a long extent, and a partial replica. It must still drain one of which two files each have over a third. For two files that is the store's rule of two thirds. For more, it is what the store's vote ensures in any order |
 | The same check | A spinning disk may keep a spare that it took from its pool: the log's newest segment, if it has no extents and wasn't recycled |
+
+## The mutant `code-without-giving-way`
+
+This has had no independent check.
+
+`coding_takes_what_appends_leave_of_a_shared_drive_and_keeps_their_p99_within_50_ms` came to pass without coding's pauses, and the cause wasn't found. It is unchanged. The mutant now names a test of the disk's queue, which demands the pauses themselves.
+So no test shows any longer that the disk waits for them, or that appends need them.

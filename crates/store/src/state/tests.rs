@@ -278,3 +278,11 @@ fn the_group_that_times_a_sync_takes_one_append_unless_syncs_are_slow() {
         assert_eq!(limit_bytes > 1, takes_many, "{sync_milliseconds} ms");
     }
 }
+
+#[test]
+fn coding_pauses_beside_appends_for_the_square_of_each_turn_and_its_pauses_add_up() {
+    let (mut queue, ms) = (Queue::<()>::new(FLOOR_BYTES, true), Duration::from_millis);
+    assert_eq!(queue.pause_conversion(ms(5), START), Duration::ZERO, "there are no appends");
+    queue.start_group(1, FLOOR_BYTES, START);
+    assert_eq!([5, 10, 100].map(|turn| queue.pause_conversion(ms(turn), START)), [5, 25, 500].map(ms));
+}
