@@ -2955,3 +2955,11 @@ This has had no independent check.
 
 `coding_takes_what_appends_leave_of_a_shared_drive_and_keeps_their_p99_within_50_ms` came to pass without coding's pauses, and the cause wasn't found. It is unchanged. The mutant now names a test of the disk's queue, which demands the pauses themselves.
 So no test shows any longer that the disk waits for them, or that appends need them.
+
+## A read with only `--since`, after a reopened seal
+
+This change awaits an independent check.
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| The simulator's scan by windows of time, seed 836 | It took its last read, which has only a start, to continue the windows before it. At level 2, an earlier window had given records that a reopened seal put back, and the last read gave their resent copies with a warning. The guide says that it does: only a read between two times stops there | The last read may give one later copy of a record that an earlier window gave from a frame that was put back. That copy's contents are checked, and so is the rest of the read. Any other repeat still fails, as does one in a read between two times |

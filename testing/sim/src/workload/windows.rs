@@ -1,10 +1,10 @@
 //! Reading a file in adjacent windows of time, which together must make one read (T10).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
-use checker::Read;
-use client::{Error, ReadOptions, Start, Stop};
+use checker::{AppendId, Payload, Read};
+use client::{Error, ReadOptions, Record, Start, Stop};
 use protocol::Offset;
 
 use super::readers::FileReader;
@@ -125,12 +125,20 @@ impl FileReader<'_> {
                 Err(error) => return self.end_with(error),
                 Ok(reader) => reader,
             };
+            // A read with no stop follows no window, so it gives a resend whose first copy was put back before its start.
+            let mut put_back = if until.is_none() { self.put_back_records(read) } else { BTreeMap::new() };
             loop {
-                let next = reader.peek().await.map(|record| record.map(|it| it.offset));
-                match next {
+                let next = reader.peek().await;
+                let is_resend_of_put_back =
+                    matches!(&next, Ok(Some(record)) if self.take_earlier_copy(&mut put_back, record));
+                match next.map(|record| record.map(|it| it.offset)) {
                     Ok(_) | Err(Error::MayRepeat { .. }) if is_excused() => return Ok(()),
                     Err(Error::MayRepeat { offset }) if self.may_repeat(offset) => return Ok(()),
                     Ok(next) if until.is_none() && self.may_not_continue(start, next) => return Ok(()),
+                    Ok(Some(_)) if is_resend_of_put_back => {
+                        let record = reader.next().await?.expect("it has been peeked at");
+                        read_once::on_delivery(self.cluster, self.file.id, &record);
+                    }
                     Ok(Some(_)) => _ = self.advance(read, &mut reader).await?,
                     Ok(None) => break,
                     Err(error) => return self.end_with(error),
@@ -145,6 +153,24 @@ impl FileReader<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The records that a read has had so far from frames that a reopened seal put back, with their offsets.
+    fn put_back_records(&self, read: usize) -> BTreeMap<AppendId, Offset> {
+        let (history, mut wire_state) = (self.cluster.history.borrow(), self.cluster.wire_state.borrow_mut());
+        let file = wire_state.file(self.file.id);
+        let deliveries = history.reads[read].deliveries.iter();
+        deliveries
+            .filter(|it| file.reopened().any(|(offsets, _)| offsets.contains(&it.offset)))
+            .filter_map(|it| if let Payload::Of(id) = it.payload { Some((id, it.offset)) } else { None })
+            .collect()
+    }
+
+    /// Whether `record` is a later copy of one of these. Each counts only once.
+    fn take_earlier_copy(&self, copies: &mut BTreeMap<AppendId, Offset>, record: &Record) -> bool {
+        let record_id = RecordId { writer: record.writer, sequence: record.sequence };
+        let id = self.cluster.history.borrow().id_of(self.file.id, record_id);
+        id.and_then(|id| copies.remove(&id)).is_some_and(|first| first < record.offset)
     }
 
     /// A trim or an amendment may stop a window even in a file at rest, though only with an error that is true.
