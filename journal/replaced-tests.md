@@ -2963,3 +2963,12 @@ This change awaits an independent check.
 | Test | What was wrong | The new one |
 |---|---|---|
 | The simulator's scan by windows of time, seed 836 | It took its last read, which has only a start, to continue the windows before it. At level 2, an earlier window had given records that a reopened seal put back, and the last read gave their resent copies with a warning. The guide says that it does: only a read between two times stops there | The last read may give one later copy of a record that an earlier window gave from a frame that was put back. That copy's contents are checked, and so is the rest of the read. Any other repeat still fails, as does one in a read between two times |
+
+## A Kafka consumer between a leap and its loss
+
+This has had no independent check. In seed 868, at level 2, an operator gave up on frames in two successive leases, and both losses shared one leap. The Kafka consumer was told there, went on, and stopped at a doubtful record before the second loss.
+The checker then opened a native reader at that bare number to compare with. Since `6edd110b` such a read [rightly fails with `Lost`](bugs/W440-readers-by-number-passed-a-loss.md#outcome), and the checker retried it until its time ran out.
+
+| Test | Change |
+|---|---|
+| The liveness phase's Kafka consumer | If its native reader is refused with `Lost`, the loss must be true, and a loss's leap must lie behind the consumer. The reader is then opened as a consumer's, and is compared as before |

@@ -20,6 +20,7 @@ use super::{Contents, frames};
 use crate::history::RecordId;
 use crate::kafka_client::values_in;
 use crate::liveness::eventually;
+use crate::workload::readers::FileReader;
 use crate::{Cluster, Produced, QueueFile};
 
 const VALUE_PREFIX: &[u8] = b"kafka";
@@ -210,11 +211,34 @@ async fn consume(
     Ok(records)
 }
 
+/// A reader that stands where the consumer does. Below level 3 a loss may lie beyond its leap. A read from a bare number
+/// between the two is refused, but the consumer has been told at the leap, and goes on (T5).
+async fn native_reader(
+    cluster: &Cluster,
+    file: &QueueFile,
+    numbers: Range<RecordNumber>,
+) -> Result<client::Reader, client::Error> {
+    let (from, to) = (Start::Number(numbers.start), Some(Stop::Number(numbers.end)));
+    let options = ReadOptions { from, to, ..ReadOptions::default() };
+    let client = cluster.operator_client();
+    match client.reader(&file.path, options.clone()).await {
+        Err(error @ client::Error::Lost { .. }) => {
+            FileReader::new(cluster, &client, file.clone()).check_error(&error);
+            let (_, leaps) = runs_from(&cluster.leaders_catalog(), file.id, RecordNumber(0));
+            let has_told = |leap: &Leap| {
+                leap.numbers.end <= numbers.start
+                    && matches!(leap.cause, LeapCause::GivenUp | LeapCause::DestroyedLease)
+            };
+            require!(leaps.iter().any(has_told), "no leap tells a consumer of file {} that {error}", file.id);
+            client.reader(&file.path, ReadOptions { meets_every_leap: true, ..options }).await
+        }
+        opened => opened,
+    }
+}
+
 /// Whether a native reader stops at this number too, with cause, since its record is doubtful (S16).
 async fn is_doubtful(cluster: &Cluster, file: &QueueFile, number: RecordNumber) -> io::Result<bool> {
-    let (from, to) = (Start::Number(number), Some(Stop::Number(number + 1)));
-    let options = ReadOptions { from, to, ..ReadOptions::default() };
-    let read = async { cluster.operator_client().reader(&file.path, options).await?.next().await };
+    let read = async { native_reader(cluster, file, number..number + 1).await?.next().await };
     let outcome = read.await;
     tracing::debug!(%number, ?outcome, "a native reader tries the record that stopped a Kafka consumer");
     match outcome {
@@ -239,9 +263,7 @@ async fn pass_duplicates(
     if numbers.is_empty() {
         return Ok(numbers.start);
     }
-    let (from, to) = (Start::Number(numbers.start), Some(Stop::Number(numbers.end)));
-    let options = ReadOptions { from, to, ..ReadOptions::default() };
-    let mut reader = cluster.operator_client().reader(&file.path, options).await.map_err(io::Error::other)?;
+    let mut reader = native_reader(cluster, file, numbers.clone()).await.map_err(io::Error::other)?;
     match reader.next().await {
         Ok(record) => {
             let number = record.map(|it| it.number);
