@@ -2972,3 +2972,11 @@ The checker then opened a native reader at that bare number to compare with. Sin
 | Test | Change |
 |---|---|
 | The liveness phase's Kafka consumer | If its native reader is refused with `Lost`, the loss must be true, and a loss's leap must lie behind the consumer. The reader is then opened as a consumer's, and is compared as before |
+
+## A window stops for a resend while faults go on
+
+This has had no independent check. In seed 1682, a window at level 2 ended in the second of some stored resends, which followed trimmed leases, and so was rightly [stopped](bugs/W920-a-trim-moved-a-time.md#trims-at-level-2). The checker looked for resends only in a list that the liveness phase fills, so until then it found none.
+
+| Test | Change |
+|---|---|
+| The scan by windows' excuse for `WindowTrimmed` | It looks among the frames that the wiretap has seen stored. As before, the cluster must be below level 3, a trim may have reached the time, and a resend must have the stamp of that very second. Now the resend must also have been untrimmed when the reader asked, and the time must be past the start of its second |

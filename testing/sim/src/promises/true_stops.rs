@@ -116,19 +116,18 @@ pub(crate) fn may_be_doubtful_at(cluster: &Cluster, id: FileId, number: RecordNu
 }
 
 /// Whether a trim took a chunk whose stamps it couldn't read or keep, and this time may depend on those (T10).
-pub(crate) fn may_depend_on_unread_stamp(cluster: &Cluster, file: FileId, time: SystemTime) -> bool {
+/// The file had been trimmed to `start` before the reader asked.
+pub(crate) fn may_depend_on_unread_stamp(
+    cluster: &Cluster,
+    file: FileId,
+    time: SystemTime,
+    start: Offset,
+) -> bool {
     let request =
         protocol::messages::places::FindTime { added: protocol::level::Added, file, time: time.into() };
     let mut candidates =
         cluster.catalogs.all().into_iter().filter_map(|(_, it)| it.find_time(&request, request.time).ok());
-    let (is_trimmed, resends) = {
-        let stored = &cluster.wire_state.borrow().files[&file];
-        (stored.released_below > Offset(0), Vec::from_iter(stored.stored_resends.keys().copied()))
-    };
-    let is_rounded_past = |offset: &Offset| {
-        header_at(cluster, file, *offset).and_then(|it| TimeOfDay::of(&it))
-            == Some(request.time.whole_second())
-    };
+    let is_trimmed = cluster.wire_state.borrow().files[&file].released_below > Offset(0);
     // From level 3 even a forced trim keeps the stamps that it can read.
     let may_be_unkept = !cluster.settings.cluster.level.has(Feature::OrderlyTrims);
     is_trimmed
@@ -137,7 +136,20 @@ pub(crate) fn may_depend_on_unread_stamp(cluster: &Cluster, file: FileId, time: 
                 || it.trimmed.0.is_some_and(|it| !it.unknown.is_empty())
         }) || (may_be_unkept
             && may_have_trimmed_since(cluster, file, time)
-            && resends.iter().any(is_rounded_past)))
+            && has_resend_rounded_past(cluster, file, request.time, start)))
+}
+
+/// Whether a resend from `start` on has a stamp that was rounded down to the second of `time`, and so to before it.
+fn has_resend_rounded_past(cluster: &Cluster, id: FileId, time: TimeOfDay, start: Offset) -> bool {
+    let state = cluster.wire_state.borrow();
+    // A restore can undo a trim.
+    let start = if cluster.may_have_lost_history.get() { Offset(0) } else { start };
+    let first = state.chunk_size.index_of(start);
+    let chunks = state.chunks.iter().filter(|(handle, _)| handle.lease.file == id && first <= handle.index);
+    time.whole_second() < time
+        && chunks.flat_map(|(_, chunk)| frames(chunk.stored())).any(|(header, _)| {
+            matches!(header.kind, Kind::Resent { .. }) && TimeOfDay::of(&header) == Some(time.whole_second())
+        })
 }
 
 /// No trim has reached a window of a narrow file, if a record from well before the window has never been released.

@@ -111,10 +111,11 @@ impl FileReader<'_> {
         for until in times.iter().copied().map(Some).chain([None]) {
             let options =
                 ReadOptions { from: from.clone(), to: until.map(Stop::Time), ..ReadOptions::default() };
+            let start_now = self.shown_start();
             let mut reader = match self.open(options).await {
                 // The time may be in the future of this leader.
                 Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
-                Err(Error::WindowTrimmed) if self.may_be_trimmed(from, until) => return Ok(()),
+                Err(Error::WindowTrimmed) if self.may_be_trimmed(from, until, start_now) => return Ok(()),
                 Err(Error::Lost { from: start, to: end })
                     if matches!(from, Start::Time(_))
                         && until.is_some()
@@ -188,9 +189,10 @@ impl FileReader<'_> {
         file.released_below == Offset(0) && file.given_up.is_empty() && file.reopened().next().is_none()
     }
 
-    fn may_be_trimmed(&self, from: &Start, until: Option<SystemTime>) -> bool {
+    fn may_be_trimmed(&self, from: &Start, until: Option<SystemTime>, start: Offset) -> bool {
         let since = if let Start::Time(since) = *from { Some(since) } else { None };
-        let is_unknown = |time| true_stops::may_depend_on_unread_stamp(self.cluster, self.file.id, time);
+        let is_unknown =
+            |time| true_stops::may_depend_on_unread_stamp(self.cluster, self.file.id, time, start);
         since.is_some_and(|since| true_stops::may_have_trimmed_since(self.cluster, self.file.id, since))
             || since.into_iter().chain(until).any(is_unknown)
     }
