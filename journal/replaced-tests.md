@@ -2980,3 +2980,12 @@ This has had no independent check. In seed 1682, a window at level 2 ended in th
 | Test | Change |
 |---|---|
 | The scan by windows' excuse for `WindowTrimmed` | It looks among the frames that the wiretap has seen stored. As before, the cluster must be below level 3, a trim may have reached the time, and a resend must have the stamp of that very second. Now the resend must also have been untrimmed when the reader asked, and the time must be past the start of its second |
+
+## A stop after a trim that took a skipped lease
+
+This has had no independent check. In seed 2965, at level 3, a lease had a frame that no disk could read, and an operator's trim took the lease whole. By design such a trim waits for no verdict (W8), so a later resend was doubtful, and a consumer rightly stopped there. The checker held that only a forced trim could do that.
+
+| Test | Change |
+|---|---|
+| The check of a reader's or consumer's `MayRepeat` | It also accepts the stop if the frame is a resend that looks back to before the file's start, and a catalog still lists a leap for a trimmed lease of that file. A leap has no offsets, so the check doesn't show that this very trim passed the resend's bound |
+| The check that a consumer commits each record once | A consumer that then goes on with gaps allowed may be given such a resend again, as it may after a forced trim. In this seed it was, so the stop had prevented a real repeat |

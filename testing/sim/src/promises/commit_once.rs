@@ -132,10 +132,14 @@ pub(crate) fn on_batch(
         offsets: batch.records.iter().map(|record| record.offset).collect(),
         gaps_allowed_below: if allows_gaps { released_below } else { Offset(0) },
     };
+    let is_past_trim = |offset| {
+        seen.gaps_allowed_below > Offset(0)
+            && (!cluster.are_trims_orderly()
+                || super::true_stops::may_follow_trimmed_lease(cluster, file, offset))
+    };
+    let past_trims = Vec::from_iter(batch.records.iter().filter(|it| is_past_trim(it.offset)).map(id_of));
     with_history(cluster, key, |history| {
-        if seen.gaps_allowed_below > Offset(0) && !cluster.are_trims_orderly() {
-            history.given_past_trims.extend(batch.records.iter().map(id_of));
-        }
+        history.given_past_trims.extend(past_trims);
         history.batches.push(seen);
     });
     for record in &batch.records {

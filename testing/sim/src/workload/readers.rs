@@ -163,7 +163,10 @@ impl<'a> FileReader<'a> {
         let released_below = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below;
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
-            Error::MayRepeat { offset } => self.may_repeat(*offset),
+            Error::MayRepeat { offset } => {
+                self.may_repeat(*offset)
+                    || true_stops::may_follow_trimmed_lease(self.cluster, self.file.id, *offset)
+            }
             Error::OutOfOrder { offset } => true_stops::may_be_late(self.cluster, self.file.id, *offset),
             Error::Missed { from, to } => self
                 .cluster
