@@ -31,7 +31,7 @@ So the second sync probably accounts for about 7 ms. The rest of the lab's exces
 ## Fix
 
 A second commit group began as soon as 256 KiB were waiting. On a disk of 40 MiB/s, its body then went ahead of the write that completed the first group, and later appends had to wait for a third.
-A group now begins early only if it is full. With that and the rest of [the work on slow disks](../turns-on-a-spinning-disk.md), the test's p99 is 44 ms. The changes weren't timed apart, but most of the others act only where a sync takes 4 ms.
+A group now begins early only if it is full. With that and the rest of [the work on slow disks](../turns-on-a-spinning-disk.md), the test's p99 was 44 ms. The changes weren't timed apart, but most of the others act only where a sync takes 4 ms.
 
 ## Test
 
@@ -42,4 +42,5 @@ It has no reshuffle, and no file that needs more than a disk, so a fix could pas
 
 ## What is left
 
+The bug is open again, and its test has its mark back. Once turns, guides and the balancer's changes had joined that fix, the test's p99 was 51.6 ms. We haven't found which of them costs the difference.
 The lab's scenario itself hasn't been run again.
