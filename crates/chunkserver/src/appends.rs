@@ -64,6 +64,7 @@ impl InOrder<Append> for Server {
             Ok(verified) => verified,
             Err(refusal) => return responder.reply(Err(refusal)),
         };
+        self.crowd.lock().count(records.writers());
         let sender = Account { principal: responder.principal(), file: Some(request.lease.file) };
         let pool =
             |entries| Some(Box::new(self.writer_table_pool.try_reserve(sender, entries)?) as Box<dyn Send>);
@@ -108,6 +109,7 @@ impl InOrder<Replicate> for Server {
         });
         match verified {
             Ok((batch, replica, credit)) => {
+                self.crowd.lock().count(batch.writers());
                 let call = BatchCall { responder, _credit: credit };
                 replica.driver.with(|shard| shard.handle_replicate(call, &request, batch));
             }

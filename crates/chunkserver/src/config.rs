@@ -8,6 +8,7 @@ pub(crate) const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Config {
     pub replication: replication::Config,
+    pub turns: crate::TurnLimits,
     /// What a server's primaries may have taken from writers and not yet committed. One lease gets at most half.
     pub primary_queue_bytes: usize,
     /// What a server may have taken as a secondary and not yet synced. One disk gets at most half.
@@ -39,6 +40,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             replication: replication::Config::default(),
+            turns: crate::TurnLimits::default(),
             primary_queue_bytes: 32 << 20,
             secondary_queue_bytes: 448 << 20,
             server_writer_table_entries: 1 << 22,

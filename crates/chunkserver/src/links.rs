@@ -56,7 +56,16 @@ impl Links {
 
     /// Only while no batch is in flight, so that batches arrive in the order sent.
     pub fn choose_lane(&mut self, has_small_records: bool) {
-        let lane = Lane::of(self.lease, has_small_records);
+        let is_light = || {
+            self.server.turn_interval().is_some()
+                && runtime::knob!("P_LANE", 1) == 1 // KNOB
+                && self.server.append_credits.held_bytes() < self.server.config.primary_queue_bytes / 4
+        };
+        let lane = match has_small_records {
+            true => Lane::SHARED,
+            false if is_light() => Lane::CROWD,
+            false => Lane::of(self.lease),
+        };
         if lane != self.lane {
             runtime::cover("a lease changes lanes");
             self.lane = lane;

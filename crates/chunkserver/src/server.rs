@@ -19,6 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::authorizer::FileTokenAuthorizer;
 use crate::coding::state::CodingState;
 use crate::credits::Credits;
+use crate::crowd::CrowdMeter;
 use crate::disks::Disks;
 use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
@@ -64,6 +65,7 @@ pub(crate) struct Server {
     pub repair: RepairState,
     pub coding: CodingState,
     pub meter: Mutex<AppendMeter>,
+    pub crowd: Mutex<CrowdMeter>,
     pub append_credits: Arc<Credits<LeaseId>>,
     pub batch_credits: Arc<Credits<DiskId>>,
     /// The entries that its primaries' tables of writers can borrow.
@@ -100,6 +102,7 @@ impl Server {
             repair: RepairState::new(identity.clone(), &options.config),
             coding: CodingState::new(identity.clone()),
             meter: Mutex::new(AppendMeter::new(runtime::now())),
+            crowd: Mutex::new(CrowdMeter::new(options.config.turns, runtime::now())),
             append_credits: Credits::for_many(options.config.primary_queue_bytes),
             batch_credits: Credits::new(options.config.secondary_queue_bytes),
             pack_checker: Default::default(),
@@ -115,6 +118,11 @@ impl Server {
 
     pub fn disk(&self, disk: DiskId) -> Result<Store, Refusal> {
         Ok(self.disks.driver(disk)?.store.clone())
+    }
+
+    /// How long a turn lasts, if the server is working in [turns](crate::crowd).
+    pub fn turn_interval(&self) -> Option<Duration> {
+        self.crowd.lock().turn_interval(runtime::now())
     }
 
     pub fn stats(&self) -> ChunkserverStats {

@@ -7,11 +7,16 @@ use bytes::Bytes;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, MAX_READ_BYTES, Tail};
 use protocol::{Offset, Refusal};
+use replication::primary::Read;
 use rpc::Call;
 
 use crate::driver::now;
 use crate::replica::Replica;
 use crate::server::Server;
+
+/// Under a crowd, a follower's request first waits for this many turns. On a busy lease a batch commits meanwhile, which spares
+/// the secondaries a bare confirmation, and one reply carries several batches.
+const FOLLOWER_TURNS: u32 = 6;
 
 pub(crate) async fn tail(
     server: Arc<Server>,
@@ -20,7 +25,13 @@ pub(crate) async fn tail(
 ) -> Result<(CommitMark, Bytes), Refusal> {
     let Tail { lease, from, max_bytes, wait } = request;
     let replica = server.leases.get(lease)?;
-    let mark @ CommitMark(commit, ..) = fresh_commit_mark(&replica, wait.then_some(from)).await?;
+    let read = replica.driver.with(|shard| shard.begin_read(lease))?;
+    if let Some(interval) = server.turn_interval().filter(|_| wait) {
+        let turns = runtime::knob!("P_TAIL", FOLLOWER_TURNS as u64) as u32; if turns > 0 { // KNOB
+        runtime::sleep(turns * interval).await;
+        } // KNOB
+    }
+    let mark @ CommitMark(commit, ..) = fresh_commit_mark(&replica, read, wait.then_some(from)).await?;
     let length = commit.0.saturating_sub(from.0).min(max_bytes.min(MAX_READ_BYTES).into()) as u32;
     let Some(_charge) = (length > 0).then(|| call.try_charge(length as usize)).flatten() else {
         return Ok((mark, Bytes::new()));
@@ -32,8 +43,7 @@ pub(crate) async fn tail(
     Ok((mark, bytes))
 }
 
-async fn fresh_commit_mark(replica: &Replica, wait_past: Option<Offset>) -> Result<CommitMark, Refusal> {
-    let read = replica.driver.with(|shard| shard.begin_read(replica.lease))?;
+async fn fresh_commit_mark(replica: &Replica, read: Read, wait_past: Option<Offset>) -> Result<CommitMark, Refusal> {
     let wait = |wait_past| async move {
         loop {
             let woken = replica.readable.notified();

@@ -58,6 +58,11 @@ impl Records {
         self.headers.iter().any(Header::needs_level_1)
     }
 
+    /// The writer of each frame.
+    pub fn writers(&self) -> impl Iterator<Item = WriterId> {
+        self.headers.iter().map(|header| header.writer)
+    }
+
     /// Each record of a pack counts.
     pub fn count(&self) -> u32 {
         self.headers.iter().map(Header::records).sum()
@@ -125,6 +130,11 @@ impl ReceivedBatch {
             return Err(Refusal::Invalid(reason.to_owned()));
         }
         Ok(Self { index, position, headers, frames })
+    }
+
+    /// The writer of each frame.
+    pub fn writers(&self) -> impl Iterator<Item = WriterId> {
+        self.headers.iter().map(|header| header.writer)
     }
 
     /// The batch, if it follows `digest`. A replica refuses it otherwise.

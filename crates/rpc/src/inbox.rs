@@ -9,6 +9,9 @@ use tokio::io::AsyncReadExt;
 
 /// Buffer space beyond what is needed, so that one read brings in many small messages.
 const READ_AHEAD_BYTES: usize = 16 << 10;
+/// The same after a longer message, which is thus read straight into a buffer of about its own size. That has room for the
+/// start of the next message, and whoever keeps the payload needn't copy it.
+const LONG_READ_AHEAD_BYTES: usize = 256;
 
 /// After a message larger than this, the buffer is replaced, or an idle connection would keep all its memory.
 const KEEP_BUFFER_BYTES: usize = 64 << 10;
@@ -48,7 +51,7 @@ impl Inbox {
     /// Copies a payload that was [taken](Self::take), if it is short. Its request is charged only for its length, and a slice
     /// would keep the whole buffer for as long as the request waits.
     pub fn to_keep(taken: BytesMut) -> BytesMut {
-        if taken.len() < READ_AHEAD_BYTES { BytesMut::from(&taken[..]) } else { taken }
+        if taken.len() <= READ_AHEAD_BYTES { BytesMut::from(&taken[..]) } else { taken }
     }
 
     /// Discards a payload, holding little of it at a time.
@@ -66,7 +69,9 @@ impl Inbox {
     /// Waits until this much is buffered. If it is cancelled, nothing is lost.
     pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         if self.buffer.capacity() < bytes {
-            let mut larger = BytesMut::with_capacity(bytes + READ_AHEAD_BYTES);
+            let ahead_bytes = if bytes > READ_AHEAD_BYTES { LONG_READ_AHEAD_BYTES } else { READ_AHEAD_BYTES };
+            let ahead_bytes = if runtime::knob!("P_TIGHT", 1) == 1 { ahead_bytes } else { READ_AHEAD_BYTES }; // KNOB
+            let mut larger = BytesMut::with_capacity(bytes + ahead_bytes);
             larger.extend_from_slice(&self.buffer);
             self.buffer = larger;
         }

@@ -12,6 +12,10 @@ pub trait Clock {
     fn wall_time(&self) -> SystemTime;
     fn cpu_time(&self) -> Duration;
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+
+    fn rest_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep_until(deadline)
+    }
 }
 
 /// A reading of this machine's monotonic clock, which keeps counting while the machine is suspended (S3).
@@ -65,6 +69,12 @@ pub fn sleep_until(deadline: Instant) -> BoxFuture<'static, ()> {
 
 pub fn sleep(time: Duration) -> BoxFuture<'static, ()> {
     sleep_until(now() + time)
+}
+
+/// Sleeps until the next turn, which may come sooner if another task is resting too. Meanwhile, a thread that runs out of work
+/// may leave its sockets and timers alone, so this delays the whole process. It must be awaited at once.
+pub fn rest_until(deadline: Instant) -> BoxFuture<'static, ()> {
+    host::with(|host| host.rest_until(deadline))
 }
 
 /// The deadline came first.

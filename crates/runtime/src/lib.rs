@@ -13,10 +13,11 @@ pub mod net;
 mod task;
 
 pub use backoff::Backoff;
-pub use clock::{Clock, Elapsed, Instant, cpu_time, now, sleep, sleep_until, timeout, timeout_at, wall_time};
+pub use clock::{Clock, Elapsed, Instant, cpu_time, now, rest_until, sleep, sleep_until, timeout, timeout_at, wall_time};
 pub use failure_detector::FailureDetector;
 pub use host::{
     Entered, ExecutorId, Host, cover, enter, executor_id, jitter, random, random_below, worker_count,
 };
-pub use linux::{guard_look_ups_against_forks, overflow_from, wake_idle_overflow};
+pub use linux::{guard_look_ups_against_forks, overflow_from, sleep_between_turns, wake_idle_overflow};
+pub mod knobs; // KNOB
 pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, with_panic_handler, yield_now};

@@ -26,6 +26,7 @@ impl Driver {
                 returned = self.store.appended() => appended = returned,
                 () = self.has_work.notified() => {}
             }
+            let next_turn = server.turn_interval().map(|interval| runtime::now() + interval);
             let timeout = {
                 let (shard, now) = (&mut *self.shard.lock(), now());
                 for Appended { handle, end, result } in &appended {
@@ -51,6 +52,12 @@ impl Driver {
             if let Some(Instant(since_boot)) = timeout.filter(|_| timeout != armed_for) {
                 timer = runtime::sleep_until(runtime::Instant { since_boot }).fuse();
                 armed_for = timeout;
+            }
+            if let Some(next_turn) = next_turn {
+                runtime::cover("a server works in turns");
+                runtime::rest_until(next_turn).await;
+                // The sockets are polled during this, so the next yield puts the shard's step behind their readers.
+                runtime::yield_now().await;
             }
             // The connections that were just given something to write may be waiting for this very thread.
             runtime::yield_now().await;

@@ -41,11 +41,13 @@ pub(crate) struct Peers {
 pub(crate) struct Lane(usize);
 
 impl Lane {
-    pub const SHARED: Self = Self(0);
-
     /// Files of small records go together, so that one packet carries the batches of many.
-    pub fn of(lease: LeaseId, has_small_records: bool) -> Self {
-        if has_small_records { Self::SHARED } else { Self(lease.file.0 as usize % LANES) }
+    pub const SHARED: Self = Self(0);
+    /// So do the other files while their server works in turns, unless it has a backlog.
+    pub const CROWD: Self = Self(1);
+
+    pub fn of(lease: LeaseId) -> Self {
+        Self(lease.file.0 as usize % LANES)
     }
 }
 

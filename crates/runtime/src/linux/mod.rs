@@ -11,6 +11,7 @@ mod movable_socket;
 mod names;
 mod net;
 mod overflow;
+mod turns;
 
 use std::pin::pin;
 use std::task::{Context, Waker};
@@ -23,7 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 pub use self::direct::release_buffers;
 pub use self::disk::on_thread_done;
 pub use self::names::guard_look_ups_against_forks;
-pub use self::overflow::{overflow_from, wake_idle_overflow};
+pub use self::overflow::{overflow_from, sleep_between_turns, wake_idle_overflow};
 use crate::{Clock, Host, Instant};
 
 pub(crate) struct Linux;
@@ -75,5 +76,9 @@ impl Clock for Linux {
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         Box::pin(tokio::time::sleep(deadline - self.now()))
+    }
+
+    fn rest_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        overflow::rest().map_or_else(|| self.sleep_until(deadline), |rest| rest.until(deadline))
     }
 }

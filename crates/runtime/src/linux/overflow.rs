@@ -15,6 +15,7 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::Linux;
+use super::turns::Rest;
 use crate::{Clock, Instant};
 
 const WINDOW: Duration = Duration::from_millis(50);
@@ -29,21 +30,33 @@ static THREADS: OnceLock<Threads> = OnceLock::new();
 
 struct Threads {
     event_loop: Handle,
-    overflow: Runtime,
+    overflow: Option<Runtime>,
     load: Load,
+    rest: Rest,
 }
 
 /// Makes `event_loop`, which should have one worker, the home of every task that this process [spawns](crate::spawn).
-/// `overflow` describes the threads that take over while it is too busy. Only the first call counts.
-pub fn overflow_from(event_loop: Handle, overflow: &mut Builder) -> io::Result<()> {
-    let _ =
-        THREADS.set(Threads { event_loop, overflow: overflow.enable_all().build()?, load: Load::default() });
+/// `overflow` describes the threads that take over while it is too busy, if there are any. Only the first call counts.
+///
+/// Every thread of both runtimes must call [`sleep_between_turns`] before it parks.
+pub fn overflow_from(event_loop: Handle, overflow: Option<Builder>) -> io::Result<()> {
+    let overflow = overflow.map(|mut builder| builder.enable_all().build()).transpose()?;
+    let _ = THREADS.set(Threads { event_loop, overflow, load: Load::default(), rest: Rest::default() });
     Ok(())
+}
+
+/// Blocks a thread that has run out of work, for as long as a task is [resting](crate::rest_until).
+pub fn sleep_between_turns() {
+    rest().inspect(|rest| rest.sleep());
+}
+
+pub(super) fn rest() -> Option<&'static Rest> {
+    Some(&THREADS.get()?.rest)
 }
 
 /// Wakes the overflow threads if they have lately fallen idle, so that each runs its hook as it parks again.
 pub fn wake_idle_overflow() {
-    let Some(Threads { overflow, load, .. }) = THREADS.get() else { return };
+    let Some(Threads { overflow: Some(overflow), load, .. }) = THREADS.get() else { return };
     let until = load.overflows_until.load(Relaxed);
     let idle_time = nanoseconds(Linux.now().since_boot).checked_sub(until);
     if until > 0 && idle_time.is_some_and(|time| time < nanoseconds(WAKING_PERIOD)) {
@@ -63,18 +76,22 @@ pub(super) fn spawn(task: BoxFuture<'static, ()>) {
 }
 
 pub(super) fn may_move_tasks() -> bool {
-    THREADS.get().is_some()
+    overflow().is_some()
 }
 
 pub(super) fn worker_count() -> usize {
-    THREADS.get().map_or_else(|| Handle::current().metrics(), |it| it.overflow.metrics()).num_workers()
+    overflow().map_or_else(|| Handle::current().metrics(), Runtime::metrics).num_workers()
+}
+
+fn overflow() -> Option<&'static Runtime> {
+    THREADS.get()?.overflow.as_ref()
 }
 
 impl Threads {
     /// A task moves by being spawned again. That polls it, and so gives whatever it waits for its new waker.
     fn spawn(&'static self, mut task: BoxFuture<'static, ()>) {
         let overflows = self.load.overflows(Linux.now());
-        let home = if overflows { self.overflow.handle() } else { &self.event_loop };
+        let home = self.overflow.as_ref().filter(|_| overflows).map_or(&self.event_loop, Runtime::handle);
         home.spawn(async move {
             let must_move = poll_fn(|context| {
                 let began = Linux.now();
@@ -82,7 +99,9 @@ impl Threads {
                     return Poll::Ready(true);
                 }
                 let polled = task.as_mut().poll(context);
-                self.load.record_poll(began, Linux.now());
+                let ended = Linux.now();
+                self.load.record_poll(began, ended);
+                self.rest.end_if_due(ended);
                 polled.map(|()| false)
             });
             if must_move.await {
@@ -112,13 +131,13 @@ impl Load {
             self.busy.store(0, Relaxed);
         }
         let time = nanoseconds(ended - began);
-        if self.busy.fetch_add(time, Relaxed) + time > nanoseconds(BUSY_TIME_MAX) {
+        if self.busy.fetch_add(time, Relaxed) + time > crate::knob!("P_BUSY", 30) * 1_000_000 {
             self.overflows_until.store(now + nanoseconds(RETURN_DELAY), Relaxed);
         }
     }
 }
 
-fn nanoseconds(time: Duration) -> u64 {
+pub(super) fn nanoseconds(time: Duration) -> u64 {
     time.as_nanos() as u64
 }
 
@@ -156,7 +175,12 @@ mod tests {
             .enable_all()
             .build()
             .unwrap();
-        let threads = Threads { event_loop: event_loop.handle().clone(), overflow, load: Load::default() };
+        let threads = Threads {
+            event_loop: event_loop.handle().clone(),
+            overflow: Some(overflow),
+            load: Load::default(),
+            rest: Rest::default(),
+        };
         let is_on = |name| std::thread::current().name() == Some(name);
         let (done, finished) = std::sync::mpsc::channel();
         Box::leak(Box::new(threads)).spawn(Box::pin(async move {

@@ -84,15 +84,16 @@ impl Chunkserver {
         let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
         let builder = |threads| {
             let mut builder = node::runtime_builder(Some(threads));
-            builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(collect_own_heap);
+            builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(|| {
+                collect_own_heap();
+                runtime::sleep_between_turns();
+            });
             builder
         };
         runtime::disk::on_thread_done(collect_own_heap);
         node::block_on_with(builder(NonZero::<usize>::MIN), async {
-            if threads.get() > 1 {
-                runtime::overflow_from(Handle::current(), &mut builder(threads))
-                    .context("can't start threads")?;
-            }
+            let overflow = (threads.get() > 1).then(|| builder(threads));
+            runtime::overflow_from(Handle::current(), overflow).context("can't start threads")?;
             serve(options).await
         })
     }
