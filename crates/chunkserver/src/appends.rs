@@ -4,16 +4,17 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use protocol::level::{Feature, Level};
 use protocol::messages::data::Append;
-use protocol::messages::replication::{Confirm, Probe, Replicate};
+use protocol::messages::replication::{Confirm, Probe, Replicate, ReplicateBundle};
 use protocol::{DiskId, LeaseId, Principal, Refusal};
 use replication::Instant;
 use replication::frames::{ReceivedBatch, Records};
 use replication::primary::IncomingAppend;
 use rpc::{Account, InOrder, Responder};
 
+use crate::bundles::BundleCall;
 use crate::config::COORDINATOR_TIMEOUT;
 use crate::credits::Credit;
 use crate::driver::{AppendCall, BatchCall, now};
@@ -85,15 +86,8 @@ impl InOrder<Replicate> for Server {
     }
 
     async fn admit(&self, request: &Replicate, payload_bytes: usize) -> Self::Admission {
-        let replica = self.leases.get(request.lease)?;
-        replica.primary.as_ref().ok_or(Refusal::NoLease)?.count_batch();
-        if replica.driver.store.level() < *request.level {
-            Box::pin(self.catch_up_with_level(&replica, *request.level)).await?;
-        }
-        let credit = match self.batch_credits.acquire(replica.driver.disk, payload_bytes) {
-            Ok(credit) => credit,
-            Err(grant) => grant.await.map_err(|_| Refusal::NoLease)?,
-        };
+        let replica = self.secondary_for(request).await?;
+        let credit = self.batch_credit(&replica, payload_bytes).await?;
         Ok((replica, credit))
     }
 
@@ -104,21 +98,92 @@ impl InOrder<Replicate> for Server {
         admission: Self::Admission,
         responder: Responder<Replicate>,
     ) {
-        let verified = admission.and_then(|(replica, credit)| {
-            Ok((ReceivedBatch::verify(&request, frames.freeze(), replica.chunk_size)?, replica, credit))
-        });
-        match verified {
-            Ok((batch, replica, credit)) => {
-                self.crowd.lock().count(batch.writers());
-                let call = BatchCall { responder, _credit: credit };
-                replica.driver.with(|shard| shard.handle_replicate(call, &request, batch));
+        match admission {
+            Ok((replica, _credit)) => {
+                self.take_batch(&request, frames.freeze(), &replica, BatchCall::Alone { responder, _credit });
             }
             Err(refusal) => responder.reply(Err(refusal)),
         }
     }
 }
 
+impl InOrder<ReplicateBundle> for Server {
+    /// Each batch's replica, and the memory of them all unless none has one.
+    type Admission = Result<(Vec<Result<Arc<Replica>, Refusal>>, Option<Credit<DiskId>>), Refusal>;
+
+    fn keeps_short_payloads(&self) -> bool {
+        false
+    }
+
+    async fn admit(&self, ReplicateBundle(_, batches): &ReplicateBundle, bytes: usize) -> Self::Admission {
+        if batches.is_empty() || batches.iter().map(|(_, bytes)| *bytes as usize).sum::<usize>() != bytes {
+            return Err(Refusal::Invalid(
+                "a bundle must have batches, which must fill its payload".to_owned(),
+            ));
+        }
+        let mut replicas = Vec::with_capacity(batches.len());
+        for (request, _) in batches {
+            replicas.push(self.secondary_for(request).await);
+        }
+        let credit = match replicas.iter().flatten().next() {
+            Some(replica) => Some(self.batch_credit(replica, bytes).await?),
+            None => None,
+        };
+        Ok((replicas, credit))
+    }
+
+    fn take(
+        &self,
+        ReplicateBundle(_, batches): ReplicateBundle,
+        payload: BytesMut,
+        admission: Self::Admission,
+        responder: Responder<ReplicateBundle>,
+    ) {
+        let (replicas, credit) = match admission {
+            Ok(admitted) => admitted,
+            Err(refusal) => return responder.reply(Err(refusal)),
+        };
+        let bundle = Arc::new(BundleCall::new(responder, batches.len(), credit));
+        let mut payload = payload.freeze();
+        for (nth, ((request, bytes), replica)) in (0..).zip(batches.iter().zip(replicas)) {
+            let frames = payload.split_to(*bytes as usize);
+            let call = BatchCall::Bundled { bundle: bundle.clone(), nth };
+            match replica {
+                Ok(replica) => self.take_batch(request, frames, &replica, call),
+                Err(refusal) => call.answer(Err(refusal)),
+            }
+        }
+    }
+}
+
 impl Server {
+    /// The replica that a batch is for, once its disk is at the batch's level.
+    async fn secondary_for(&self, request: &Replicate) -> Result<Arc<Replica>, Refusal> {
+        let replica = self.leases.get(request.lease)?;
+        replica.primary.as_ref().ok_or(Refusal::NoLease)?.count_batch();
+        if replica.driver.store.level() < *request.level {
+            Box::pin(self.catch_up_with_level(&replica, *request.level)).await?;
+        }
+        Ok(replica)
+    }
+
+    async fn batch_credit(&self, replica: &Replica, bytes: usize) -> Result<Credit<DiskId>, Refusal> {
+        match self.batch_credits.acquire(replica.driver.disk, bytes) {
+            Ok(credit) => Ok(credit),
+            Err(grant) => grant.await.map_err(|_| Refusal::NoLease),
+        }
+    }
+
+    fn take_batch(&self, request: &Replicate, frames: Bytes, replica: &Replica, call: BatchCall) {
+        match ReceivedBatch::verify(request, frames, replica.chunk_size) {
+            Ok(batch) => {
+                self.crowd.lock().count(batch.writers());
+                replica.driver.with(|shard| shard.handle_replicate(call, request, batch));
+            }
+            Err(refusal) => call.answer(Err(refusal)),
+        }
+    }
+
     /// A primary may hear of the finalizing before its secondaries do. Only a coordinator is believed about that.
     async fn catch_up_with_level(&self, replica: &Replica, level: Level) -> Result<(), Refusal> {
         if self.identity.level() < level {

@@ -73,7 +73,8 @@ impl CrowdMeter {
     }
 
     fn interval_after(&self, elapsed: Duration) -> Option<Duration> {
-        let TurnLimits { frames_per_second_min, interval_max, interval_min, turns_per_frame_min } = self.limits;
+        let TurnLimits { frames_per_second_min, interval_max, interval_min, turns_per_frame_min } =
+            self.limits;
         let interval_max = Duration::from_micros(runtime::knob!("P_MAX", interval_max.as_micros() as u64)); // KNOB
         let turns_per_frame_min = runtime::knob!("P_DIV", turns_per_frame_min as u64) as u32; // KNOB
         let load = self.frames as f64 / elapsed.as_secs_f64() / f64::from(frames_per_second_min);

@@ -7,14 +7,15 @@ use bytes::Bytes;
 use futures::future::join_all;
 use protocol::messages::heartbeat::{Cause, Close, Release};
 use protocol::messages::replication::{Confirm, Probe, Replicate};
-use protocol::{Incarnation, Lease, LeaseId, Refusal};
+use protocol::{DiskId, Incarnation, Lease, LeaseId};
 use replication::primary::OWN;
 use replication::read_barrier::Round;
-use rpc::{CallError, Connection, Payload};
+use rpc::Connection;
 use runtime::{FailureDetector, Task};
 
+use crate::bundles::{BATCH_BYTES_MAX, Bundles, Outgoing};
 use crate::config::COORDINATOR_TIMEOUT;
-use crate::driver::{Driver, now};
+use crate::driver::Driver;
 use crate::peers::{Lane, Peer};
 use crate::server::Server;
 
@@ -26,6 +27,7 @@ pub(crate) struct Links {
     driver: Arc<Driver>,
     lease: LeaseId,
     secondaries: [Arc<Peer>; 2],
+    disks: [DiskId; 2],
     lane: Lane,
     connections: [Connection; 2],
     /// One for each connection.
@@ -44,6 +46,7 @@ impl Links {
             server: server.clone(),
             driver: driver.clone(),
             lease: lease.id,
+            disks: lease.secondaries().map(|slot| slot.disk),
             lane: Lane::SHARED,
             connections: secondaries.each_ref().map(|peer| peer.lane(Lane::SHARED)),
             detectors: [detector.clone(), detector],
@@ -73,22 +76,30 @@ impl Links {
         }
     }
 
-    pub fn replicate(&self, request: &Replicate, frames: &[Bytes], round: Round) {
-        let (lease, bytes) = (self.lease, frames.iter().map(Bytes::len).sum());
-        for (slot, connection) in (OWN + 1..).zip(&self.connections) {
-            let handle_ack = move |driver: &Driver, answer: Result<(), CallError>| {
-                let outcome = answer.map_err(|error| {
-                    tracing::debug!(%lease, slot, %error, "a batch failed");
-                    cause_of(&error)
-                });
-                driver.with(|shard| shard.handle_ack(lease, round, slot, outcome, now()));
-            };
-            let write = |out: &mut Payload| frames.iter().for_each(|frame| out.share(frame));
-            let driver = self.driver.clone();
-            if let Err(error) =
-                connection.send_then(request, bytes, write, move |answer| handle_ack(&driver, answer))
+    /// Sends a batch to both secondaries, either now or in [`Bundles`].
+    pub fn replicate(
+        &self,
+        request: Replicate,
+        frames: Vec<Bytes>,
+        round: Round,
+        is_alone: bool,
+        begins_chunk: bool,
+        bundles: &mut Bundles,
+    ) {
+        if !is_alone {
+            bundles.send_ahead_of(self.lease, &self.driver);
+        }
+        for (nth, frames) in [frames.clone(), frames].into_iter().enumerate() {
+            let batch = Outgoing { request: request.clone(), frames, round, slot: OWN + 1 + nth };
+            if is_alone
+                && !begins_chunk
+                && batch.bytes() <= BATCH_BYTES_MAX
+                && runtime::knob!("P_BUNDLE", 1) == 1
+            // KNOB
             {
-                handle_ack(&self.driver, Err(error));
+                bundles.add(&self.connections[nth], self.disks[nth], batch);
+            } else {
+                batch.send_alone(&self.connections[nth], &self.driver);
             }
         }
     }
@@ -158,13 +169,5 @@ impl Links {
                 runtime::sleep(RETRY_DELAY).await;
             }
         }));
-    }
-}
-
-fn cause_of(error: &CallError) -> Cause {
-    match error {
-        CallError::Refused(Refusal::DiskFailed(_)) => Cause::DiskFailed,
-        CallError::Refused(_) => Cause::Refused,
-        CallError::Unreachable { .. } | CallError::Lost { .. } => Cause::Gone,
     }
 }

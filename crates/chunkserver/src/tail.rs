@@ -27,8 +27,10 @@ pub(crate) async fn tail(
     let replica = server.leases.get(lease)?;
     let read = replica.driver.with(|shard| shard.begin_read(lease))?;
     if let Some(interval) = server.turn_interval().filter(|_| wait) {
-        let turns = runtime::knob!("P_TAIL", FOLLOWER_TURNS as u64) as u32; if turns > 0 { // KNOB
-        runtime::sleep(turns * interval).await;
+        let turns = runtime::knob!("P_TAIL", FOLLOWER_TURNS as u64) as u32;
+        if turns > 0 {
+            // KNOB
+            runtime::sleep(turns * interval).await;
         } // KNOB
     }
     let mark @ CommitMark(commit, ..) = fresh_commit_mark(&replica, read, wait.then_some(from)).await?;
@@ -43,7 +45,11 @@ pub(crate) async fn tail(
     Ok((mark, bytes))
 }
 
-async fn fresh_commit_mark(replica: &Replica, read: Read, wait_past: Option<Offset>) -> Result<CommitMark, Refusal> {
+async fn fresh_commit_mark(
+    replica: &Replica,
+    read: Read,
+    wait_past: Option<Offset>,
+) -> Result<CommitMark, Refusal> {
     let wait = |wait_past| async move {
         loop {
             let woken = replica.readable.notified();

@@ -42,6 +42,8 @@ pub enum Action<A> {
         has_small_records: bool,
         /// No earlier batch is in flight, so this one may take another connection.
         is_alone: bool,
+        /// Each replica has to create the chunk's file first.
+        begins_chunk: bool,
     },
     /// Ask both secondaries. Their answers go to [`Shard::handle_confirm`](crate::Shard::handle_confirm).
     Confirm(Confirm),

@@ -321,6 +321,7 @@ impl<A> Primary<A> {
             round,
             has_small_records: batch.has_small_records(),
             is_alone: self.inflights.count() == 0,
+            begins_chunk: batch.position == 0,
         });
         self.inflights.push(round, &batch, now);
         out.writes.push_back(replica.take(batch, commit).expect("a primary's replica takes its batches"));

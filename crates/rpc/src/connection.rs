@@ -133,6 +133,10 @@ impl Connection {
         Self::open(self.addr().clone(), self.shared.identity.clone())
     }
 
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shared, &other.shared)
+    }
+
     pub fn addr(&self) -> &Addr {
         &self.shared.addr
     }

@@ -13,7 +13,9 @@ pub mod net;
 mod task;
 
 pub use backoff::Backoff;
-pub use clock::{Clock, Elapsed, Instant, cpu_time, now, rest_until, sleep, sleep_until, timeout, timeout_at, wall_time};
+pub use clock::{
+    Clock, Elapsed, Instant, cpu_time, now, rest_until, sleep, sleep_until, timeout, timeout_at, wall_time,
+};
 pub use failure_detector::FailureDetector;
 pub use host::{
     Entered, ExecutorId, Host, cover, enter, executor_id, jitter, random, random_below, worker_count,

@@ -65,5 +65,5 @@ pub use pieces::{IncomingPiece, Pieces, piece_path};
 pub use receive::Incoming;
 pub use recovery::{extents_in_index, extents_in_segment};
 pub use state::{Appended, ReplicaInfo};
-pub use store::Store;
+pub use store::{SMALL_PIECE_BYTES, Store};
 pub use verbatim::Verbatim;

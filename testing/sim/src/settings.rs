@@ -268,6 +268,10 @@ impl ConfigRandomizer<'_> {
         self.vary(&mut replication.marked_frames, 1, 200);
         self.vary(&mut replication.marked_frames_per_token, 1, 200);
         self.vary_ms(&mut replication.window_closing_delay, 1, 3000);
+        if self.0.one_in(2) {
+            config.turns =
+                chunkserver::TurnLimits { frames_per_second_min: 4, turns_per_frame_min: 1, ..config.turns };
+        }
         self.vary(&mut config.primary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary(&mut config.secondary_queue_bytes, 100, 4 * chunk_bytes);
         self.vary_ms(&mut config.keepalive_interval, 100, 500);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::messages::data::Append;
 use protocol::messages::replication::Replicate;
-use protocol::{DiskId, FileId, Incarnation, LeaseId};
+use protocol::{DiskId, FileId, Incarnation, LeaseId, Refusal};
 use replication::{Instant, Write};
 use rpc::Responder;
 use store::Store;
@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::Config;
 use crate::batch_lists::BatchLists;
+use crate::bundles::BundleCall;
 use crate::credits::Credit;
 use crate::frame_lists::FrameLists;
 use crate::summaries::Summaries;
@@ -35,9 +36,18 @@ pub(crate) struct AppendCall {
 }
 
 /// A batch that a secondary has yet to answer.
-pub(crate) struct BatchCall {
-    pub responder: Responder<Replicate>,
-    pub _credit: Credit<DiskId>,
+pub(crate) enum BatchCall {
+    Alone { responder: Responder<Replicate>, _credit: Credit<DiskId> },
+    Bundled { bundle: Arc<BundleCall>, nth: u32 },
+}
+
+impl BatchCall {
+    pub fn answer(self, outcome: Result<(), Refusal>) {
+        match self {
+            Self::Alone { responder, .. } => responder.reply(outcome),
+            Self::Bundled { bundle, nth } => bundle.settle(nth, outcome),
+        }
+    }
 }
 
 pub(crate) struct Driver {

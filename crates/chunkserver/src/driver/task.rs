@@ -10,12 +10,14 @@ use rustc_hash::FxHashMap;
 use store::Appended;
 
 use super::{AppendCall, Driver, now};
+use crate::bundles::Bundles;
 use crate::links::Links;
 use crate::server::Server;
 
 impl Driver {
     pub async fn run(self: Arc<Self>, server: Arc<Server>) {
         let mut links = FxHashMap::default();
+        let mut bundles = Bundles::default();
         let (mut actions, mut acks) = (Vec::new(), Vec::new());
         let (mut timer, mut armed_for) = (Fuse::terminated(), None);
         loop {
@@ -44,8 +46,9 @@ impl Driver {
                 shard.poll_timeout()
             };
             self.store.submit();
-            acks.drain(..).for_each(|(call, answer)| call.responder.reply(answer));
-            actions.drain(..).for_each(|action| self.perform(action, &server, &mut links));
+            acks.drain(..).for_each(|(call, answer)| call.answer(answer));
+            actions.drain(..).for_each(|action| self.perform(action, &server, &mut links, &mut bundles));
+            bundles.send_all(&self);
             for replica in appended.iter().filter_map(|it| server.leases.get(it.handle.lease).ok()) {
                 replica.synced.notify_waiters();
             }
@@ -69,6 +72,7 @@ impl Driver {
         action: Action<AppendCall>,
         server: &Arc<Server>,
         links: &mut FxHashMap<LeaseId, Links>,
+        bundles: &mut Bundles,
     ) {
         fn of(links: &mut FxHashMap<LeaseId, Links>, lease: LeaseId) -> &mut Links {
             links.get_mut(&lease).expect("a lease's actions fall between its Connect and its Disconnect")
@@ -89,12 +93,12 @@ impl Driver {
             }
             Action::RefuseWaiting(lease) => server.append_credits.refuse_waiting(lease),
             Action::WakeReads(lease) => drop(server.leases.get(lease).map(|it| it.readable.notify_waiters())),
-            Action::Replicate { request, frames, round, has_small_records, is_alone } => {
+            Action::Replicate { request, frames, round, has_small_records, is_alone, begins_chunk } => {
                 let links = of(links, request.lease);
                 if is_alone {
                     links.choose_lane(has_small_records);
                 }
-                links.replicate(&request, &frames, round);
+                links.replicate(request, frames, round, is_alone, begins_chunk, bundles);
             }
             Action::Confirm(request) => of(links, request.lease).confirm(&request),
             Action::CheckConnections { lease, is_waiting } => of(links, lease).check_connections(is_waiting),

@@ -5,13 +5,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::coding::Purpose;
-use crate::level::{Hint, Level};
-use crate::{Access, DiskId, Handle, LeaseId, Offset, Request};
+use crate::level::{Added, Hint, Level};
+use crate::{Access, DiskId, Handle, LeaseId, Offset, Refusal, Request};
 
 requests! {
     400: Replicate => (), |_| Chunkserver;
     401: Confirm => (), |_| Chunkserver;
     403: Probe => bool, |_| Chunkserver;
+    404: ReplicateBundle => Vec<(u32, Refusal)>, |_| Chunkserver;
 }
 
 /// Sends a batch to a secondary. The payload is stamped frames, all in one chunk.
@@ -25,6 +26,13 @@ pub struct Replicate {
     /// The level that the frames may need. The secondary first brings its disk to that level.
     pub level: Hint<1, Level>,
 }
+
+/// Sends batches of several leases to one disk of a secondary, each with its length. The payload is their frames, in order.
+///
+/// Each is taken or refused by itself, as a [`Replicate`] is. The reply comes once all have their outcomes. It lists those that
+/// were refused, by their places here, and all the others are synced (S4).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicateBundle(pub Added<3>, pub Vec<(Replicate, u32)>);
 
 /// Checks, for a read, that the sender is still the primary. Succeeds only at a process that the lease names, and that
 /// isn't fenced (S15).

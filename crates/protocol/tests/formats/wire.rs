@@ -144,7 +144,7 @@ proptest! {
             width: GetWidth;
             changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;
-            replication: Replicate Confirm Fetch Probe;
+            replication: Replicate ReplicateBundle Confirm Fetch Probe;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial Close IsDiskUnneeded;
             chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineLate ExamineRest SetAside FillHole Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;

@@ -43,6 +43,21 @@ on_both_networks! {
         assert!(payload.freeze().is_unique());
     }
 
+    async fn a_long_payload_keeps_little_more_than_its_own_bytes(node) {
+        let lengths = [50, (16 << 10) + 1, 20 << 10, 16 << 10, 64 << 10, (64 << 10) + 1, 50, 400 << 10];
+        node.service.permits.add_permits(lengths.len());
+        let connection = node.connect();
+        let _waiting = lengths.map(|bytes| connection.send(&Keep(0), &[vec![7; bytes].into()]));
+        for _ in 0..2 {
+            connection.transfer(&Echo(1), &[vec![0; 100_000].into()], TIMEOUT).await.unwrap();
+        }
+        for (bytes, (_, mut payload, _responder)) in lengths.into_iter().zip(node.service.kept.lock().drain(..)) {
+            payload.clear();
+            assert!(payload.try_reclaim(bytes), "{bytes} bytes share their buffer");
+            assert!(!payload.try_reclaim(bytes + 1000), "{bytes} bytes kept a buffer of {}", payload.capacity());
+        }
+    }
+
     async fn the_largest_payload_goes_both_ways(node) {
         let payload = [Bytes::from(vec![7; protocol::wire::MAX_PAYLOAD_BYTES])];
         let (_, echoed) = node.connect().transfer(&Echo(1), &payload, TIMEOUT).await.unwrap();

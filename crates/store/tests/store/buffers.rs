@@ -16,8 +16,8 @@ fn as_received(record_bytes: usize) -> (Sample, Bytes) {
 }
 
 #[test]
-fn a_record_of_middling_size_does_not_keep_its_buffer() {
-    for record_bytes in [16 << 10, 64 << 10] {
+fn a_record_that_may_share_a_connections_buffer_does_not_keep_it() {
+    for record_bytes in [1 << 10, 15 << 10] {
         in_a_process(async move |_| {
             let store = open().await;
             let (sample, buffer) = as_received(record_bytes);

@@ -55,7 +55,7 @@ use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
 use protocol::messages::layout::Locate;
 use protocol::messages::relay::Relayed;
-use protocol::messages::replication::Replicate;
+use protocol::messages::replication::{Replicate, ReplicateBundle};
 use protocol::messages::verdicts::FindRecords;
 use protocol::{Offset, Request as _};
 
@@ -68,8 +68,9 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
 /// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
-    let is_about_new_records = [Heartbeat::METHOD, Replicate::METHOD, Append::METHOD, FindRecords::METHOD]
-        .contains(&exchange.method);
+    let is_about_new_records =
+        [Heartbeat::METHOD, Replicate::METHOD, ReplicateBundle::METHOD, Append::METHOD, FindRecords::METHOD]
+            .contains(&exchange.method);
     if cluster.settings.restores_backup || (cluster.settings.stored.is_some() && !is_about_new_records) {
         if let Some((_, reply)) = exchange.granted::<Heartbeat>() {
             one_history::on_heartbeat_reply(cluster, exchange, &reply);
@@ -84,7 +85,16 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
             cluster.wire_state.borrow_mut().writer_key.get_or_insert(rules.writer_key);
         }
     } else if let Some((batch, ())) = exchange.granted::<Replicate>() {
-        one_primary::on_batch(cluster, exchange, &batch);
+        one_primary::on_batch(cluster, exchange, &batch, exchange.request.payload.clone());
+    } else if let Some((ReplicateBundle(_, batches), refusals)) = exchange.granted::<ReplicateBundle>() {
+        let mut payload = exchange.request.payload.clone();
+        for (nth, (batch, bytes)) in (0..).zip(&batches) {
+            let frames = payload.split_to(*bytes as usize);
+            match refusals.iter().any(|(refused, _)| *refused == nth) {
+                true => runtime::cover("a bundled batch is refused"),
+                false => one_primary::on_batch(cluster, exchange, batch, frames),
+            }
+        }
     } else if let Some((append, reply)) = exchange.granted::<Append>() {
         let binding = cluster.wire_state.borrow().writer_key.zip(exchange.token::<Append>());
         for (mut frame, &offset) in frames(&exchange.request.payload).zip(&reply.offsets) {

@@ -2,6 +2,7 @@
 //!
 //! Here a chunk has only one primary ever, and a file has several at a time only if their leases were granted to overlap.
 
+use bytes::Bytes;
 use coordinator::catalog::{Catalog, Stage};
 use protocol::messages::heartbeat::{Assignment, HeartbeatReply};
 use protocol::messages::replication::Replicate;
@@ -68,14 +69,19 @@ fn on_grant(cluster: &Cluster, catalog: &Catalog, lease: &Lease) {
 }
 
 /// Secondaries take a chunk from its primary alone, in order, and both take the same bytes (S4).
-pub(crate) fn on_batch(cluster: &Cluster, exchange: &Exchange, &Replicate { lease, offset, .. }: &Replicate) {
+pub(crate) fn on_batch(
+    cluster: &Cluster,
+    exchange: &Exchange,
+    &Replicate { lease, offset, .. }: &Replicate,
+    frames: Bytes,
+) {
     is_primary(cluster, &exchange.caller, lease);
     let handle = lease.handle(cluster.chunk_size().index_of(offset));
     let position = cluster.chunk_size().position_of(offset) as usize;
     let mut wire_state = cluster.wire_state.borrow_mut();
     let chunk = wire_state.chunks.entry(handle).or_default();
     // Replies may overtake each other.
-    chunk.early.push((position, exchange.request.payload.clone()));
+    chunk.early.push((position, frames));
     while let Some(next) = chunk.early.iter().position(|(position, _)| *position <= chunk.bytes.len()) {
         let (position, frames) = chunk.early.swap_remove(next);
         let (known, new) = frames.split_at(frames.len().min(chunk.bytes.len() - position));

@@ -5,6 +5,7 @@
 
 mod bad_sectors;
 mod closed;
+mod crowds;
 mod recoveries;
 mod seals;
 mod wide;
