@@ -63,7 +63,7 @@ pub fn read(file: &fs::File, position: u64, length: usize) -> io::Result<Bytes> 
 
 pub fn write(file: &fs::File, position: u64, pieces: &[Bytes]) -> io::Result<()> {
     let length: usize = pieces.iter().map(Bytes::len).sum();
-    if length < HUGE_WRITE_BYTES_MIN {
+    if length < HUGE_WRITE_BYTES_MIN && crate::knob!("P_HUGE", 0) == 0 {
         let mut buffer: Vec<u8> = Vec::with_capacity(length + BLOCK_BYTES);
         let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
         buffer.resize(start, 0);

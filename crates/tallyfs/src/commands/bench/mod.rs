@@ -208,6 +208,9 @@ impl Bench {
             self.stagger(rig, servers).await?;
         }
         for &rate in &self.rate {
+            if let (Ok(all), Ok(path)) = (std::env::var("P_STEPS"), std::env::var("P_KNOB_FILE")) {
+                std::fs::write(path, all.split(' ').nth(steps.len()).unwrap_or_default())?;
+            }
             let is_timed = rate.length.is_some();
             let settles = self.is_sustained() && !is_timed;
             let warmup = if steps.is_empty() || settles { self.warmup } else { STEP_WARMUP };
