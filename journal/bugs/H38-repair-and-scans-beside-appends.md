@@ -82,4 +82,4 @@ In the remaining seed the measurement ended before any copy was counted. The rev
 
 ## With turns
 
-Since reads [take turns with commit groups](../turns-on-a-spinning-disk.md), the simulated scans get 40% in the first seed. These groups take two syncs of 5 ms, so by our arithmetic no turn gives scans half and appends 50 ms. A pool would, but this disk has none, since it doesn't seek.
+Since reads [take turns with commit groups](../turns-on-a-spinning-disk.md), the simulated scans get 37 to 40%. These groups take two syncs of 5 ms, so by our arithmetic no turn gives scans half and appends 50 ms. A pool would, but this disk has none, since it doesn't seek.

@@ -1,4 +1,4 @@
-# H60: A commit group's second sync slows appends beside scans (open)
+# H60: A commit group's second sync slows appends beside scans
 
 ## How it showed
 
@@ -11,7 +11,10 @@ A group that doesn't fit in earlier filler takes two durable writes, and each qu
 
 ## Fix
 
-None has worked. The window was made to give no turn until a group's last write had begun, which gave 91 ms and 35%. Giving none until that write had ended gave 78 ms and 30%. Both were removed.
+Reads now [take turns with commit groups](../turns-on-a-spinning-disk.md). None begins while a group is in flight, the next group's appends are chosen only once the reads have ended, and a turn is sized so that it and two groups take 40 ms.
+The simulated p99 is 44 ms. The scans get 37 to 40% of the spare bandwidth, which is a little less than before, and is [H38](H38-repair-and-scans-beside-appends.md). The lab's two scenarios haven't been run again.
+
+These earlier tries failed. The window was made to give no turn until a group's last write had begun, which gave 91 ms and 35%. Giving none until that write had ended gave 78 ms and 30%. Both were removed.
 
 An independent review built filler ahead of every group whose bytes take less time than a sync. It was measured on seeds 0 and 1, and removed:
 
@@ -32,8 +35,6 @@ The fix of L33 stays, since lost data is worse than a slow append.
 ## Test
 
     cargo test --workspace --test repair_beside_appends within_50_ms
-
-It is marked as expected to fail.
 
 ## Cost
 

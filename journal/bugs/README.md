@@ -355,7 +355,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H55](H55-memory-in-a-forced-drain.md) | Fixed | A server whose log was full could take more than 512 MiB |
 | [H56](H56-two-candidates-in-one-term.md) | Fixed | Two candidates that stood together cost a second election |
 | [H57](H57-small-records-p99.md) | Fixed | Small records on slow disks have twice the p99 that they had |
-| [H60](H60-a-second-sync-beside-scans.md) | **Open** | A commit group's second sync slows appends beside scans |
+| [H60](H60-a-second-sync-beside-scans.md) | Fixed | A commit group's second sync slows appends beside scans |
 | [H61](H61-a-power-cut-in-a-long-table.md) | Fixed | A power cut in the middle of a long table passed for damage |
 | [H62](H62-a-failed-copy-and-a-recorded-length.md) | Fixed | A failed copy that a power cut brought back was taken for damaged |
 | [H63](H63-an-erased-log-beside-a-lost-disk.md) | **Open** | An erased log beside a second lost disk holds up a seal |

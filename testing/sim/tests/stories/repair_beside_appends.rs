@@ -219,7 +219,6 @@ fn scans_get_half_of_the_spare_bandwidth() {
 }
 
 #[test]
-#[should_panic(expected = "scans swamp appends")] // Known bug H60
 fn appends_stay_within_50_ms_beside_scans() {
     for seed in 0..16 {
         let (p99, _) = beside_appends(seed, SCANS, scan_cold_files);
