@@ -52,6 +52,7 @@ On flash, a segment is no longer cleaned because removals have left it sparse. I
 
 - We first ranked short calls by who waits for them. What matters is their cost: a write elsewhere takes a seek, a sync and a seek back, so it is now split, and its first part waits for a quick group.
 - Waiting longer for quick groups made things worse, with a p99 of 59 to 83 ms. About 31 of the 43 turns in a second have such a call, so the next segment was then late.
+- Short calls first waited for turns however slow the groups were. Where groups take two writes, that slowed the saves that creating a file waits for, and gained appends nothing.
 - Recycling alone kept running out of files. Each miss adds only one, and costs 1.3 s of slow appends, which is 2% of a minute.
 - The pool's names needed no sync for safety, so they had none, and a power cut emptied the pool.
 

@@ -395,6 +395,7 @@ impl<W> Queue<W> {
         self.groups.pop_front();
         let time = now - mem::replace(&mut self.group_began, now);
         self.turns.begin_after_group(time, now);
+        self.turns.took_one_write = grant.write_count == 1;
         // A group that is kept short to time a sync has left the other appends waiting.
         self.turns.is_over = grant.is_probe && self.sync_time.measured.is_some();
         let is_short = grant.bytes <= self.floor_bytes || grant.is_probe;
@@ -493,9 +494,9 @@ impl<W> Queue<W> {
         self.waiting[class as usize].push_back((waiter, wanted_bytes.max(self.floor_bytes / 4).max(1)));
     }
 
-    /// While appends are queueing, chores gain more by sharing their syncs.
+    /// While appends are late in any case, chores would only be slowed, and gain more by sharing their syncs.
     pub fn has_chores_take_turns(&self, now: Instant) -> bool {
-        self.is_in_turns(now) && !self.has_backlog(now)
+        self.is_in_turns(now) && !self.has_backlog(now) && self.turns.are_groups_quick()
     }
 
     /// Returns whether the chore has to wait for a turn.
@@ -528,8 +529,12 @@ impl<W> Queue<W> {
         if self.takes_turns() && (self.turns.is_over || !self.groups.is_empty()) {
             return None;
         }
-        let is_pressed = self.are_runs_overflowing || self.is_log_filling || self.has_backlog(now);
-        let time = if self.is_in_turns(now) && !is_pressed { self.window_time(now) } else { RUN_TURN_TIME };
+        let is_pressed = self.are_runs_overflowing || self.is_log_filling;
+        let time = if self.has_chores_take_turns(now) && !is_pressed {
+            self.window_time(now)
+        } else {
+            RUN_TURN_TIME
+        };
         let turn_bytes =
             self.group_rate.bytes_in(time).clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes);
         let turn_bytes = turn_bytes * self.turn_factor(now) as usize;

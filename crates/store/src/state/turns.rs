@@ -50,6 +50,8 @@ pub struct Turns<W> {
     /// When the timer that was last asked for goes off.
     timer: Instant,
     mean_group_time: Duration,
+    /// The last commit group took only one write.
+    pub took_one_write: bool,
     /// For each kind of chore, its waiters, and how many turns the first has let pass.
     chores: [(VecDeque<W>, u32); Chore::ALL.len()],
 }
@@ -66,6 +68,7 @@ impl<W> Turns<W> {
             last_grant: Instant::BOOT,
             timer: Instant::BOOT,
             mean_group_time: Duration::ZERO,
+            took_one_write: true,
             chores: Default::default(),
         }
     }
@@ -94,6 +97,12 @@ impl<W> Turns<W> {
     pub fn time(&self, has_backlog: bool) -> Duration {
         let least = self.mean_group_time / if has_backlog { 8 } else { 2 };
         APPEND_TIME.saturating_sub(2 * self.mean_group_time).max(least)
+    }
+
+    /// Whether commit groups are quick enough for short turns to keep appends near their time.
+    pub fn are_groups_quick(&self) -> bool {
+        // With one write each, they are slow only during a burst, which turns shorten.
+        self.took_one_write || self.mean_group_time <= APPEND_TIME * 3 / 5
     }
 
     pub fn time_left(&self, has_backlog: bool, now: Instant) -> Duration {
