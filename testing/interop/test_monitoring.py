@@ -52,6 +52,9 @@ def test_metrics_count_each_record_once(doomed):
     eventually("the file has its size", lambda: json.loads(doomed.run("stat", "/counted", "--json"))["records"] == 1000)
     stored = json.loads(doomed.run("stat", "/counted", "--json"))["stored_bytes"]
     eventually("three logs are drained", lambda: total(doomed, "tallyfs_disk_drained_bytes_total") == 3 * stored)
+    groups = total(doomed, "tallyfs_disk_group_seconds_count")
+    assert 3 <= groups <= total(doomed, "tallyfs_disk_group_wait_seconds_count")
+    assert groups < total(doomed, "tallyfs_disk_group_writes_total")
     eventually("and freed", lambda: total(doomed, "tallyfs_disk_log_bytes") == 0)
     doomed.run("cat", "/counted")
     assert total(doomed, "tallyfs_disk_read_bytes_total") >= stored

@@ -53,6 +53,13 @@ fn scrape(stats: &ChunkserverStats) -> Scrape {
     scrape.counters(("disk_drained_bytes", "dir"), help, each(|it| it.drained_bytes_total));
     let help = "Bytes read for clients, and for other servers' copies";
     scrape.counters(("disk_read_bytes", "dir"), help, each(|it| it.read_bytes_total));
+    let groups = || stats.stores.iter().map(|(dir, it)| (dir.display(), &it.groups));
+    let help = "From the start of a commit group to its confirmation";
+    scrape.latencies_by(("disk_group_seconds", "dir"), help, groups().map(|(dir, it)| (dir, &it.times)));
+    let help = "From a batch's arrival at the disk's queue to the start of its commit group";
+    scrape.latencies_by(("disk_group_wait_seconds", "dir"), help, groups().map(|(dir, it)| (dir, &it.waits)));
+    let help = "Durable writes that its commit groups have taken";
+    scrape.counters(("disk_group_writes", "dir"), help, each(|it| it.groups.writes_total));
     scrape.gauges(("disk_pieces", "dir"), "Pieces of coded chunks on it", each(|it| it.pieces));
     let damaged = open().map(|(dir, report)| (dir, report.damaged_pieces.len()));
     scrape.gauges(("disk_damaged_pieces", "dir"), "Pieces on it that failed verification", damaged);

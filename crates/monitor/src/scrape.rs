@@ -76,6 +76,17 @@ impl Scrape {
         self.add(name, help, Latencies(tally.clone()));
     }
 
+    pub fn latencies_by<'a, K: fmt::Display>(
+        &mut self,
+        (name, label): (&str, &'static str),
+        help: &str,
+        tallies: impl IntoIterator<Item = (K, &'a AppendTally)>,
+    ) {
+        let row =
+            |(key, tally): (K, &AppendTally)| (vec![(label, key.to_string())], Latencies(tally.clone()));
+        self.add(name, help, LatencyRows(tallies.into_iter().map(row).collect()));
+    }
+
     pub fn finish(self) -> String {
         let mut text = String::new();
         prometheus_text::encode(&mut text, &self.registry).expect("a string takes anything");
@@ -193,6 +204,19 @@ impl EncodeMetric for Latencies {
         let bounds = LATENCY_BOUNDS.iter().map(Duration::as_secs_f64);
         let buckets: Vec<_> = bounds.zip(self.0.by_latency).collect();
         encoder.encode_histogram::<NoLabelSet>(self.0.waited.as_secs_f64(), self.0.records(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
+#[derive(Debug)]
+struct LatencyRows(Vec<(Labels, Latencies)>);
+
+impl EncodeMetric for LatencyRows {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(labels, latencies)| latencies.encode(encoder.encode_family(labels)?))
     }
 
     fn metric_type(&self) -> MetricType {

@@ -38,7 +38,7 @@ pub struct CodingStats {
 }
 
 /// The totals count from when the process started.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct StoreStats {
     /// The size of the log's segments, and how much of that has yet to be drained.
     pub log_bytes: u64,
@@ -48,6 +48,18 @@ pub struct StoreStats {
     /// What has been read for clients, and for other servers' copies.
     pub read_bytes_total: u64,
     pub pieces: u64,
+    pub groups: GroupStats,
+}
+
+/// The commit groups that a disk has confirmed.
+#[derive(Clone, Debug, Default)]
+pub struct GroupStats {
+    /// For each group, the time from its start to its confirmation.
+    pub times: AppendTally,
+    /// For each batch of records, the time from its arrival at the store to the start of its group.
+    pub waits: AppendTally,
+    /// A group takes one durable write, or two or three in a row in a new file.
+    pub writes_total: u64,
 }
 
 #[derive(Clone, Debug)]

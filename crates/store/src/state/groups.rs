@@ -78,7 +78,7 @@ impl<W> State<W> {
             let are_appends_waiting = self.appends.waiting_bytes() > 0 || !self.groups.is_empty();
             self.pacer.finish_group(now - group.grant.at, are_appends_waiting);
             match &result {
-                Ok(()) => self.confirm(&group.extents, now),
+                Ok(()) => self.confirm(&group.extents, group.grant, now),
                 Err(error) => {
                     runtime::cover("a commit group failed");
                     group.extents.iter().for_each(|(handle, _)| self.abort(*handle, error));
@@ -89,7 +89,7 @@ impl<W> State<W> {
         }
     }
 
-    fn confirm(&mut self, extents: &[(Handle, Extent)], now: Instant) {
+    fn confirm(&mut self, extents: &[(Handle, Extent)], grant: Grant, now: Instant) {
         let (mut bytes, mut oldest) = (0, now);
         let was_short_of_memory = self.is_short_of_memory();
         for &(handle, extent) in extents {
@@ -103,6 +103,7 @@ impl<W> State<W> {
                 } else {
                     frames.extend(append.frames)
                 }
+                self.group_stats.waits.count(1, 0, grant.at - append.queued);
                 oldest = oldest.min(append.queued);
                 digest = Some(append.digest);
             }
@@ -126,6 +127,8 @@ impl<W> State<W> {
             self.has_news |= self.appends.finish_closing(handle);
         }
         self.has_news |= !was_short_of_memory && self.is_short_of_memory();
+        self.group_stats.times.count(1, bytes, now - grant.at);
+        self.group_stats.writes_total += u64::from(grant.write_count);
         self.meter.record(now, bytes, now - oldest);
     }
 }

@@ -28,6 +28,7 @@ mod write_once;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 
+use protocol::stats::GroupStats;
 use protocol::{Handle, LogPosition, Version};
 use runtime::Instant;
 use runtime::disk::Space;
@@ -86,6 +87,7 @@ pub struct State<W> {
     pub queue: Queue<W>,
     pub watchdog: Watchdog,
     pub meter: LoadMeter,
+    pub group_stats: GroupStats,
     pub drained_bytes_total: u64,
     pub read_bytes_total: u64,
     appends: Appends,
@@ -166,6 +168,7 @@ impl<W> State<W> {
             log,
             watchdog: Watchdog::new(config),
             meter: LoadMeter::new(now),
+            group_stats: GroupStats::default(),
             drained_bytes_total: 0,
             read_bytes_total: 0,
             appends: Appends::default(),
