@@ -18,6 +18,8 @@ use crate::rig::workspace::Workspace;
 use crate::scenario::Scenario;
 use crate::set_rules;
 
+const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// Runs one share of the clients. The wall clock is read once, to start together; after that it may do anything.
 pub fn load(
     scenario: &Scenario,
@@ -128,7 +130,7 @@ async fn read_cluster(
         (FileNames::of_every_set(scenario, root), Payloads::of(scenario.payload, scenario.seed));
     let origin = runtime::Instant::BOOT
         + runtime::now().since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
-    let listed = evidence::listed_replicas(inspector, &sets).await?;
+    let listed = evidence::listed_replicas(inspector, inspector.files(&sets, LISTING_TIMEOUT).await?).await?;
     let scan = evidence::from_servers(inspector, listed, &payloads).await?;
     Ok((evidence::read_back(inspector, &sets, &payloads, &space.dirs.scratch, origin).await?, scan))
 }

@@ -77,6 +77,7 @@ pub struct Producer {
 struct Sender {
     client: Client,
     payloads: Payloads,
+    linger: Option<Duration>,
     lanes: parking_lot::Mutex<BTreeMap<Arc<str>, Lane>>,
 }
 
@@ -86,14 +87,19 @@ type Lane = Arc<Mutex<Option<Appender>>>;
 
 impl Producer {
     pub fn new(id: u32, client: Client, payloads: Payloads, sizes: Sizes, rng: Rng) -> Self {
-        let sender = Sender { client, payloads, lanes: parking_lot::Mutex::default() };
+        let sender = Sender { client, payloads, linger: None, lanes: parking_lot::Mutex::default() };
         Self { next: Label { producer: id, sequence: 0 }, sizes, rng, sender }
+    }
+
+    /// Has the records of a burst share a pack, though each is awaited as soon as it has been appended.
+    pub fn set_linger(&mut self, linger: Option<Duration>) {
+        self.sender.linger = linger;
     }
 
     /// Opens a file ahead of time, so that the first record to it needn't.
     pub async fn open(&mut self, path: impl Into<Arc<str>>) -> Result<(), Error> {
         let path = path.into();
-        let appender = open(&self.sender.client, &path).await?;
+        let appender = open(&self.sender.client, &path, self.sender.linger).await?;
         *self.sender.lane(&path).lock().await = Some(appender);
         Ok(())
     }
@@ -233,7 +239,7 @@ impl Sender {
         let appender = match &*lane {
             Some(appender) => appender,
             // Boxed, since it is rare and large, and every record in flight would carry room for it.
-            None => match Box::pin(open(&self.client, path)).await {
+            None => match Box::pin(open(&self.client, path, self.linger)).await {
                 Ok(appender) => lane.insert(appender),
                 Err(error) => return (None, Err(error)),
             },
@@ -245,7 +251,7 @@ impl Sender {
 }
 
 /// A producer never gives a record up, so that a long stall shows as one. Its caller sets the limit.
-async fn open(client: &Client, path: &str) -> Result<Appender, Error> {
+async fn open(client: &Client, path: &str, linger: Option<Duration>) -> Result<Appender, Error> {
     let give_up_after = Duration::from_secs(24 * 3600);
-    client.appender_with(path, AppendOptions { give_up_after, ..AppendOptions::default() }).await
+    client.appender_with(path, AppendOptions { give_up_after, linger, ..AppendOptions::default() }).await
 }

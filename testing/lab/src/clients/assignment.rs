@@ -109,7 +109,11 @@ impl Assignment {
         let groups = scenario.readers.iter().enumerate();
         let readers = groups.flat_map(|(group, given)| (0..given.count).map(move |reader| (group, reader)));
         let readers: Vec<_> = readers.filter(|(group, reader)| share.has(group + reader)).collect();
-        let sockets = readers.len() * (scenario.cluster.coordinators + 2 * scenario.cluster.servers);
+        let of_reader = |&(group, reader): &(usize, usize)| {
+            let files = scenario.readers[group].ranks_of(reader, scenario).len();
+            scenario.cluster.coordinators + 2 * scenario.cluster.servers.min(12 * files)
+        };
+        let sockets = readers.iter().map(of_reader).sum();
         let part = |(readers, threads)| WorkerAssignment { readers, threads, ..WorkerAssignment::default() };
         parts.extend(budget.distribute(readers, sockets).into_iter().map(part));
         let attackers = (0..scenario.attackers.len()).filter(|&group| share.has(group));
@@ -143,7 +147,7 @@ impl Budget {
 fn sockets_of(team: &ProducerSet, scenario: &Scenario) -> usize {
     let group = &scenario.producers[team.group];
     let files = scenario.files[scenario.set(&group.files)].count;
-    let files = if group.pick == Pick::Fixed { team.members.len().min(files) } else { files };
+    let files = if group.pick == Pick::PerRecord { files } else { team.members.len().min(files) };
     scenario.cluster.coordinators + 2 * scenario.cluster.servers.min(files + 4)
 }
 

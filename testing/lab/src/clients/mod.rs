@@ -3,6 +3,7 @@
 mod access;
 mod assignment;
 mod attackers;
+mod consumers;
 mod file_names;
 mod producers;
 mod readers;

@@ -63,10 +63,11 @@ pub(super) async fn produce(
         }
     };
     let set = scenario.set(&given.files);
-    let zipf = Zipf::new(scenario.files[set].count, scenario.files[set].zipf_s);
+    let zipf = || Zipf::new(scenario.files[set].count, scenario.files[set].zipf_s);
     let rank = match given.pick {
-        Pick::Fixed => Rank::Fixed(zipf.draw(&mut rng(RngStream::Picks))),
-        Pick::PerRecord => Rank::Drawn(zipf),
+        Pick::Fixed => Rank::Fixed(zipf().draw(&mut rng(RngStream::Picks))),
+        Pick::PerRecord => Rank::Drawn(zipf()),
+        Pick::InTurn => Rank::Fixed(member % scenario.files[set].count),
     };
     let has_spot_readers = scenario
         .readers
@@ -83,6 +84,7 @@ pub(super) async fn produce(
     };
     let mut producer =
         Producer::new(id, client, context.payloads.clone(), given.sizes.clone(), rng(RngStream::Sizes));
+    producer.set_linger(given.linger_ms.map(|ms| Duration::from_secs_f64(ms / 1e3)));
     clock.sleep_until(span_s.start).await;
     _ = runtime::timeout_at(
         clock.instant(scenario.end_s()),
@@ -211,7 +213,7 @@ fn record_outcome(
     Retry::Yes
 }
 
-/// Creates every set's first files, and fills a share of them evenly with `preload_mb`.
+/// Creates a share of every set's first files, and fills them evenly with `preload_mb`.
 pub async fn preload(
     scenario: &Scenario,
     names: &[FileNames],
@@ -234,7 +236,6 @@ pub async fn preload(
         let rng = RngStream::Sizes.rng(scenario.seed, 0, 0);
         let mut producer =
             Producer::new((first_id + index) as u32, client.clone(), payloads.clone(), sizes, rng);
-        let records = if share.has(index) { records } else { 0 };
         let observer = PreloadObserver { recorder, path, records, next_sequence: NextSequence::default() };
         // The timeout allows for a preload as slow as a megabyte a second.
         let limit = Duration::from_secs(60 + records as u64 / 16);
@@ -243,7 +244,8 @@ pub async fn preload(
             .ok()
             .context("the preload is stuck")
     };
-    futures::stream::iter(files.enumerate()).map(fill).buffer_unordered(32).try_collect().await
+    let files = files.enumerate().filter(|(index, _)| share.has(*index));
+    futures::stream::iter(files).map(fill).buffer_unordered(32).try_collect().await
 }
 
 struct PreloadObserver<'a> {

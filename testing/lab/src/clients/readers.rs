@@ -9,6 +9,7 @@ use futures::future::join_all;
 use rand::RngExt;
 use tokio::task::JoinSet;
 
+use super::consumers::consume;
 use super::recorded_read::{RETRY_DELAY, RecordedRead, see};
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
@@ -33,6 +34,11 @@ pub(super) async fn read(context: Arc<WorkerContext>, group: usize, reader: usiz
     match scenario_reader.given.kind {
         ReaderKind::Tail | ReaderKind::Resume => {
             _ = join_all(ranks.iter().map(|&rank| scenario_reader.clone().tail(rank))).await
+        }
+        ReaderKind::Consume => {
+            let ScenarioReader { context, client, .. } = &*scenario_reader;
+            let consume = |&rank| consume(context, client, group, reader, context.names[set].path(rank, 0));
+            join_all(ranks.iter().map(consume)).await;
         }
         ReaderKind::Batch => _ = runtime::timeout_at(stop, scenario_reader.batch(&ranks)).await,
         ReaderKind::Spot => _ = runtime::timeout_at(stop, scenario_reader.spot(&ranks, reader)).await,

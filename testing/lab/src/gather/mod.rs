@@ -87,11 +87,30 @@ struct Frames {
     file_start: Offset,
 }
 
+/// Which chunks fall to one machine.
+struct Deal {
+    share: Share,
+    /// The files of the sets that keep everything. They are many and small, so each is listed and read by one machine alone.
+    whole_files: BTreeSet<FileId>,
+}
+
+impl Deal {
+    /// Deals a file's chunks round the shares, beginning at a different one for each file.
+    fn has(&self, file: FileId, index: ChunkIndex) -> bool {
+        let turn = if self.whole_files.contains(&file) { 0 } else { index.0 as usize };
+        self.share.has((file.0 as usize).wrapping_add(turn))
+    }
+
+    fn has_any_of(&self, file: FileId) -> bool {
+        !self.whole_files.contains(&file) || self.has(file, ChunkIndex(0))
+    }
+}
+
 /// One machine's reading of its share.
 pub struct Gatherer<'a> {
     inspector: &'a Inspector,
     root: String,
-    share: Share,
+    deal: Deal,
     sets: Vec<FileNames>,
     payloads: Payloads,
     chunk_size: ChunkSize,
@@ -117,7 +136,7 @@ impl<'a> Gatherer<'a> {
         Ok(Self {
             inspector,
             root: root.to_owned(),
-            share,
+            deal: Deal { share, whole_files: BTreeSet::new() },
             sets: FileNames::of_every_set(scenario, root),
             payloads: Payloads::of(scenario.payload, scenario.seed),
             chunk_size: inspector.client.call(&Status).await?.chunk_size,
@@ -148,14 +167,17 @@ impl<'a> Gatherer<'a> {
 
     async fn set_retention(&self, age: Option<Duration>) -> Result<()> {
         let client = &self.inspector.client;
-        for names in self.sets.iter().filter(|_| self.share.index == 0) {
+        for names in self.sets.iter().filter(|names| self.deal.share.index == 0 && !names.set.keep_all) {
             crate::set_rules::set_retention(names, age, client).await?;
         }
         Ok(())
     }
 
     async fn read_finished_chunks(&mut self) -> Result<()> {
-        let files = self.inspector.files(&self.sets, TIMEOUT).await?;
+        let mut files = Vec::new();
+        for names in self.sets.iter().filter(|names| !names.set.keep_all) {
+            files.extend(self.inspector.files(std::slice::from_ref(names), TIMEOUT).await?);
+        }
         self.list_and_read(files).await
     }
 
@@ -178,20 +200,20 @@ impl<'a> Gatherer<'a> {
                 }
             }
             self.listings.entry(file).or_default().add(&pages, self.chunk_size);
-            self.events
-                .extend(self.rule.zip(pages.last()).map(|(rule, page)| rule.trim_seen(file, page.start)));
+            let rule = self.rule.filter(|_| !self.deal.whole_files.contains(&file));
+            self.events.extend(rule.zip(pages.last()).map(|(rule, page)| rule.trim_seen(file, page.start)));
         }
         outcome
     }
 
     /// Whether the chunk is in this share, and new to it.
     fn begin_read(&mut self, path: &str, Handle { lease: LeaseId { file, .. }, index }: Handle) -> bool {
-        if !is_in(self.share, file, index) || !self.begun.insert((file, index)) {
+        if !self.deal.has(file, index) || !self.begun.insert((file, index)) {
             return false;
         }
         let (client, path, chunk_size) = (self.inspector.client.clone(), path.to_owned(), self.chunk_size);
         let (payloads, turns) = (self.payloads.clone(), self.turns.clone());
-        let rule = self.rule;
+        let rule = self.rule.filter(|_| !self.deal.whole_files.contains(&file));
         self.reads.spawn(async move {
             let _turn = turns.acquire().await;
             let (start, frames) = match read_chunk(&client, &path, index, chunk_size, &payloads).await {
@@ -211,27 +233,31 @@ impl<'a> Gatherer<'a> {
         let mut files = BTreeMap::new();
         for names in &self.sets {
             let listed = self.inspector.list(names, TIMEOUT).await?;
+            if names.set.keep_all {
+                self.deal.whole_files.extend(listed.iter().map(|(_, info)| info.id));
+            }
             files.extend(listed.into_iter().map(|(path, info)| (info.id, (path, info.start))));
         }
-        let listed = list_share(self.inspector, &self.sets, self.share).await?;
+        let listed = list_share(self.inspector, &self.sets, &self.deal).await?;
         for (_, handle, _) in &listed {
             _ = self.begin_read(&files[&handle.lease.file].0, *handle);
         }
         // A follower has to know how far each file was trimmed. Otherwise one machine's listing of a file is enough.
-        let is_wanted = |file| self.rule.is_some() || is_in(self.share, file, ChunkIndex(0));
+        let is_wanted =
+            |file| (self.rule.is_some() && self.deal.has_any_of(file)) || self.deal.has(file, ChunkIndex(0));
         let wanted = files.iter().filter(|(file, _)| is_wanted(**file));
         self.list_and_read(wanted.map(|(file, (path, _))| (path.clone(), *file)).collect()).await?;
         let (mut chunks, trims): (Vec<_>, Vec<_>) = self.reads.join_all().await.into_iter().unzip();
-        let mut scan = fetch_replicas(self.inspector, &self.sets, self.share, listed, &self.payloads).await?;
+        let mut scan = fetch_replicas(self.inspector, &self.sets, &self.deal, listed, &self.payloads).await?;
         scan.trimmed_before = files.iter().map(|(file, (_, start))| (*file, *start)).collect();
         let mut events = Vec::from_iter(trims.into_iter().flatten().chain(self.events));
         for (file, listings) in self.listings {
-            let is_ours = |index: &ChunkIndex| self.rule.is_some() && is_in(self.share, file, *index);
+            let is_ours = |index: &ChunkIndex| self.rule.is_some() && self.deal.has(file, *index);
             let unread = |index| ChunkRead { file, index, frames: Err(Unread::TrimmedBeforeListing) };
             chunks.extend(listings.unlisted().into_iter().filter(is_ours).map(unread));
             events.extend(listings.leases.into_values().map(|lease| (0.0, Event::Listed { file, lease })));
         }
-        Ok(Evidence { root: self.root, share: self.share, scan, chunks, events })
+        Ok(Evidence { root: self.root, share: self.deal.share, scan, chunks, events })
     }
 }
 
@@ -269,9 +295,11 @@ impl Evidence {
     }
 }
 
-async fn list_share(inspector: &Inspector, sets: &[FileNames], share: Share) -> Result<Vec<ListedReplica>> {
-    let mut listed = evidence::listed_replicas(inspector, sets).await?;
-    listed.retain(|&(_, handle, _)| is_in(share, handle.lease.file, handle.index));
+async fn list_share(inspector: &Inspector, sets: &[FileNames], deal: &Deal) -> Result<Vec<ListedReplica>> {
+    let mut files = inspector.files(sets, TIMEOUT).await?;
+    files.retain(|(_, file)| deal.has_any_of(*file));
+    let mut listed = evidence::listed_replicas(inspector, files).await?;
+    listed.retain(|&(_, handle, _)| deal.has(handle.lease.file, handle.index));
     Ok(listed)
 }
 
@@ -280,13 +308,13 @@ async fn list_share(inspector: &Inspector, sets: &[FileNames], share: Share) -> 
 async fn fetch_replicas(
     inspector: &Inspector,
     sets: &[FileNames],
-    share: Share,
+    deal: &Deal,
     listed: Vec<ListedReplica>,
     payloads: &Payloads,
 ) -> Result<ReplicaScan> {
     let mut scan = evidence::from_servers(inspector, listed.clone(), payloads).await?;
     if scan.replicas.values().map(Vec::len).sum::<usize>() < listed.len() {
-        let mut relisted = list_share(inspector, sets, share).await?;
+        let mut relisted = list_share(inspector, sets, deal).await?;
         let changed: Vec<_> = relisted
             .iter()
             .filter(|replica| !listed.contains(replica))
@@ -296,11 +324,6 @@ async fn fetch_replicas(
         scan.replicas.extend(evidence::from_servers(inspector, relisted, payloads).await?.replicas);
     }
     Ok(scan)
-}
-
-/// Deals a file's chunks round the shares, beginning at a different one for each file.
-fn is_in(share: Share, file: FileId, index: ChunkIndex) -> bool {
-    share.has((file.0 as usize).wrapping_add(index.0 as usize))
 }
 
 async fn read_chunk(

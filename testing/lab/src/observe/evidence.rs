@@ -149,8 +149,11 @@ fn by_chunk(replicas: Vec<Replica>) -> Replicas {
 }
 
 /// Every replica that readers would be sent to.
-pub async fn listed_replicas(inspector: &Inspector, sets: &[FileNames]) -> Result<Vec<ListedReplica>> {
-    let placements = inspector.placements(sets, TIMEOUT).await?;
+pub async fn listed_replicas(
+    inspector: &Inspector,
+    files: Vec<(String, FileId)>,
+) -> Result<Vec<ListedReplica>> {
+    let placements = inspector.placements_of(files, TIMEOUT).await?;
     let of_files =
         futures::stream::iter(placements.values()).map(|placement| listed(placement, &inspector.client));
     Ok(of_files.buffer_unordered(READ_BACK_TASKS).concat().await)

@@ -149,7 +149,11 @@ impl Inspector {
     }
 
     pub async fn placements(&self, sets: &[FileNames], limit: Duration) -> Result<Placements> {
-        let files = futures::stream::iter(self.files(sets, limit).await?);
+        self.placements_of(self.files(sets, limit).await?, limit).await
+    }
+
+    pub async fn placements_of(&self, files: Vec<(String, FileId)>, limit: Duration) -> Result<Placements> {
+        let files = futures::stream::iter(files);
         files.map(|(_, file)| self.placement(file, limit)).buffer_unordered(16).try_collect().await
     }
 

@@ -30,6 +30,9 @@ pub struct FileSet {
     pub keep_trash: bool,
     /// A retention that is too long to drop anything, and so only limits the leases' age.
     pub retain_s: Option<f64>,
+    /// `follow` gives the set no retention, and reads it only once the load is over.
+    #[serde(default)]
+    pub keep_all: bool,
     pub code_after_s: Option<f64>,
     /// Times at which coding is turned off, or on again.
     #[serde(default)]
@@ -116,6 +119,7 @@ pub struct ProducerGroup {
     off_ms: Option<f64>,
     tick_ms: Option<f64>,
     jitter_ms: Option<f64>,
+    pub linger_ms: Option<f64>,
     pub max_mb: Option<f64>,
     pub sizes: Sizes,
 }
@@ -126,6 +130,7 @@ pub enum Pick {
     #[default]
     Fixed,
     PerRecord,
+    InTurn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -185,6 +190,7 @@ impl ProducerGroup {
         not_negative("start_s", Some(self.start_s))?;
         ensure!(!self.span_s(scenario).is_empty(), "`start_s` must come before `stop_s` and `duration_s`");
         positive("max_mb", self.max_mb)?;
+        positive("linger_ms", self.linger_ms)?;
         let open_keys = [
             ("mb_s", self.mb_s.is_some()),
             ("steps", !self.steps.is_empty()),
@@ -247,11 +253,12 @@ pub enum ReaderKind {
     Batch,
     Spot,
     Resume,
+    Consume,
 }
 
 impl ReaderKind {
     pub fn follows(self) -> bool {
-        matches!(self, Self::Tail | Self::Resume)
+        matches!(self, Self::Tail | Self::Resume | Self::Consume)
     }
 }
 
@@ -265,7 +272,13 @@ impl ReaderGroup {
     }
 
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
-        let files = scenario.files[scenario.set_named(&self.files)?].count;
+        let set = &scenario.files[scenario.set_named(&self.files)?];
+        let files = set.count;
+        let has_fixed_ranks = set.rotate_every_s.is_none() && set.reshuffle_at_s.is_empty();
+        ensure!(
+            self.kind != ReaderKind::Consume || has_fixed_ranks,
+            "a consumer keeps to its files, so they can't be rotated or reshuffled"
+        );
         ensure!(self.count > 0, "`count` must be at least 1");
         let within = |(first, last)| 1 <= first && first <= last && last <= files;
         ensure!(self.ranks.is_none_or(within), "`ranks` must be [first, last], from 1 to {files}");
