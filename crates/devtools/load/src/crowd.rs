@@ -13,10 +13,10 @@ use tokio::sync::watch;
 
 use crate::outstanding::{Outstanding, Told};
 use crate::read_back::{self, ReadBack};
+use crate::{Ages, Followers, Sizes, Timer, Window, Zipf};
 use crate::{
     Arrival, Arrivals, Attempt, Observer, Outcome, Pace, Payloads, Producer, Rate, Record, Retry, Route,
 };
-use crate::{Followers, Sizes, Timer, Window, Zipf};
 
 const OPENS_AT_ONCE: usize = 256;
 /// A writer that keeps this many records in flight stands for one that doesn't await each of them.
@@ -184,10 +184,10 @@ impl Crowd {
         read_back::run(&self.writers, &self.payloads, readers).await
     }
 
-    /// Has the records checked as they are appended, and then dropped at `age`. It must be called before any is sent, and
+    /// Has the records checked as they are appended, and then dropped at their `ages`. It must be called before any is sent, and
     /// takes the place of [`read_back`](Self::read_back).
-    pub fn followers(&self, clients: Vec<Client>, directory: FilePath, age: Duration) -> Followers {
-        Followers::new(self.writers.clone(), self.payloads.clone(), clients, directory, age)
+    pub fn followers(&self, clients: Vec<Client>, directory: FilePath, ages: Ages) -> Followers {
+        Followers::new(self.writers.clone(), self.payloads.clone(), clients, directory, ages)
     }
 
     fn sent_bytes_max(&self, offer: Offer, rank: usize) -> Option<u64> {

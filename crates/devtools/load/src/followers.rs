@@ -20,12 +20,19 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A record that hasn't been delivered this long after the load has ended counts as missing.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// How long chunks are kept.
+#[derive(Clone, Copy)]
+pub struct Ages {
+    pub usual: Duration,
+    pub of_every_second_file: Option<Duration>,
+}
+
 pub struct Followers {
     writers: Arc<[Writer]>,
     payloads: Payloads,
     clients: Vec<Client>,
     directory: FilePath,
-    age: Duration,
+    ages: Ages,
     longest_lag: Mutex<Duration>,
 }
 
@@ -35,10 +42,10 @@ impl Followers {
         payloads: Payloads,
         clients: Vec<Client>,
         directory: FilePath,
-        age: Duration,
+        ages: Ages,
     ) -> Self {
         writers.iter().for_each(|writer| writer.sent.lock().outstanding = Some(Outstanding::default()));
-        Self { writers, payloads, clients, directory, age, longest_lag: Mutex::default() }
+        Self { writers, payloads, clients, directory, ages, longest_lag: Mutex::default() }
     }
 
     /// The longest that an acknowledged record has waited for its follower, since the last call.
@@ -74,11 +81,26 @@ impl Followers {
         Ok((outcome, total))
     }
 
-    /// Keeps the retention rule in force, except while a follower lags so far that it might lose a record to it.
+    /// Each rule with its age, as it is before it has been set.
+    async fn rules(&self) -> Result<Vec<(SetRetention, Duration)>, Error> {
+        let mut ages = BTreeMap::from([(self.directory.clone(), self.ages.usual)]);
+        if let Some(age) = self.ages.of_every_second_file {
+            for writer in self.writers.iter().filter(|writer| writer.rank % 2 == 1) {
+                ages.insert(writer.path.parse()?, age);
+            }
+        }
+        let mut rules = Vec::new();
+        for (path, age) in ages {
+            let node = self.clients[0].look_up(path.as_str()).await?;
+            let node = node.ok_or_else(|| Error::NotFound(path.clone()))?;
+            rules.push((SetRetention { path, node, retention: None }, age));
+        }
+        Ok(rules)
+    }
+
+    /// Keeps each retention rule in force, except while a follower lags so far that it might lose a record to it.
     async fn keep_retention(&self, ended: &Mutex<Option<runtime::Instant>>) -> Result<(), Error> {
-        let (client, path) = (&self.clients[0], &self.directory);
-        let node = client.look_up(path.as_str()).await?.ok_or_else(|| Error::NotFound(path.clone()))?;
-        let mut in_force = None;
+        let mut rules = self.rules().await?;
         loop {
             let ended = *ended.lock();
             self.fetch_acknowledged_copies().await?;
@@ -89,10 +111,12 @@ impl Followers {
             let lag = oldest.map_or(Duration::ZERO, |since| since.elapsed());
             let longest = lag.max(self.take_longest_lag());
             *self.longest_lag.lock() = longest;
-            let wanted = Some(Retention::new((lag < self.age / 3).then_some(self.age), None));
-            if wanted != in_force {
-                client.change(&SetRetention { path: path.clone(), node, retention: wanted }).await?;
-                in_force = wanted;
+            for (rule, age) in &mut rules {
+                let wanted = Some(Retention::new((lag < *age / 3).then_some(*age), None));
+                if wanted != rule.retention {
+                    rule.retention = wanted;
+                    self.clients[0].change(rule).await?;
+                }
             }
             runtime::sleep(CHECK_INTERVAL).await;
         }

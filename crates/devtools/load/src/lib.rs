@@ -25,7 +25,7 @@ use rand::{Rng as _, SeedableRng};
 
 pub use arrivals::{Arrival, Arrivals, Rate, spread};
 pub use crowd::{Crowd, Offer, Workload};
-pub use followers::Followers;
+pub use followers::{Ages, Followers};
 pub use layouts::{concurrent_leases, layouts};
 pub use payloads::{Content, Label, MAX_PAYLOAD_BYTES, MIN_PAYLOAD_BYTES, Payloads, incompressible};
 pub use popularity::Zipf;

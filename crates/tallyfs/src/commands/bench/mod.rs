@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use client::Client;
 use indicatif::ProgressBar;
-use load::{Crowd, Followers, Offer, Sizes, Window, Workload};
+use load::{Ages, Crowd, Followers, Offer, Sizes, Window, Workload};
 use protocol::FilePath;
 use serde::{Serialize, Serializer};
 
@@ -99,6 +99,13 @@ pub struct Bench {
     #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = units::seconds)]
     #[serde(serialize_with = "in_seconds")]
     retain: Duration,
+    /// With --retain, keep every second file for this long instead, so that each disk has two rules
+    #[arg(long, value_name = "SECONDS", requires = "retain", value_parser = units::seconds)]
+    #[serde(skip)]
+    retain_every_second_file: Option<Duration>,
+    /// With --retain, begin with empty files, and don't first give each its own fraction of a chunk
+    #[arg(long, requires = "retain")]
+    no_stagger: bool,
     /// Readers in the read-back, each on one file at a time
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = units::count)]
     readers: usize,
@@ -141,7 +148,8 @@ impl Bench {
         let crowd = Crowd::gather(&workload, new_client).await?;
         let readers = || (0..self.readers).map(|_| new_client()).collect();
         let directory = workload.directory.parse()?;
-        let followers = self.is_sustained().then(|| crowd.followers(readers(), directory, self.retain));
+        let ages = Ages { usual: self.retain, of_every_second_file: self.retain_every_second_file };
+        let followers = self.is_sustained().then(|| crowd.followers(readers(), directory, ages));
         let rig = Rig { client, crowd, servers, followers, progress: ProgressBar::new_spinner() };
 
         let (steps, read_back) = if let Some(followers) = &rig.followers {
@@ -204,7 +212,7 @@ impl Bench {
 
     async fn climb(&self, rig: &Rig) -> Result<Vec<Step>> {
         let mut steps = Vec::<Step>::new();
-        if let Some(servers) = rig.servers.as_ref().filter(|_| self.is_sustained()) {
+        if let Some(servers) = rig.servers.as_ref().filter(|_| self.is_sustained() && !self.no_stagger) {
             self.stagger(rig, servers).await?;
         }
         for &rate in &self.rate {
