@@ -40,8 +40,8 @@ pub async fn keep_returning(budget_bytes: u64) -> Infallible {
     }
 }
 
-/// Each thread has a heap of its own, whose free pages no other thread can give back. Work goes round all the disk
-/// threads that a burst has started, so none of them exits while the server is busy.
+/// Each thread has a heap of its own, whose free pages no other thread can give back. A disk thread that is needed
+/// only now and then doesn't exit.
 pub fn collect_own_heap() {
     thread_local! {
         static COLLECTED_AT: Cell<Instant> = const { Cell::new(Instant::BOOT) };

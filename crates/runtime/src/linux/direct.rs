@@ -1,13 +1,14 @@
 //! Reads and writes that bypass the page cache, and the aligned buffers that they need.
 
 use std::fs;
-use std::io::{self, Read};
+use std::io::{self, IoSlice, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{LazyLock, Mutex};
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
+use rustix::io::retry_on_intr;
 
 use crate::disk::{BLOCK_BYTES, Mode};
 
@@ -61,6 +62,25 @@ pub fn read(file: &fs::File, position: u64, length: usize) -> io::Result<Bytes> 
     Ok(Bytes::from(buffer).slice(start + skipped.min(filled)..start + filled.min(skipped + length)))
 }
 
+/// Writes all the pieces in one call, from where they lie. Only a drive needs them aligned.
+pub fn write_unaligned(file: &fs::File, mut position: u64, pieces: &[Bytes]) -> io::Result<()> {
+    if pieces.len() > libc::UIO_MAXIOV as usize {
+        return write(file, position, pieces);
+    }
+    let mut slices = Vec::from_iter(pieces.iter().filter(|it| !it.is_empty()).map(|it| IoSlice::new(it)));
+    let mut unwritten = &mut slices[..];
+    while !unwritten.is_empty() {
+        let written = retry_on_intr(|| rustix::io::pwritev(file, unwritten, position))?;
+        if written == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut unwritten, written);
+        position += written as u64;
+    }
+    Ok(())
+}
+
+/// Gathers the pieces in an aligned buffer, and writes that.
 pub fn write(file: &fs::File, position: u64, pieces: &[Bytes]) -> io::Result<()> {
     let length: usize = pieces.iter().map(Bytes::len).sum();
     if length < HUGE_WRITE_BYTES_MIN {

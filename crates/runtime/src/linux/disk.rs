@@ -77,7 +77,10 @@ impl Disk for Linux {
             options.write(!matches!(mode, Mode::Read | Mode::ReadDirect));
             options.create(matches!(mode, Mode::Create | Mode::WriteDirect | Mode::WriteThrough));
             let (file, is_direct) = direct::open(&mut options, path, mode)?;
-            let file = Descriptor { file, mode, is_direct, one_write_at_a_time: Mutex::default() };
+            let is_in_memory = matches!(mode, Mode::WriteDirect | Mode::WriteThrough)
+                && rustix::fs::fstatfs(&file)?.f_type == libc::TMPFS_MAGIC;
+            let file =
+                Descriptor { file, mode, is_direct, is_in_memory, one_write_at_a_time: Mutex::default() };
             Ok(Arc::new(OpenFile(Arc::new(file))) as Arc<dyn File>)
         })
     }
@@ -162,6 +165,8 @@ struct Descriptor {
     mode: Mode,
     /// It has `O_DIRECT`. Otherwise the direct modes go through the page cache.
     is_direct: bool,
+    /// It is open for direct writes, and is on tmpfs.
+    is_in_memory: bool,
     /// The page cache reports an error to only one of two writes that share a descriptor, and maybe the wrong one.
     one_write_at_a_time: Mutex<()>,
 }
@@ -206,7 +211,11 @@ impl File for OpenFile {
             let descriptor = self.0.clone();
             return self.call(move |file| {
                 let _alone = (!descriptor.is_direct).then(|| descriptor.one_write_at_a_time.lock());
-                direct::write(file, position, &pieces)
+                if descriptor.is_direct && !descriptor.is_in_memory {
+                    direct::write(file, position, &pieces)
+                } else {
+                    direct::write_unaligned(file, position, &pieces)
+                }
             });
         }
         self.call(move |file| {
@@ -242,10 +251,10 @@ impl File for OpenFile {
     }
 
     fn allocate(&self, length: u64) -> Io<()> {
-        let is_for_speed = self.0.mode == Mode::WriteDirect;
+        let is_needless = self.0.mode == Mode::WriteDirect && self.0.is_in_memory;
         self.call(move |file| {
             // In memory it spares a write nothing, and would stall the file's writes while it gathers every page.
-            if is_for_speed && rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC {
+            if is_needless {
                 return Ok(());
             }
             // XFS wants free space for the whole range, even for the blocks that the file has.
@@ -313,12 +322,14 @@ mod tests {
 
     #[tokio::test]
     async fn direct_writes_of_any_size_read_back_from_any_position() {
-        let dir = tempfile::tempdir().unwrap();
-        for blocks in [1, 100, 10_000] {
+        let (in_memory, on_disk) = (tempfile::tempdir_in("/dev/shm"), tempfile::tempdir_in("/var/tmp"));
+        let dirs = [in_memory.unwrap(), on_disk.unwrap()];
+        for (dir, blocks) in dirs.iter().flat_map(|dir| [1, 100, 10_000].map(|blocks| (dir, blocks))) {
             let whole: Bytes = (0..blocks * 4096).map(|at: usize| (at % 251) as u8).collect();
             let path = dir.path().join(blocks.to_string());
             let file = Linux.open(&path, Mode::WriteDirect).await.unwrap();
-            file.write_at(4096, vec![whole.slice(..77), whole.slice(77..)]).await.unwrap();
+            let pieces = whole.chunks(blocks + 777).map(|piece| whole.slice_ref(piece));
+            file.write_at(4096, pieces.collect()).await.unwrap();
             let file = Linux.open(&path, Mode::ReadDirect).await.unwrap();
             assert!(file.read_at(4096 + 5, whole.len()).await.unwrap() == whole[5..]);
             assert_eq!(file.read_at(4096 + 9, 3).await.unwrap(), whole[9..12]);

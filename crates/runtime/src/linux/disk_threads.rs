@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread::Builder;
 use std::time::Duration;
 
@@ -58,7 +58,6 @@ pub(super) fn give_to_reserve(work: impl FnOnce() + Send + 'static, refusal: io:
 struct Pool {
     start_thread: fn(&'static Pool) -> io::Result<()>,
     state: Mutex<State>,
-    has_job: Condvar,
     needs_reserve: Condvar,
 }
 
@@ -66,19 +65,22 @@ struct State {
     jobs: VecDeque<Job>,
     /// The threads outside the reserve that are waiting for a job, or starting.
     idle_count: usize,
+    /// Those of them that are asleep. The last is woken first, since its caches and its heap are warm, and the others can exit.
+    sleepers: Vec<Arc<Condvar>>,
     reserve_count: usize,
     refusals: u64,
 }
 
 impl Pool {
     const fn new(start_thread: fn(&'static Pool) -> io::Result<()>) -> Self {
-        let state = State { jobs: VecDeque::new(), idle_count: 0, reserve_count: 0, refusals: 0 };
-        Self {
-            start_thread,
-            state: Mutex::new(state),
-            has_job: Condvar::new(),
-            needs_reserve: Condvar::new(),
-        }
+        let state = State {
+            jobs: VecDeque::new(),
+            idle_count: 0,
+            sleepers: Vec::new(),
+            reserve_count: 0,
+            refusals: 0,
+        };
+        Self { start_thread, state: Mutex::new(state), needs_reserve: Condvar::new() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -97,8 +99,9 @@ impl Pool {
         let mut state = self.state();
         state.jobs.push_back(job);
         if state.jobs.len() <= state.idle_count {
+            let sleeper = state.sleepers.pop();
             drop(state);
-            return self.has_job.notify_one();
+            return sleeper.iter().for_each(|it| it.notify_one());
         }
         state.idle_count += 1;
         drop(state);
@@ -113,10 +116,17 @@ impl Pool {
     }
 
     fn work(&self) {
-        let mut state = self.state();
+        let (mut state, alarm) = (self.state(), Arc::new(Condvar::new()));
         loop {
-            let waited = self.has_job.wait_timeout_while(state, IDLE_TIMEOUT, |it| it.jobs.is_empty());
-            (state, _) = waited.expect("no job runs under the lock");
+            let mut has_timed_out = false;
+            while state.jobs.is_empty() && !has_timed_out {
+                state.sleepers.push(alarm.clone());
+                let waited;
+                (state, waited) =
+                    alarm.wait_timeout(state, IDLE_TIMEOUT).expect("no job runs under the lock");
+                state.sleepers.retain(|sleeper| !Arc::ptr_eq(sleeper, &alarm));
+                has_timed_out = waited.timed_out();
+            }
             state.idle_count -= 1;
             let Some(job) = state.jobs.pop_front() else { return };
             drop(state);

@@ -283,9 +283,8 @@ impl GroupWrite {
             // Not every file system can. If there is really no room, the write says so.
             let _ = self.file.allocate(bytes).await;
         }
-        let mut pieces = self.table.encode_group(self.segment, mem::take(&mut self.frames));
-        pieces.extend((self.padding_bytes > 0).then(|| self.segment.filler(self.padding_bytes)));
-        let own_sums = if self.sums.is_some() { SectorSums::of(&pieces) } else { SectorSums::default() };
+        let (mut pieces, own_sums) =
+            self.table.encode_group(self.segment, mem::take(&mut self.frames), self.padding_bytes);
         self.strike_alike_sectors(disk, &own_sums).await?;
         if !self.is_within_filler {
             pieces.push(self.segment.filler(self.filler_bytes));

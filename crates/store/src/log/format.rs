@@ -8,7 +8,9 @@ use protocol::level::Level;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::disk::BLOCK_BYTES;
 
-use super::parity::{PARITY_BYTES, parity_of};
+use super::checksummer::Checksummer;
+use super::parity::PARITY_BYTES;
+use super::sector_sums::SectorSums;
 use crate::layout::SegmentId;
 
 /// Every drive writes at least this much all or not at all.
@@ -118,20 +120,32 @@ impl Table {
         start..start + self.extents.iter().map(|(_, extent)| extent.length as usize).sum::<usize>()
     }
 
-    /// The whole commit group that has these frames.
-    pub fn encode_group(&self, segment: SegmentId, frames: Vec<Bytes>) -> Vec<Bytes> {
+    /// The whole commit group that has these frames, with this much filler after it, and the checksums of all that.
+    pub fn encode_group(
+        &self,
+        segment: SegmentId,
+        frames: Vec<Bytes>,
+        filler_bytes: usize,
+    ) -> (Vec<Bytes>, SectorSums) {
         let ([_, copy], frame_offsets) = (self.places(), self.frame_offsets());
         let table = Bytes::from(self.encode(segment));
         let pattern = segment.pattern(self.level, BLOCK_BYTES);
         let padding = |offsets: Range<usize>| pattern.slice(BLOCK_BYTES - offsets.len()..);
-        let parity = parity_of(frames.iter().map(|it| &it[..]), &pattern).into();
+        let mut checksummer = Checksummer::with_capacity((self.end - self.offset) as usize + filler_bytes);
+        checksummer.add(&table);
+        // The parity covers no table, or a writer could shape it into one that has the salt.
+        checksummer.restart_parity();
+        frames.iter().for_each(|piece| checksummer.add(piece));
         let end = [
-            parity,
+            checksummer.parity(&pattern).into(),
             padding(frame_offsets.end + PARITY_BYTES..copy.start),
             table.clone(),
             padding(copy.end..self.end as usize),
+            segment.filler(filler_bytes),
         ];
-        [table].into_iter().chain(frames).chain(end).filter(|piece| !piece.is_empty()).collect()
+        end.iter().for_each(|piece| checksummer.add(piece));
+        let pieces = [table].into_iter().chain(frames).chain(end).filter(|piece| !piece.is_empty());
+        (pieces.collect(), checksummer.into_sums())
     }
 
     pub fn encode(&self, segment: SegmentId) -> Vec<u8> {

@@ -1,5 +1,6 @@
 //! The format of the log's segments and indexes.
 
+mod checksummer;
 mod filler;
 mod format;
 pub mod parity;

@@ -8,36 +8,12 @@ use std::ops::Range;
 use protocol::frame::{self, HEADER_BYTES, Header};
 use runtime::disk::BLOCK_BYTES;
 
+use super::checksummer::Checksummer;
 use super::format::{SECTOR_BYTES, Table};
 use crate::layout::SegmentId;
 
 /// The most that can be rebuilt. Most drives lose a whole block at a time.
 pub const PARITY_BYTES: usize = BLOCK_BYTES;
-
-/// The parity that is to follow these frames. It covers no table, or a writer could shape it into one that has the salt.
-pub fn parity_of<'a>(frames: impl IntoIterator<Item = &'a [u8]>, pattern: &[u8]) -> Vec<u8> {
-    let (mut parity, mut at) = (vec![u8::MAX; PARITY_BYTES], 0);
-    for mut piece in frames {
-        while !piece.is_empty() {
-            let part;
-            (part, piece) = piece.split_at(piece.len().min(PARITY_BYTES - at));
-            xor(&mut parity[at..][..part.len()], part);
-            at = (at + part.len()) % PARITY_BYTES;
-        }
-    }
-    parity.rotate_left(at);
-    xor(&mut parity, pattern);
-    parity
-}
-
-fn xor(target: &mut [u8], source: &[u8]) {
-    let ((target_words, target_rest), (source_words, source_rest)) =
-        (target.as_chunks_mut(), source.as_chunks());
-    for (target, source) in target_words.iter_mut().zip(source_words) {
-        *target = (u128::from_ne_bytes(*target) ^ u128::from_ne_bytes(*source)).to_ne_bytes();
-    }
-    target_rest.iter_mut().zip(source_rest).for_each(|(target, source)| *target ^= source);
-}
 
 /// Whole blocks that are to be written over a segment at `offset`.
 pub struct Patch {
@@ -61,8 +37,9 @@ pub fn rebuild(id: SegmentId, table: &Table, segment: &[u8]) -> Option<Patch> {
     let mut group = segment.get(start..(frames.end + PARITY_BYTES).next_multiple_of(BLOCK_BYTES))?.to_vec();
     let frames = frames.start - start..frames.end - start;
     let bad = first_bad_frame(table, &group, frames.start)?;
-    let mut difference =
-        parity_of([&group[frames.start..frames.end + PARITY_BYTES]], &id.pattern(table.level, PARITY_BYTES));
+    let mut checksummer = Checksummer::with_capacity(group.len());
+    checksummer.add(&group[frames.start..frames.end + PARITY_BYTES]);
+    let mut difference = checksummer.parity(&id.pattern(table.level, PARITY_BYTES));
     difference.rotate_right(frames.end % PARITY_BYTES);
 
     // The parity tells what is wrong, and only the frames' checksums tell where. It begins within the first bad frame.

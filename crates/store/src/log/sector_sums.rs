@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use protocol::frame::crc;
 use runtime::disk::BLOCK_BYTES;
 
@@ -19,9 +18,10 @@ const SECTORS_PER_BLOCK: usize = BLOCK_BYTES / SECTOR_BYTES;
 #[derive(Default)]
 pub struct SectorSums(Vec<u32>);
 
-fn sum_of(sector: &[u8]) -> u32 {
-    let is_uniform = sector[0] == sector[1] && sector[1..] == sector[..SECTOR_BYTES - 1];
-    if is_uniform { NONE } else { crc(sector) }
+#[inline]
+fn sum_of(sector: &[u8; SECTOR_BYTES], crc: u32) -> u32 {
+    let is_uniform = sector[..8] == sector[1..9] && sector[1..] == sector[..SECTOR_BYTES - 1];
+    if is_uniform { NONE } else { crc }
 }
 
 /// Where a sector's checksum lies in a file whose halves are this long. No block of it has both blocks of a lead.
@@ -31,24 +31,15 @@ fn place_of(sector: usize, half_bytes: usize) -> usize {
 }
 
 impl SectorSums {
-    /// Of these pieces, which together are whole sectors.
-    pub fn of(pieces: &[Bytes]) -> Self {
-        let mut sums = Vec::with_capacity(pieces.iter().map(Bytes::len).sum::<usize>() / SECTOR_BYTES);
-        let mut split = Vec::with_capacity(SECTOR_BYTES);
-        for piece in pieces {
-            let lacking_bytes = (SECTOR_BYTES - split.len()) % SECTOR_BYTES;
-            let (start, rest) = piece.split_at(lacking_bytes.min(piece.len()));
-            split.extend_from_slice(start);
-            if split.len() == SECTOR_BYTES {
-                sums.push(sum_of(&split));
-                split.clear();
-            }
-            let sectors = rest.chunks_exact(SECTOR_BYTES);
-            split.extend_from_slice(sectors.remainder());
-            sums.extend(sectors.map(sum_of));
-        }
-        assert!(split.is_empty(), "a commit group is whole sectors");
-        Self(sums)
+    /// With room for the checksums of this many bytes.
+    pub(super) fn with_capacity(bytes: usize) -> Self {
+        Self(Vec::with_capacity(bytes / SECTOR_BYTES))
+    }
+
+    /// Adds the next sector, which has this CRC.
+    #[inline]
+    pub(super) fn push(&mut self, sector: &[u8; SECTOR_BYTES], crc: u32) {
+        self.0.push(sum_of(sector, crc));
     }
 
     pub fn extend(&mut self, next: &Self) {
@@ -82,9 +73,11 @@ impl SectorSums {
 
     pub fn encode(&self) -> Vec<u8> {
         let half_bytes = self.half_bytes();
-        let mut file = vec![0; 2 * half_bytes];
-        for (sector, sum) in self.0.iter().enumerate() {
-            file[place_of(sector, half_bytes)..][..SUM_BYTES].copy_from_slice(&sum.to_le_bytes());
+        let mut file = Vec::with_capacity(2 * half_bytes + SUM_BYTES);
+        file.resize(2 * half_bytes, 0);
+        for (block, sums) in self.0.chunks(SECTORS_PER_BLOCK).enumerate() {
+            let words = file[place_of(block * SECTORS_PER_BLOCK, half_bytes)..].as_chunks_mut().0;
+            words.iter_mut().zip(sums).for_each(|(word, sum)| *word = sum.to_le_bytes());
         }
         file.extend(crc(&file).to_le_bytes());
         file
@@ -93,9 +86,11 @@ impl SectorSums {
     /// Whatever a file says. A checksum that has been damaged only keeps its sector from passing for filler.
     pub fn decode(file: &[u8]) -> Self {
         let half_bytes = file.len() / 2 / BLOCK_BYTES * BLOCK_BYTES;
-        let words = file.as_chunks::<SUM_BYTES>().0;
-        let sum = |sector| u32::from_le_bytes(words[place_of(sector, half_bytes) / SUM_BYTES]);
-        let mut sums = Vec::from_iter((0..2 * half_bytes / SUM_BYTES).map(sum));
+        let mut sums = vec![NONE; 2 * half_bytes / SUM_BYTES];
+        for (block, sums) in sums.as_chunks_mut::<SECTORS_PER_BLOCK>().0.iter_mut().enumerate() {
+            let words = &file[place_of(block * SECTORS_PER_BLOCK, half_bytes)..].as_chunks().0[..sums.len()];
+            sums.iter_mut().zip(words).for_each(|(sum, word)| *sum = u32::from_le_bytes(*word));
+        }
         let count = sums.iter().rposition(|sum| *sum != NONE).map_or(0, |last| last + 1);
         sums.truncate(count.next_multiple_of(SECTORS_PER_BLOCK));
         Self(sums)
@@ -109,8 +104,8 @@ impl SectorSums {
     /// Puts filler in place of each sector of a recycled segment that still has its old bytes.
     pub fn mask(&self, id: SegmentId, segment: &mut [u8]) {
         let filler = id.filler(SECTOR_BYTES);
-        for (sector, old) in segment.chunks_exact_mut(SECTOR_BYTES).zip(&self.0) {
-            if *old != NONE && sum_of(sector) == *old {
+        for (sector, old) in segment.as_chunks_mut().0.iter_mut().zip(&self.0) {
+            if *old != NONE && sum_of(sector, crc(sector)) == *old {
                 sector.copy_from_slice(&filler);
             }
         }

@@ -175,8 +175,7 @@ fn lay_out(id: SegmentId, level: Level, shares: BTreeMap<Handle, Share>) -> (Vec
         }
     }
     let table = Table { level, ..Table::default() }.next(id.number, runs, false);
-    let mut pieces = table.encode_group(id, frames);
-    pieces.push(id.filler(LEAD_BYTES));
+    let (pieces, _) = table.encode_group(id, frames, LEAD_BYTES);
     (table.extents, pieces.concat().into())
 }
 

@@ -15,7 +15,7 @@ fn a_correction_that_matches_the_checksum_by_chance_shortens_no_extent() {
     let previous_extents = Table::default().next(1, others, true).extents;
     let table = Table { extents: previous_extents, ..Table::default() };
     let table = table.next(1, vec![(sample.handle, 0..sample.whole().length)], true);
-    let mut bytes = table.encode_group(segment, sample.frames).concat();
+    let mut bytes = table.encode_group(segment, sample.frames, 0).0.concat();
     let mut rot = |at: usize, bits: u8| {
         table.places().iter().for_each(|place| bytes[place.start + at] ^= bits);
         extents_in_segment(segment, &bytes)
