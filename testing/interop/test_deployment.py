@@ -46,13 +46,20 @@ class Site:
         reserved.bind(("127.0.0.1", 0))
         return "{}:{}".format(*reserved.getsockname())
 
-    def start(self, role, addr):
+    def start(self, role, addr, *flags):
         text = (ROOT / f"deploy/{role}.toml").read_text()
         text = re.sub(r"(?m)^cluster = .*", f'cluster = ["{self.coordinator}"]', text)
         text = re.sub(r"(?m)^(listen|advertise) = .*", rf'\1 = "{addr}"', text)
         text = re.sub(r'"/(var/lib|srv)/tallyfs', f'"{self.root}/{addr}', text.replace("/etc/tallyfs", f"{self.root}/keys"))
         (config := self.root / f"{addr}.toml").write_text(text)
-        self.processes[addr] = self.stack.enter_context(running([BINARY, role, "--config", config]))
+        log = self.stack.enter_context(open(self.root / f"{addr}.log", "a"))
+        self.stack.callback(lambda: print((self.root / f"{addr}.log").read_text()))
+        self.processes[addr] = self.stack.enter_context(running([BINARY, role, "--config", config, *flags], stderr=log))
+
+    def restart(self, role, addr, *flags):
+        self.processes[addr].terminate()
+        self.processes[addr].wait()
+        self.start(role, addr, *flags)
 
     def run(self, *arguments, input=""):
         operator = {"TALLYFS_CLUSTER": self.coordinator, "TALLYFS_CREDENTIALS": str(self.root / "keys/operator.pem")}
@@ -104,7 +111,7 @@ def test_only_an_observer_sees_a_secured_clusters_metrics_and_page(site):
 
 def test_a_secured_cluster_is_backed_up_and_restored(site):
     backup, directory = site.root / "catalog", site.root / site.coordinator
-    assert json.loads(site.run("backup", backup, "--json"))["files"] == 1
+    assert json.loads(site.run("backup", backup, "--json", "--credentials", site.root / "keys/backup.pem"))["files"] == 1
     assert backup.stat().st_mode & 0o077 == 0
     site.processes[site.coordinator].kill()
     site.processes[site.coordinator].wait()

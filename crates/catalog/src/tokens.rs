@@ -146,7 +146,11 @@ impl Catalog {
             Access::Somewhere(needed) => rights.cover_one_of(needed),
             Access::Observer => covers(Rights::READ, &FilePath::root()),
             Access::Admin => covers(Rights::ADMIN, &FilePath::root()),
-            Access::Operator | Access::Chunkserver | Access::Coordinator | Access::Gateway => {
+            Access::Operator
+            | Access::Chunkserver
+            | Access::Coordinator
+            | Access::Gateway
+            | Access::Backup => {
                 return Err(Refusal::Forbidden("no token allows that; it takes --credentials".to_owned()));
             }
         };
@@ -260,7 +264,7 @@ impl Catalog {
     }
 
     /// Ends every file token. The leader epoch must end too, and the next begins by making a new key.
-    pub(super) fn discard_signing_key(&mut self) {
+    pub fn discard_signing_key(&mut self) {
         self.head.file_tokens.key = None;
     }
 

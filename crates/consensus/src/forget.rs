@@ -7,6 +7,7 @@ use futures::future::join_all;
 use protocol::messages::members::{Absence, ForgetMember, GetAbsence, OverMembers};
 use protocol::{Addr, Refusal};
 use rpc::Router;
+use rpc::audit::Audit;
 
 use crate::StateMachine;
 use crate::admin::newest_membership;
@@ -18,7 +19,11 @@ use crate::raft_types::{Ballot, EntryId, RaftId};
 use crate::status::MemberStatuses;
 
 pub fn add_routes<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
-    router.call(member, get_absence).call(member, forget).call(member, disk_destroyed);
+    router.call(member, get_absence).call(member, disk_destroyed);
+    router.call_as(member, async |member, request: OverMembers<ForgetMember, Absence>, caller| {
+        let audit = Audit::begin(&request, caller, || None);
+        audit.end(forget(member, request).await)
+    });
 }
 
 async fn get_absence<M: StateMachine>(

@@ -114,12 +114,7 @@ impl Shared {
     fn new(StartOptions { coordinators, certificate, allowed_hosts, config, .. }: StartOptions) -> Self {
         let memory = Quota::new(config.memory_bytes, "bytes for appends and reads under way (--memory)");
         Self {
-            sessions: Sessions::new(
-                coordinators,
-                certificate.as_ref().map(|it| it.authority),
-                &config,
-                &memory,
-            ),
+            sessions: Sessions::new(coordinators, certificate.clone(), &config, &memory),
             certificate,
             allowed_hosts,
             requests: Quota::new(config.connections.clients, "requests at once (--max-connections)"),

@@ -14,6 +14,7 @@ use protocol::{Addr, Fingerprint, Token, TokenId};
 use rpc::Unpackers;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
+use tls::Certificate;
 use tokio::sync::Semaphore;
 
 use crate::failure::Failure;
@@ -36,8 +37,7 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A gateway has no rights of its own. Each token gets a client that shows that token.
 pub struct Sessions {
     coordinators: Vec<Addr>,
-    /// The cluster's, if this gateway has a certificate.
-    authority: Option<Fingerprint>,
+    certificate: Option<Certificate>,
     config: Config,
     memory: Arc<Quota>,
     writers: Mutex<WriterCache<FileWriters>>,
@@ -73,7 +73,7 @@ pub struct Admitted {
 impl Sessions {
     pub fn new(
         coordinators: Vec<Addr>,
-        authority: Option<Fingerprint>,
+        certificate: Option<Certificate>,
         config: &Config,
         memory: &Arc<Quota>,
     ) -> Self {
@@ -81,7 +81,7 @@ impl Sessions {
             anonymous: Session::new(&coordinators, config, memory, None, Unpackers::new(config.unpackers)),
             memory: memory.clone(),
             coordinators,
-            authority,
+            certificate,
             config: config.clone(),
             writers: Mutex::new(WriterCache::new(KEPT_FILES)),
             new_token_checks: Semaphore::new(NEW_TOKEN_CHECKS_MAX),
@@ -90,8 +90,8 @@ impl Sessions {
     }
 
     async fn for_request(&self, headers: &HeaderMap) -> Result<Arc<Session>, Failure> {
-        match (bearer(headers).map(str::parse::<Token>), self.authority) {
-            (Some(Ok(token)), Some(ours)) if token.authority != ours => {
+        match (bearer(headers).map(str::parse::<Token>), &self.certificate) {
+            (Some(Ok(token)), Some(ours)) if !ours.knows(&token) => {
                 Err(Failure::unauthenticated("that token is for another cluster"))
             }
             (Some(Ok(token)), _) => self.for_token(token).await,

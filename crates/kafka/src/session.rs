@@ -67,7 +67,7 @@ impl Sessions {
 
     /// The token's session, if the cluster says that the token is good.
     pub async fn for_token(&self, token: &Token) -> Result<Arc<Session>, Error> {
-        if self.options.certificate.as_ref().is_some_and(|ours| ours.authority != token.authority) {
+        if self.options.certificate.as_ref().is_some_and(|ours| !ours.knows(token)) {
             return Err(Error::Unauthenticated("that token is for another cluster".to_owned()));
         }
         let key = Fingerprint::of(token.reveal().as_bytes());

@@ -29,6 +29,19 @@ pub enum Access<'a> {
     Chunkserver,
     Coordinator,
     Gateway,
+    Backup,
+}
+
+impl Access<'_> {
+    /// Whether it takes more than the rights to read, append and observe, and isn't between nodes.
+    pub fn is_administrative(self) -> bool {
+        match self {
+            Self::Path(rights, _) | Self::File(rights, _) => rights == Rights::ADMIN,
+            Self::Move(..) | Self::Admin | Self::Operator | Self::Backup => true,
+            Self::Anyone | Self::Somewhere(_) | Self::Observer => false,
+            Self::Chunkserver | Self::Coordinator | Self::Gateway => false,
+        }
+    }
 }
 
 /// What a certificate says that its holder is.
@@ -40,18 +53,21 @@ pub enum Role {
     Gateway,
     Operator,
     Monitor,
+    /// It only takes backups. No follower relays those, so no message names this role.
+    #[serde(skip)]
+    Backup,
 }
 
 impl Role {
-    pub const ALL: [Self; 5] =
-        [Self::Coordinator, Self::Chunkserver, Self::Gateway, Self::Operator, Self::Monitor];
+    pub const ALL: [Self; 6] =
+        [Self::Coordinator, Self::Chunkserver, Self::Gateway, Self::Operator, Self::Monitor, Self::Backup];
 
     pub fn may(self, access: Access) -> bool {
         match (self, access) {
             (_, Access::Anyone) | (Self::Coordinator, _) => true,
             (Self::Operator, _) => !matches!(access, Access::Chunkserver | Access::Coordinator),
             (Self::Chunkserver, Access::Chunkserver) | (Self::Monitor, Access::Observer) => true,
-            (Self::Gateway, Access::Gateway) => true,
+            (Self::Gateway, Access::Gateway) | (Self::Backup, Access::Backup) => true,
             _ => false,
         }
     }
@@ -68,6 +84,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Operator => "operator",
             Self::Monitor => "monitor",
+            Self::Backup => "backup",
         }
     }
 }
@@ -83,7 +100,7 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, &'static str> {
         let role = Self::ALL.into_iter().find(|role| role.name() == text);
-        role.ok_or("expected coordinator, chunkserver, gateway, operator or monitor")
+        role.ok_or("expected coordinator, chunkserver, gateway, operator, monitor or backup")
     }
 }
 

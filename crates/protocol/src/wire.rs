@@ -42,6 +42,11 @@ pub trait Request: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
         0
     }
 
+    /// What the audit log says of it.
+    fn details(&self) -> &dyn std::fmt::Debug {
+        &Self::METHOD
+    }
+
     /// The client that the work is charged to, if a node is passing its request on.
     fn relayed_for(&self) -> Option<Principal> {
         None

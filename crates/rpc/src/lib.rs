@@ -1,5 +1,6 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
+pub mod audit;
 mod callee;
 mod coalesce;
 mod connection;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use crate::host;
-pub use crate::linux::{on_thread_done, refused_threads, release_buffers, reserve_threads};
+pub use crate::linux::{has_huge_pages, on_thread_done, refused_threads, release_buffers, reserve_threads};
 
 /// A write under [`Mode::WriteDirect`] or [`Mode::WriteThrough`] begins and ends at multiples of this.
 pub const BLOCK_BYTES: usize = 4096;

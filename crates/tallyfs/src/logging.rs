@@ -28,8 +28,11 @@ pub fn start_for_node(format: Format) {
 }
 
 fn start(default_filter: &str, format: Format, writer: BoxMakeWriter) {
+    let filter = EnvFilter::try_from_env("TALLYFS_LOG").unwrap_or_else(|_| default_filter.into());
+    // No setting turns the audit log off.
+    let audit = format!("{}=info", rpc::audit::TARGET).parse().expect("it is a directive");
     let log = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_env("TALLYFS_LOG").unwrap_or_else(|_| default_filter.into()))
+        .with_env_filter(filter.add_directive(audit))
         .with_writer(writer)
         .with_ansi(std::io::stderr().is_terminal())
         .log_internal_errors(false);

@@ -18,6 +18,7 @@ mod login;
 mod node;
 mod output;
 mod progress;
+mod public_certificate;
 mod records;
 mod secrets;
 mod signals;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use monitor::AllowedHosts;
 use protocol::{Addr, Role};
-use tls::Certificate;
+use tls::{Certificate, PublicCertificate};
 
 use crate::exit::Exit;
 use crate::{Global, secrets, units};
@@ -33,6 +33,17 @@ pub struct Options {
 impl Options {
     /// Without a certificate a node does as anybody says, so it keeps to this machine unless told otherwise.
     pub fn certificate(&self, role: Role, listen: &Addr, global: &Global) -> Result<Option<Certificate>> {
+        self.certificate_showing(None, role, listen, global)
+    }
+
+    /// Like [`certificate`](Self::certificate), for a node that shows its clients `public`.
+    pub fn certificate_showing(
+        &self,
+        public: Option<PublicCertificate>,
+        role: Role,
+        listen: &Addr,
+        global: &Global,
+    ) -> Result<Option<Certificate>> {
         let Some(file) = global.cluster.login.credentials_file() else {
             let is_exposed =
                 listen.to_socket_addrs().into_iter().flatten().any(|addr| !addr.ip().is_loopback());
@@ -44,7 +55,7 @@ impl Options {
             }
             return Ok(None);
         };
-        match secrets::read(file, Certificate::from_pem)? {
+        match secrets::read(file, |text| Certificate::from_pem_showing(text, public))? {
             certificate if certificate.role == role => Ok(Some(certificate)),
             Certificate { role: theirs, .. } => Err(Exit::Usage
                 .because(format!("{} holds the {theirs}'s credentials, not a {role}'s", file.display()))),

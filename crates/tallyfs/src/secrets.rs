@@ -10,6 +10,8 @@ use tls::Authority;
 
 use crate::exit::Exit;
 
+pub const TRANSITION_DIR: &str = "transition";
+
 /// A shorter word is a name that happens to begin as tokens do.
 const TOKEN_TEXT_BYTES_MIN: usize = 24;
 
@@ -43,19 +45,31 @@ pub fn write(path: &Path, text: &str) -> Result<()> {
 }
 
 /// A new authority, and credentials for each role. The directory appears whole or not at all.
-pub fn write_all(dir: &Path, hosts: &[String]) -> Result<()> {
+///
+/// If it replaces `old`, the nodes also get credentials in `transition/`, with which they accept both authorities.
+pub fn write_all(dir: &Path, hosts: &[String], old: Option<&Authority>) -> Result<()> {
     if dir.exists() {
         return Err(Exit::Failed.because(format!("{} exists already; name a new directory", dir.display())));
     }
     let authority = Authority::generate()?;
-    let mut files = vec![("authority", authority.to_pem()), ("ca", authority.certificate_pem().to_owned())];
+    let voucher = old.map(|old| old.vouch_for(&authority)).transpose()?;
+    let mut files = vec![
+        ("authority".to_owned(), authority.to_pem()),
+        ("ca".to_owned(), authority.certificate_for(hosts)?),
+    ];
     for role in Role::ALL {
         // A broken-into chunkserver mustn't be able to pose as the gateway, and be sent tokens.
         let hosts = if matches!(role, Role::Gateway | Role::Coordinator) { hosts } else { &[] };
-        files.push((role.name(), authority.issue(role, hosts)?));
+        let credentials = authority.issue(role, hosts)?;
+        let is_node = matches!(role, Role::Coordinator | Role::Chunkserver | Role::Gateway);
+        if let Some(voucher) = voucher.as_ref().filter(|_| is_node) {
+            files.push((format!("{TRANSITION_DIR}/{role}"), credentials.clone() + voucher));
+        }
+        files.push((role.to_string(), credentials));
     }
     let draft = dir.with_extension(format!("draft-{}", std::process::id()));
-    fs::create_dir_all(&draft).with_context(|| format!("can't make {}", dir.display()))?;
+    let deepest = if old.is_some() { draft.join(TRANSITION_DIR) } else { draft.clone() };
+    fs::create_dir_all(deepest).with_context(|| format!("can't make {}", dir.display()))?;
     files.iter().try_for_each(|(name, text)| write(&draft.join(format!("{name}.pem")), text))?;
     fs::rename(&draft, dir).with_context(|| format!("can't make {}", dir.display()))
 }

@@ -6,6 +6,7 @@
 mod authority;
 mod certificate;
 mod pinned_authority;
+mod public_certificate;
 mod transport;
 
 use protocol::Role;
@@ -13,6 +14,7 @@ use rustls::pki_types::ServerName;
 
 pub use authority::Authority;
 pub use certificate::Certificate;
+pub use public_certificate::PublicCertificate;
 pub use transport::for_token;
 
 /// No real host can be in this domain.
@@ -24,6 +26,10 @@ pub enum Error {
     Malformed(&'static str),
     #[error("{0:?} is neither a host name nor an IP address")]
     BadHost(String),
+    #[error("there is no {0} in PEM form, which has a line that begins \"-----BEGIN\"")]
+    NotPem(&'static str),
+    #[error("the key isn't that of the first certificate")]
+    WrongKey,
     #[error("can't make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
     #[error("the certificate is no good: {0}")]

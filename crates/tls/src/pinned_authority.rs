@@ -10,7 +10,8 @@ use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, Sign
 
 #[derive(Debug)]
 pub struct PinnedAuthority {
-    pub authority: Fingerprint,
+    /// A node has two while its cluster's authority is being replaced.
+    pub authorities: Vec<Fingerprint>,
     pub algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -23,11 +24,12 @@ impl ServerCertVerifier for PinnedAuthority {
         _revocation_status: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let root = chain.iter().find(|certificate| Fingerprint::of(certificate) == self.authority);
+        let root = chain.iter().find(|certificate| self.authorities.contains(&Fingerprint::of(certificate)));
         let mut roots = RootCertStore::empty();
         roots.add(root.ok_or(CertificateError::UnknownIssuer)?.clone())?;
         let theirs = ParsedCertificate::try_from(theirs)?;
-        verify_server_cert_signed_by_trust_anchor(&theirs, &roots, &[], now, self.algorithms.all)?;
+        // While the authority is being replaced, the chain leads from the new one to the old.
+        verify_server_cert_signed_by_trust_anchor(&theirs, &roots, chain, now, self.algorithms.all)?;
         verify_server_name(&theirs, name).map(|()| ServerCertVerified::assertion())
     }
 

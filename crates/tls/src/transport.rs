@@ -34,7 +34,7 @@ pub struct Tls {
 
 /// The credentials of a client, which has only its token.
 pub fn for_token(token: &Token) -> Credentials {
-    let client_config = client_config_for(token.authority).with_no_client_auth();
+    let client_config = client_config_for([token.authority]).with_no_client_auth();
     Credentials { transport: Arc::new(Tls::new(client_config, None)), token: Some(token.key) }
 }
 
@@ -48,9 +48,12 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, ..default_provider() })
 }
 
-pub fn client_config_for(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+pub fn client_config_for(
+    authorities: impl IntoIterator<Item = Fingerprint>,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let provider = provider();
-    let pin = PinnedAuthority { authority, algorithms: provider.signature_verification_algorithms };
+    let authorities = authorities.into_iter().collect();
+    let pin = PinnedAuthority { authorities, algorithms: provider.signature_verification_algorithms };
     let builder = ClientConfig::builder_with_provider(provider).with_protocol_versions(VERSIONS);
     builder
         .expect("the suites are for that version")

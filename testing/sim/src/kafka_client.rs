@@ -61,6 +61,7 @@ impl Cluster {
             certificate: self.credentials(Role::Gateway).map(|credentials| tls::Certificate {
                 role: Role::Gateway,
                 authority: authority(),
+                old_authority: None,
                 credentials,
             }),
             config: kafka::Config {

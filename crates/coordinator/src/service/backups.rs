@@ -57,6 +57,8 @@ impl Leader {
         self.confirm().await?;
         let mut backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
         backup.machine.mark_reported_to_backup(reported);
+        // With the key, whoever can take or read a backup could forge file tokens. A restored leader draws a new one.
+        backup.machine.discard_signing_key();
         let (info, (sender, blocks)) = (backup.machine.info(), mpsc::channel(1));
         *self.backup.lock().await =
             Some(BackupStream { nonce: begin.nonce, blocks, sent_count: 0, last: None });

@@ -49,6 +49,10 @@ impl Leader {
         self.propose_change(Command::RetireSecrets(request)).await.map(drop)
     }
 
+    pub(super) fn name_of_token(&self, id: TokenId) -> Option<String> {
+        self.read(|catalog| catalog.tokens().find(|token| token.id == id).map(|token| token.name.clone()))
+    }
+
     pub async fn rotate_signing_key(
         self: Arc<Self>,
         request: Once<RotateSigningKey>,

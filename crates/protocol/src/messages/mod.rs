@@ -62,6 +62,10 @@ macro_rules! requests {
                 $access
             }
 
+            fn details(&self) -> &dyn std::fmt::Debug {
+                self
+            }
+
             $(
                 const IS_READ_ONLY: bool = true;
 

@@ -10,8 +10,8 @@ use crate::level::Added;
 use crate::{Addr, ClusterId, LogIndex, LogPosition, Nonce};
 
 requests! {
-    702: BeginBackup => CatalogInfo, |_| Operator, waits BeginBackup::REPORT_TIMEOUT.saturating_add(BeginBackup::NEW_LEASE_TIMEOUT), once nonce;
-    703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
+    702: BeginBackup => CatalogInfo, |_| Backup, waits BeginBackup::REPORT_TIMEOUT.saturating_add(BeginBackup::NEW_LEASE_TIMEOUT), once nonce;
+    703: ReadBackup => Option<Bytes>, |_| Backup, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
     704: GetLoss => Option<Loss>, |_| Observer, repeatable "it changes nothing";
     705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it ends only the alarm that its caller saw";
     710: Once<Resume> => (), |_| Operator, once nonce;

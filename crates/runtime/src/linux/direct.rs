@@ -8,6 +8,7 @@ use std::sync::{LazyLock, Mutex};
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
+use rustix::fs::{AtFlags, StatxFlags};
 use rustix::io::retry_on_intr;
 
 use crate::disk::{BLOCK_BYTES, Mode};
@@ -34,12 +35,30 @@ pub fn open(options: &mut fs::OpenOptions, path: &Path, mode: Mode) -> io::Resul
         match options.custom_flags(flags | libc::O_DIRECT).open(path) {
             // Not every file system has it.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+            Ok(file) if !is_direct(alignment_of(&file)) => {}
             opened => return Ok((opened?, true)),
         }
     }
     // Only a sync takes a write through the page cache to the drive.
     let flags = if writes_blocks { libc::O_DSYNC } else { 0 };
     Ok((options.custom_flags(flags).open(path)?, false))
+}
+
+/// The alignment that direct IO needs, or 0 if the file has none. Not every kernel or file system says.
+fn alignment_of(file: &fs::File) -> Option<u32> {
+    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok()?;
+    let has_said = StatxFlags::from_bits_retain(status.stx_mask).contains(StatxFlags::DIOALIGN);
+    has_said.then_some(status.stx_dio_offset_align.max(status.stx_dio_mem_align))
+}
+
+/// ext4 takes `O_DIRECT` and still uses the page cache, for a file that is encrypted in software or whose data is journalled.
+fn is_direct(alignment: Option<u32>) -> bool {
+    alignment.is_none_or(|bytes| (1..=BLOCK_BYTES as u32).contains(&bytes))
+}
+
+/// Without transparent huge pages, a disk's log is written through the page cache, one write at a time.
+pub fn has_huge_pages() -> bool {
+    *HAS_HUGE_PAGES
 }
 
 pub fn read(file: &fs::File, position: u64, length: usize) -> io::Result<Bytes> {
@@ -135,4 +154,10 @@ fn map_huge_pages() -> io::Result<MmapMut> {
     // Without them the write is only slower.
     let _ = buffer.advise(Advice::HugePage);
     Ok(buffer)
+}
+
+#[test]
+fn a_file_is_direct_unless_the_kernel_says_otherwise() {
+    assert_eq!([None, Some(512), Some(4096)].map(is_direct), [true; 3]);
+    assert_eq!([Some(0), Some(8192)].map(is_direct), [false; 2]);
 }

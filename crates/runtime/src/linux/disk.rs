@@ -2,14 +2,13 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSlice};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -18,13 +17,8 @@ use rustix::io::retry_on_intr;
 use tokio::sync::oneshot;
 
 use super::held_dirs::{Held, through};
-use super::{Linux, direct, disk_threads, mounts};
+use super::{Linux, direct, disk_threads, machine, mounts};
 use crate::disk::{Disk, Entry, File, HeldDir, Io, Mode, Space};
-
-/// Tells this machine from others, whose devices have the same numbers.
-static BOOT: LazyLock<u64> = LazyLock::new(|| {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(fs::read("/proc/sys/kernel/random/boot_id").ok())
-});
 
 /// The most that is written in one call. The page cache would take a longer write in huge pages, which have seldom been
 /// in use lately, so a VM's host must fault each in. That costs more than the rest of an append does.
@@ -138,7 +132,7 @@ impl Disk for Linux {
         at_path(path, |path| {
             let stats = rustix::fs::statvfs(path)?;
             Ok(Space {
-                device: *BOOT ^ fs::metadata(path)?.dev(),
+                device: machine::boot() ^ fs::metadata(path)?.dev(),
                 total_bytes: stats.f_blocks * stats.f_frsize,
                 free_bytes: stats.f_bavail * stats.f_frsize,
             })

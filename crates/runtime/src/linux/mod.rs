@@ -7,6 +7,7 @@ mod direct;
 mod disk;
 mod disk_threads;
 mod held_dirs;
+mod machine;
 mod mounts;
 mod movable_socket;
 mod names;
@@ -22,7 +23,7 @@ use futures::future::BoxFuture;
 use rand::TryRng;
 use rustix::time::{ClockId, clock_gettime};
 
-pub use self::direct::release_buffers;
+pub use self::direct::{has_huge_pages, release_buffers};
 pub use self::disk_threads::{on_thread_done, refused_threads, reserve_threads};
 pub use self::names::guard_look_ups_against_forks;
 pub use self::overflow::{overflow_from, sleep_between_turns, wake_idle_overflow};

@@ -1,6 +1,5 @@
 //! Real sockets.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -75,9 +74,7 @@ impl Listener for TcpListener {
     }
 
     fn id(&self) -> Option<u64> {
-        let boot = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-        let namespace = std::fs::read_link("/proc/self/ns/net").ok()?;
-        Some(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, namespace, self.addr())))
+        super::machine::listener(&self.addr())
     }
 
     fn ignore_probes(&self) -> io::Result<()> {

@@ -106,6 +106,12 @@ async fn serve(options: chunkserver::StartOptions) -> Result<()> {
     let server = chunkserver::Chunkserver::start_monitored(options, monitor::watch_chunkserver).await?;
     let stop = signals::node_stop_requested()?;
     tracing::info!(addr = %server.addr(), "the chunkserver is listening");
+    if !runtime::disk::has_huge_pages() {
+        tracing::warn!(
+            "transparent huge pages are off, so each disk's log makes one write at a time, through the page cache; write \
+             \"madvise\" to /sys/kernel/mm/transparent_hugepage/enabled, and restart this server"
+        );
+    }
     tokio::select! {
         error = server.failed() => return Err(error.into()),
         () = stop => {}

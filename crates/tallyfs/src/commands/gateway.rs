@@ -5,9 +5,10 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 use gateway::Config;
 use protocol::{Addr, FilePath, Role};
+use tls::Certificate;
 
 use crate::exit::Exit;
-use crate::{Global, node, signals, units};
+use crate::{Global, node, public_certificate, signals, units};
 
 /// Run an HTTP gateway, which appends what is POSTed to /v1/files/PATH and streams it back to a GET
 ///
@@ -43,6 +44,8 @@ pub struct Gateway {
     #[arg(long, value_name = "PATH", requires = "kafka")]
     kafka_root: Option<FilePath>,
     #[command(flatten)]
+    public_certificate: public_certificate::Options,
+    #[command(flatten)]
     hosts: node::Hosts,
     #[command(flatten)]
     node: node::Options,
@@ -63,8 +66,11 @@ impl Gateway {
         if config.memory_bytes / 4 < config.body_bytes {
             return Err(Exit::Usage.because("--memory must be at least four times --max-body"));
         }
-        let certificate = self.node.certificate(Role::Gateway, &self.listen, global)?;
-        let kafka = self.kafka_options(&config, global)?;
+        let public = self.public_certificate.watch(global.cluster.login.credentials_file().is_some())?;
+        let certificate_at =
+            |listen: &Addr| self.node.certificate_showing(public.clone(), Role::Gateway, listen, global);
+        let certificate = certificate_at(&self.listen)?;
+        let kafka = self.kafka_options(&config, global, certificate_at)?;
         let options = gateway::StartOptions {
             certificate,
             allowed_hosts: self.hosts.allowed([&self.listen]),
@@ -75,7 +81,12 @@ impl Gateway {
         node::block_on(self.node.threads, serve(options, kafka))
     }
 
-    fn kafka_options(&self, http: &Config, global: &Global) -> Result<Option<kafka::StartOptions>> {
+    fn kafka_options(
+        &self,
+        http: &Config,
+        global: &Global,
+        certificate_at: impl Fn(&Addr) -> Result<Option<Certificate>>,
+    ) -> Result<Option<kafka::StartOptions>> {
         let Some(listen) = &self.kafka else { return Ok(None) };
         node::check_advertised(listen, self.kafka_advertise.as_ref(), "--kafka-advertise")?;
         let usual = kafka::Config::default();
@@ -83,7 +94,7 @@ impl Gateway {
             listen: listen.clone(),
             advertise: self.kafka_advertise.clone(),
             coordinators: global.cluster.addrs(),
-            certificate: self.node.certificate(Role::Gateway, listen, global)?,
+            certificate: certificate_at(listen)?,
             config: kafka::Config {
                 root: self.kafka_root.clone().unwrap_or(usual.root),
                 memory_bytes: http.memory_bytes,

@@ -32,6 +32,9 @@ pub struct Init {
     /// A name or IP address by which HTTPS clients will know a gateway or a status page. Give one for each
     #[arg(long, requires = "new_credentials")]
     host: Vec<String>,
+    /// The authority.pem of a running cluster, which is to change over to the new credentials with no stop
+    #[arg(long, value_name = "FILE", requires = "new_credentials")]
+    replaces: Option<PathBuf>,
 }
 
 impl Init {
@@ -41,7 +44,9 @@ impl Init {
 
     pub async fn run(self, global: &Global) -> Result<()> {
         if let Some(dir) = &self.new_credentials {
-            return secrets::write_all(dir, &self.host).map(|()| say_what_next(dir));
+            let old = self.replaces.map(|file| secrets::read(&file, tls::Authority::from_pem)).transpose()?;
+            let say_next = if old.is_some() { say_how_to_change_over } else { say_what_next };
+            return secrets::write_all(dir, &self.host, old.as_ref()).map(|()| say_next(dir));
         }
         let usual = Settings::default();
         let settings = Settings {
@@ -71,7 +76,18 @@ fn say_what_next(dir: &Path) {
   1. Copy coordinator.pem, chunkserver.pem and gateway.pem to nodes of those kinds, and start each with --credentials.
   2. tallyfs init --cluster HOST:PORT,... --credentials {dir}/operator.pem
   3. tallyfs token create --rights admin --cluster HOST:PORT,... --credentials {dir}/operator.pem
-Keep authority.pem and operator.pem off the servers: neither can be revoked."
+Keep authority.pem and operator.pem off the servers: only a new authority revokes them. Backups need only backup.pem."
+    );
+}
+
+fn say_how_to_change_over(dir: &Path) {
+    let (dir, transition) = (dir.display(), secrets::TRANSITION_DIR);
+    say!(
+        "Wrote the cluster's next credentials in {dir}. Next:
+  1. Restart the nodes one at a time, with the files in {dir}/{transition}. They then accept both authorities.
+  2. Renew each token with --credentials {dir}/operator.pem, and hand out the new secrets, ca.pem, monitor.pem and backup.pem.
+  3. Restart the nodes one at a time, with the files in {dir}. That ends the old authority.
+  4. Run `tallyfs token renew ID --retire` for each token, and `tallyfs token rotate-key`."
     );
 }
 

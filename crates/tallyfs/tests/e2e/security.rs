@@ -300,7 +300,7 @@ fn nobody_can_act_above_their_role() {
         secured.ask_all(servers, nobody(&admin), &Shown(confirm.clone(), file_token)),
         "no file token allows",
     );
-    for role in [Role::Chunkserver, Role::Gateway, Role::Monitor, Role::Operator] {
+    for role in [Role::Chunkserver, Role::Gateway, Role::Monitor, Role::Backup, Role::Operator] {
         let who = || holder_of(&secured.pem(role));
         all_say(secured.ask_all(servers, who(), &order), "don't allow");
         if role != Role::Chunkserver {
@@ -354,6 +354,16 @@ fn every_node_refuses_a_node_from_another_cluster() {
 }
 
 #[test]
+fn a_backup_lacks_the_key_that_signs_file_tokens() {
+    let secured = Secured::start();
+    let (file, pem) = (secured.cluster.dir.path().join("catalog"), secured.pem(Role::Backup));
+    secured.cluster.tallyfs(&format!("backup {} --credentials {}", file.display(), pem.display())).run().ok();
+    let backup = secured.tokio.block_on(coordinator::Backup::read(&file)).unwrap();
+    assert_ne!(backup.machine.tokens().count(), 0);
+    assert!(backup.machine.file_token_rules(std::time::SystemTime::now()).is_none());
+}
+
+#[test]
 fn only_the_trusted_roles_of_one_cluster_share_its_node_key() {
     let key_of = |authority: &Authority, role| {
         Certificate::from_pem(&authority.issue(role, &[]).unwrap()).unwrap().credentials.transport.node_key()
@@ -363,7 +373,7 @@ fn only_the_trusted_roles_of_one_cluster_share_its_node_key() {
     assert!(key.is_some() && key != key_of(&theirs, Role::Coordinator));
     let reloaded = Authority::from_pem(&ours.to_pem()).unwrap();
     assert_eq!([Role::Chunkserver, Role::Operator].map(|role| key_of(&reloaded, role)), [key; 2]);
-    assert_eq!([Role::Gateway, Role::Monitor].map(|role| key_of(&ours, role)), [None; 2]);
+    assert_eq!([Role::Gateway, Role::Monitor, Role::Backup].map(|role| key_of(&ours, role)), [None; 3]);
 }
 
 #[test]

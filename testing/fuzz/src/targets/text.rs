@@ -35,7 +35,7 @@ const UNITS: [&str; 10] = [
     "0000002a-0123456789abcdef",
 ];
 
-static CERTIFICATES: LazyLock<[String; 5]> = LazyLock::new(|| {
+static CERTIFICATES: LazyLock<[String; Role::ALL.len()]> = LazyLock::new(|| {
     let authority = Authority::generate().unwrap();
     Role::ALL.map(|role| authority.issue(role, &[]).unwrap())
 });

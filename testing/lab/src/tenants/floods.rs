@@ -400,7 +400,8 @@ impl Visitor for Missing<'_> {
             | Access::Operator
             | Access::Gateway
             | Access::Chunkserver
-            | Access::Coordinator => false,
+            | Access::Coordinator
+            | Access::Backup => false,
         };
         // Zeros make a `GetRevision` for the cluster, but one for a path is allowed.
         let is_allowed = is_allowed || R::METHOD == GetRevision::METHOD;

@@ -40,6 +40,7 @@ enum Needs {
     Chunkserver,
     Coordinator,
     Gateway,
+    Backup,
 }
 
 fn needs(method: u16) -> Needs {
@@ -94,7 +95,8 @@ fn needs(method: u16) -> Needs {
         | 801
         | 802
         | 808 => Needs::AdminRoot,
-        702 | 703 | 705 | 791 | 793 | 803 | 809 | 900 | 901 => Needs::Operator,
+        702 | 703 => Needs::Backup,
+        705 | 791 | 793 | 803 | 809 | 900 | 901 => Needs::Operator,
         631 | 794 => Needs::Coordinator,
         710 | 747 => Needs::Operator,
         711 => Needs::AdminRoot,
@@ -215,7 +217,9 @@ impl Sweep<'_> {
             self.expect_refusal(kind, request.clone());
         }
         if has_relay {
-            if !is_allowed || matches!(needs, Needs::Nothing | Needs::Operator | Needs::Chunkserver) {
+            if !is_allowed
+                || matches!(needs, Needs::Nothing | Needs::Operator | Needs::Backup | Needs::Chunkserver)
+            {
                 self.expect_refusal(kind, relayed(Hop::ToFollower { leader: self.leader.clone() }));
             }
             for principal in
@@ -328,7 +332,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     let owns = [&reads[..], &appends, &[Needs::AdminTarget]].concat();
     let observes = [&reads[..], &[Needs::ReadRoot, Needs::Observer]].concat();
     let administers = [&owns[..], &observes, &[Needs::AdminRoot]].concat();
-    let operates = [&administers[..], &[Needs::Operator, Needs::Gateway]].concat();
+    let operates = [&administers[..], &[Needs::Operator, Needs::Gateway, Needs::Backup]].concat();
     let mut retargeted = secured.file_token(&neighbour, OTHER);
     retargeted.file = file;
     for principal in [
@@ -347,6 +351,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         file_token("an append file token", secured.file_token(&writer, TARGET), &appends),
         file_token("an admin file token", secured.file_token(&root, TARGET), &owns),
         holder(Role::Gateway, &[Needs::Gateway]),
+        holder(Role::Backup, &[Needs::Backup]),
         holder(Role::Monitor, &[Needs::Observer]),
         holder(Role::Chunkserver, &[Needs::Chunkserver]),
         holder(Role::Operator, &operates),
