@@ -1,15 +1,19 @@
-//! The chunk table: 48 bytes for each finished or sealed chunk and 28 more if it is coded, in copy-on-write pages.
+//! The chunk table: a row for each finished or sealed chunk, in copy-on-write pages, most of which are [packed](StoredPage).
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use consensus::BadPart;
 use imbl::{OrdMap, OrdSet};
 use protocol::coding::{CodedChunk, PIECES, piece_bytes};
 use protocol::level::Since;
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{DiskNumber, Pieces, Uptime};
+use super::stored_page::StoredPage;
+use super::{DiskNumber, Pieces, Uptime, page_format};
 
 /// A page has the rows of one file that fall in one run of this many indices. An index without a chunk takes
 /// no room, and nor does a page without any.
@@ -44,13 +48,12 @@ impl Page {
     }
 
     pub fn has_a_row_for_all_pieces(&self) -> bool {
-        self.coded.is_empty() || self.with_pieces().filter_map(|it| it.1).count() == self.coded.len()
+        self.coded.is_empty()
+            || with_pieces(&self.rows, &self.coded).filter_map(|it| it.1).count() == self.coded.len()
     }
 
-    fn with_pieces(&self) -> impl Iterator<Item = (&Row, Option<Pieces>)> {
-        let mut coded = self.coded.iter().peekable();
-        let mut pieces_of = move |row: &Row| Some(coded.next_if(|it| it.slot == slot_of(row.index))?.pieces);
-        self.rows.iter().map(move |row| (row, pieces_of(row)))
+    fn find(&self, index: ChunkIndex) -> Result<usize, usize> {
+        self.rows.binary_search_by_key(&index, |row| row.index)
     }
 
     fn find_coded(&self, index: ChunkIndex) -> Result<usize, usize> {
@@ -62,16 +65,37 @@ impl Page {
     }
 }
 
+/// Pairs each of a page's rows with its pieces, if it has any.
+fn with_pieces<R: Borrow<Row>>(
+    rows: impl IntoIterator<Item = R>,
+    coded: impl IntoIterator<Item: Borrow<CodedRow>>,
+) -> impl Iterator<Item = (R, Option<Pieces>)> {
+    let mut coded = coded.into_iter().map(|it| *it.borrow()).peekable();
+    rows.into_iter().map(move |row| {
+        let pieces = coded.next_if(|it| it.slot == slot_of(row.borrow().index)).map(|it| it.pieces);
+        (row, pieces)
+    })
+}
+
+/// The page is decoded only when its first row is wanted, since each thread of a scan passes over most pages.
+fn rows_with_pieces_of(page: &StoredPage) -> impl Iterator<Item = (Row, Option<Pieces>)> {
+    std::iter::once(page).flat_map(|page| {
+        let Page { rows, coded } = page.read().into_owned();
+        with_pieces(rows, coded)
+    })
+}
+
 /// A page of a snapshot, with what the table needs to know of its rows. Many threads count pages, and only one adds them.
 pub(super) struct CountedPage {
-    page: Arc<Page>,
+    bytes: Bytes,
     pub last_disk: Option<DiskNumber>,
     /// What each run of rows with the same holders comes to. `None` unless every row has three holders and no pieces.
     runs: Option<Vec<(Holders, Usage)>>,
 }
 
-impl From<Page> for CountedPage {
-    fn from(page: Page) -> Self {
+impl CountedPage {
+    pub fn decode(bytes: Bytes) -> Result<Self, BadPart> {
+        let page = page_format::decode(&bytes)?;
         let count = |rows: &[Row]| {
             let bytes = rows.iter().map(|row| u64::from(row.digest().length)).sum();
             (rows[0].holders.count() == 3)
@@ -83,7 +107,7 @@ impl From<Page> for CountedPage {
             Some(runs) => runs.iter().flat_map(|(holders, _)| holders.iter()).max(),
             None => page.disks().max(),
         };
-        Self { page: Arc::new(page), last_disk, runs }
+        Ok(Self { bytes, last_disk, runs })
     }
 }
 
@@ -189,7 +213,7 @@ impl Usage {
 
 #[derive(Clone, Debug, Default)]
 pub struct ChunkTable {
-    pub(super) pages: OrdMap<PageId, Arc<Page>>,
+    pub(super) pages: OrdMap<PageId, StoredPage>,
     aggregates: Aggregates,
 }
 
@@ -244,46 +268,53 @@ impl PartialEq for ChunkTable {
 }
 
 impl ChunkTable {
-    pub fn row(&self, file: FileId, index: ChunkIndex) -> Option<&Row> {
-        let page = &self.pages.get(&page_of(file, index))?.rows;
-        page.binary_search_by_key(&index, |row| row.index).ok().map(|nth| &page[nth])
+    pub fn row(&self, file: FileId, index: ChunkIndex) -> Option<Row> {
+        let page = self.pages.get(&page_of(file, index))?.read();
+        page.find(index).ok().map(|nth| page.rows[nth])
     }
 
     /// `None` unless the chunk is coded.
     pub fn pieces(&self, file: FileId, index: ChunkIndex) -> Option<Pieces> {
-        self.pages.get(&page_of(file, index))?.pieces(index)
+        self.pages.get(&page_of(file, index)).filter(|page| page.has_coded_rows())?.read().pieces(index)
     }
 
-    pub fn rows_with_pieces(&self, file: FileId) -> impl Iterator<Item = (&Row, Option<Pieces>)> {
-        self.pages.range((file, 0)..=(file, u32::MAX)).flat_map(|(_, page)| page.with_pieces())
+    pub fn rows_with_pieces(&self, file: FileId) -> impl Iterator<Item = (Row, Option<Pieces>)> {
+        self.pages.range((file, 0)..=(file, u32::MAX)).flat_map(|(_, page)| rows_with_pieces_of(page))
     }
 
     /// A file's rows in order, from an index on.
-    pub fn rows(&self, file: FileId, from: ChunkIndex) -> impl DoubleEndedIterator<Item = &Row> {
-        let pages = self.pages.range(page_of(file, from)..=(file, u32::MAX));
-        pages.flat_map(move |(_, page)| &page.rows[page.rows.partition_point(|row| row.index < from)..])
+    pub fn rows(&self, file: FileId, from: ChunkIndex) -> impl DoubleEndedIterator<Item = Row> {
+        self.rows_of_pages(page_of(file, from)..=(file, u32::MAX), move |index| index >= from)
     }
 
     pub fn rows_within(
         &self,
         file: FileId,
         indices: std::ops::Range<ChunkIndex>,
-    ) -> impl DoubleEndedIterator<Item = &Row> {
-        let pages =
-            self.pages.range(page_of(file, indices.start)..=page_of(file, indices.end.max(indices.start)));
-        pages.flat_map(|(_, page)| &page.rows).filter(move |row| indices.contains(&row.index))
+    ) -> impl DoubleEndedIterator<Item = Row> {
+        let pages = page_of(file, indices.start)..=page_of(file, indices.end.max(indices.start));
+        self.rows_of_pages(pages, move |index| indices.contains(&index))
+    }
+
+    fn rows_of_pages(
+        &self,
+        pages: std::ops::RangeInclusive<PageId>,
+        is_wanted: impl Fn(ChunkIndex) -> bool,
+    ) -> impl DoubleEndedIterator<Item = Row> {
+        let rows = self.pages.range(pages).flat_map(|(_, page)| page.read().into_owned().rows);
+        rows.filter(move |row| is_wanted(row.index))
     }
 
     /// Every row, a page at a time. This takes long enough that it belongs on a clone, and on a thread.
-    pub fn pages(&self) -> impl Iterator<Item = (FileId, &[Row])> {
-        self.pages.iter().map(|((file, _), page)| (*file, page.rows.as_slice()))
+    pub fn pages(&self) -> impl Iterator<Item = (FileId, Vec<Row>)> {
+        self.pages.iter().map(|((file, _), page)| (*file, page.read().into_owned().rows))
     }
 
     /// Like [`pages`](Self::pages), with the pieces of each row that is coded.
     pub fn pages_with_pieces(
         &self,
-    ) -> impl Iterator<Item = (FileId, impl Iterator<Item = (&Row, Option<Pieces>)>)> {
-        self.pages.iter().map(|((file, _), page)| (*file, page.with_pieces()))
+    ) -> impl Iterator<Item = (FileId, impl Iterator<Item = (Row, Option<Pieces>)>)> {
+        self.pages.iter().map(|((file, _), page)| (*file, rows_with_pieces_of(page)))
     }
 
     /// The part of the [`total`](Self::total) that is coded.
@@ -307,10 +338,14 @@ impl ChunkTable {
 
     /// Inserts a row, and returns the row that it replaces. A coded chunk keeps its pieces, unless the new row is of other bytes.
     pub(super) fn put(&mut self, file: FileId, row: Row) -> Option<Row> {
-        let page = Arc::make_mut(self.pages.entry(page_of(file, row.index)).or_default());
-        let place = page.rows.binary_search_by_key(&row.index, |row| row.index);
-        let before = put_at(&mut page.rows, place, row);
-        let pieces = page.pieces(row.index);
+        let id = page_of(file, row.index);
+        let (before, pieces, row_count) = self.pages.entry(id).or_default().change(|page| {
+            let place = page.find(row.index);
+            (put_at(&mut page.rows, place, row), page.pieces(row.index), page.rows.len())
+        });
+        if row_count == 1 {
+            self.pack_page_before(id);
+        }
         before.inspect(|before| self.aggregates.count(file, before, pieces, -1));
         self.aggregates.count(file, &row, pieces, 1);
         if pieces.is_some() && before.is_some_and(|it| it.coded_chunk(file) != row.coded_chunk(file)) {
@@ -319,39 +354,52 @@ impl ChunkTable {
         before
     }
 
-    pub(super) fn set_pieces(&mut self, file: FileId, index: ChunkIndex, pieces: Option<Pieces>) {
-        let row = *self.row(file, index).expect("only a chunk in the table has pieces");
-        let page = Arc::make_mut(&mut self.pages[&page_of(file, index)]);
-        let place = page.find_coded(index);
-        let before = match pieces {
-            Some(pieces) => put_at(&mut page.coded, place, CodedRow { slot: slot_of(index), pieces }),
-            None => place.ok().map(|nth| page.coded.remove(nth)),
-        };
-        if page.coded.is_empty() {
-            page.coded.shrink_to_fit();
+    /// A file that has begun a page has most likely finished the one before.
+    fn pack_page_before(&mut self, id @ (file, _): PageId) {
+        if let Some((earlier, StoredPage::Open(page))) = self.pages.range((file, 0)..id).next_back() {
+            self.pages.insert(*earlier, StoredPage::pack(page));
         }
+    }
+
+    pub(super) fn set_pieces(&mut self, file: FileId, index: ChunkIndex, pieces: Option<Pieces>) {
+        let row = self.row(file, index).expect("only a chunk in the table has pieces");
+        let before = self.pages[&page_of(file, index)].change(|page| {
+            let place = page.find_coded(index);
+            let before = match pieces {
+                Some(pieces) => put_at(&mut page.coded, place, CodedRow { slot: slot_of(index), pieces }),
+                None => place.ok().map(|nth| page.coded.remove(nth)),
+            };
+            if page.coded.is_empty() {
+                page.coded.shrink_to_fit();
+            }
+            before
+        });
         self.aggregates.count(file, &row, before.map(|it| it.pieces), -1);
         self.aggregates.count(file, &row, pieces, 1);
     }
 
     pub(super) fn remove(&mut self, file: FileId, index: ChunkIndex) -> Option<Row> {
-        let row = *self.row(file, index)?;
-        let page = Arc::make_mut(&mut self.pages[&page_of(file, index)]);
-        let pieces = page.find_coded(index).ok().map(|nth| page.coded.remove(nth).pieces);
-        page.rows.retain(|row| row.index != index);
-        if page.rows.is_empty() {
+        let row = self.row(file, index)?;
+        let (pieces, is_empty) = self.pages[&page_of(file, index)].change(|page| {
+            let pieces = page.find_coded(index).ok().map(|nth| page.coded.remove(nth).pieces);
+            page.rows.retain(|row| row.index != index);
+            (pieces, page.rows.is_empty())
+        });
+        if is_empty {
             self.pages.remove(&page_of(file, index));
         }
         self.aggregates.count(file, &row, pieces, -1);
         Some(row)
     }
 
-    pub(super) fn restore_page(&mut self, id: PageId, CountedPage { page, runs, .. }: CountedPage) {
+    pub(super) fn restore_page(&mut self, id: PageId, CountedPage { bytes, runs, .. }: CountedPage) {
+        let page = StoredPage::Packed(bytes);
         match runs {
             Some(runs) => runs.into_iter().for_each(|(holders, Usage { chunks, bytes })| {
                 self.aggregates.count_replicas(holders, chunks as i64, bytes as i64)
             }),
-            None => page.with_pieces().for_each(|(row, pieces)| self.aggregates.count(id.0, row, pieces, 1)),
+            None => rows_with_pieces_of(&page)
+                .for_each(|(row, pieces)| self.aggregates.count(id.0, &row, pieces, 1)),
         }
         self.pages.insert(id, page);
     }
@@ -379,22 +427,5 @@ fn page_of(file: FileId, index: ChunkIndex) -> PageId {
     (file, index.0 / PAGE_INDICES)
 }
 
-#[test]
-fn a_coded_chunk_takes_under_90_bytes() {
-    const ROWS: u32 = 1000;
-    /// A page's counts of references, and its entry in a map whose nodes are half empty.
-    const PAGE_OVERHEAD_BYTES: usize = 16 + 2 * size_of::<(PageId, Arc<Page>)>();
-    let (mut table, lease) = (ChunkTable::default(), LeaseId { file: FileId(1), version: Version(1) });
-    for handle in (0..ROWS).map(|index| lease.handle(ChunkIndex(index))) {
-        table.put(
-            lease.file,
-            Row::new(handle, lease.version, Default::default(), Default::default(), Uptime::ZERO),
-        );
-        table.set_pieces(lease.file, handle.index, Some(Pieces::default()));
-    }
-    let bytes_of = |page: &Arc<Page>| {
-        let lists = page.rows.capacity() * size_of::<Row>() + page.coded.capacity() * size_of::<CodedRow>();
-        lists + size_of::<Page>() + PAGE_OVERHEAD_BYTES
-    };
-    assert!(table.pages.values().map(bytes_of).sum::<usize>() < 90 * ROWS as usize);
-}
+#[cfg(test)]
+mod tests;

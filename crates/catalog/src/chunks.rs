@@ -88,7 +88,7 @@ impl Catalog {
     fn chunk_with_pieces(&self, file: FileId, row: &Row, pieces: PieceHolders, replicas: &[Holder]) -> Chunk {
         let (pieces, mut holders): (_, Vec<_>) = pieces.into_iter().unzip();
         holders.extend_from_slice(replicas);
-        let whole = self.table.row(self.source_of(file), row.index).unwrap_or(row);
+        let whole = self.table.row(self.source_of(file), row.index).unwrap_or(*row);
         let coding = Coding { chunk_length: whole.digest().length, pieces };
         Chunk { coding: Some(Box::new(coding)).into(), ..self.chunk_with_holders(file, row, holders) }
     }

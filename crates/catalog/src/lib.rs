@@ -56,6 +56,7 @@ mod servers;
 mod short_seals;
 mod sizes;
 mod snapshot;
+mod stored_page;
 mod suspensions;
 pub mod tallies;
 mod time_leads;

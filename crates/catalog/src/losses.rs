@@ -24,7 +24,7 @@ impl Catalog {
     fn is_stored(&self, file: FileId, offset: Offset) -> Result<bool, Refusal> {
         let index = self.chunk_size().index_of(offset);
         if let Some(row) = self.table.row(file, index) {
-            return Ok(offset < self.records_end(row) && !self.is_lost(file, row));
+            return Ok(offset < self.records_end(&row) && !self.is_lost(file, &row));
         }
         let mut leases = self.leases_of(file);
         match leases.find(|grant| (grant.lease.unrecorded..grant.lease.limit).contains(&index)) {

@@ -1,6 +1,6 @@
 //! The encoding of a page of the chunk table in a snapshot. `docs/reference/coordinator-format.md` has the layout.
 //!
-//! Pages are nearly all of a snapshot, and a cold start waits for every one to be decoded. So they are in
+//! Pages are nearly all of a snapshot, and most stay in this form in memory, to be decoded at each use. So they are in
 //! fixed-width words, and what a lease's chunks have in common is written once.
 
 use std::num::NonZeroU32;
@@ -52,6 +52,10 @@ fn decode_coded_row(words: &[Word; WORDS_PER_CODED_ROW]) -> CodedRow {
     let mut pieces = Pieces::default();
     pieces.0.as_flattened_mut().copy_from_slice(&words.as_flattened()[1..]);
     CodedRow { slot: words[0][0], pieces }
+}
+
+pub fn has_coded_rows(bytes: &[u8]) -> bool {
+    bytes.first_chunk().is_some_and(|counts| u32::from_le_bytes(*counts) >> 16 > 0)
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Page, BadPart> {

@@ -7,7 +7,8 @@ use protocol::{FileId, LogIndex};
 
 use super::chunk_table::{CountedPage, PageId};
 use super::parts::{Diff, PartBytes, Parts, Table, differences, encode, restore_entry};
-use super::{Catalog, Outcome, Proposal, page_format};
+use super::stored_page::StoredPage;
+use super::{Catalog, Outcome, Proposal};
 
 pub const HEAD: u8 = 0;
 pub const EPOCH: u8 = 1;
@@ -140,7 +141,7 @@ impl StateMachine for Catalog {
         parts.add_map(OLD_IMAGES, catalog.of(|it| &it.old_images.by_lease));
         parts.add_map(RESTARTS, catalog.of(|it| &it.old_images.restarts));
         let pages = differences(catalog.of(|it| &it.table.pages))
-            .map(|((file, nth), rows)| ((file.0, (*nth).into()), rows.map(|rows| page_format::encode(rows))));
+            .map(|((file, nth), page)| ((file.0, (*nth).into()), page.map(StoredPage::encode)));
         parts.add(PAGE, pages);
         parts.in_order()
     }
@@ -153,7 +154,7 @@ impl StateMachine for Catalog {
         let PartId(PAGE, file, page) = id else {
             return Box::new(move |catalog| catalog.restore_part(id, &bytes));
         };
-        let rows = page_format::decode(&bytes).map(CountedPage::from);
+        let rows = CountedPage::decode(bytes);
         Box::new(move |catalog| catalog.restore_page((FileId(file), page as u32), rows?))
     }
 
@@ -210,9 +211,10 @@ impl Catalog {
             STAMP => restore_entry(&mut self.old_images.stamps, id, bytes)?,
             OLD_IMAGES => restore_entry(&mut self.old_images.by_lease, id, bytes)?,
             RESTARTS => restore_entry(&mut self.old_images.restarts, id, bytes)?,
-            PAGE => {
-                self.restore_page((FileId(major), minor as u32), page_format::decode(bytes.raw())?.into())?
-            }
+            PAGE => self.restore_page(
+                (FileId(major), minor as u32),
+                CountedPage::decode(bytes.raw().to_vec().into())?,
+            )?,
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())

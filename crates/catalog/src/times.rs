@@ -209,7 +209,7 @@ impl Catalog {
         let was_earlier = |finished: Uptime| times.of(finished) < time;
         let is_earlier = |row: &Row| was_earlier(row.finished());
         let last_earlier = self.last_readable_row(file, is_earlier);
-        let mut trimmed = self.trimmed_leases_after((file, stored), time, last_earlier.as_ref());
+        let mut trimmed = self.trimmed_leases_after((file, stored), time, last_earlier);
         let last_earlier = last_earlier.map(|row| row.index);
 
         let mut chunks = Vec::new();

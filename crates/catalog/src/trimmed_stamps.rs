@@ -58,12 +58,12 @@ impl Catalog {
         &self,
         (id, file): (FileId, &File),
         time: TimeOfDay,
-        last_earlier: Option<&Row>,
+        last_earlier: Option<Row>,
     ) -> TrimmedLeases {
         let times = self.row_times();
         let is_before = |stamp: &TrimmedStamp| {
             stamp.time.min(times.of(stamp.recorded)) < time
-                || last_earlier.is_some_and(|row| self.row_follows(id, row, stamp.lease))
+                || last_earlier.is_some_and(|row| self.row_follows(id, &row, stamp.lease))
         };
         let later = Vec::from_iter(file.latest_trimmed_stamps().filter(|stamp| !is_before(stamp)));
         let leases = |is_certain| {
@@ -100,13 +100,13 @@ impl Catalog {
         let (keeper, times) = (self.keeper_of_stamps(file, until), self.row_times());
         let rows = self.untrimmed_rows(file, ChunkIndex(0)).take_while(|row| row.index < until);
         if known.is_empty() {
-            return BTreeMap::from_iter(rows.map(|row| (keeper(row.lease), *row))).into_values().collect();
+            return BTreeMap::from_iter(rows.map(|row| (keeper(row.lease), row))).into_values().collect();
         }
         let kept = self.stamps_after_trim(file, until, known, now).latest;
         let is_covered = |row: &Row| {
             kept.iter().any(|it| it.lease == keeper(row.lease) && times.of(row.finished()) <= it.time)
         };
-        rows.filter(|row| !known.contains_key(&row.index) && !is_covered(row)).copied().collect()
+        rows.filter(|row| !known.contains_key(&row.index) && !is_covered(row)).collect()
     }
 
     /// What the file is to keep once the chunks below `until` have gone.
@@ -142,7 +142,7 @@ impl Catalog {
             // A later row from before a time puts all this before it too, and that row is about to be forgotten.
             let following = self.untrimmed_rows(id, from).take_while(|row| row.index < until);
             let following = following.filter(|row| self.row_follows(id, row, stamp.lease));
-            let bounds = following.map(Row::finished).chain([stamp.recorded]).map(|it| times.of(it));
+            let bounds = following.map(|row| row.finished()).chain([stamp.recorded]).map(|it| times.of(it));
             let stamp =
                 TrimmedStamp { lease: keeper(stamp.lease), time: bounds.fold(stamp.time, Ord::min), ..stamp };
             let kept = latest.entry((stamp.lease, stamp.is_certain)).or_insert(stamp);

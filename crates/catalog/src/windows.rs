@@ -211,7 +211,7 @@ impl Catalog {
             None => {
                 let last =
                     self.last_row_below(lease.file, ChunkIndex(u32::MAX), |it| it.lease <= lease.version)?;
-                self.records_end(last)
+                self.records_end(&last)
             }
         };
         let marks = window.possible_marks(self.file(lease.file)?.start..end)?;

@@ -54,7 +54,7 @@ impl Catalog {
         let cut = self.chunk_size().index_of(offset);
         let next = self.live_file(file)?.next;
         let Some(last_dropped) = self.last_row_below(file, cut, |_| true) else { return Ok(offset) };
-        let without_list = self.may_repeat_to_kafka(file, last_dropped).then_some(Offset(u64::MAX));
+        let without_list = self.may_repeat_to_kafka(file, &last_dropped).then_some(Offset(u64::MAX));
         let forgetful = self.consumers.of_file(file).filter_map(|(_, consumer)| {
             let listed_from = consumer.committed.as_ref().map(|it| it.unlisted_below);
             let unlisted_below = listed_from.or(without_list).filter(|it| it.0 > 0)?;

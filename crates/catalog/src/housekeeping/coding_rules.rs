@@ -79,7 +79,7 @@ impl Catalog {
             unvisited.extend(self.children(id, None).map(|child| (child, rule)));
             for (row, pieces) in self.table.rows_with_pieces(id) {
                 let bytes = u64::from(row.digest().length);
-                let wanted = self.wanted_form(CodingGoal(Some(rule)), id, row, now);
+                let wanted = self.wanted_form(CodingGoal(Some(rule)), id, &row, now);
                 if pieces.is_some() {
                     info.coded_bytes += bytes;
                     info.bytes_to_replicate += if wanted == Form::Replicas { bytes } else { 0 };

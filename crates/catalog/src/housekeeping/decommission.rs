@@ -111,7 +111,7 @@ impl Catalog {
     fn may_gain(&self, disk: DiskNumber, handle: Handle) -> bool {
         let Some(row) = self.row_of(handle).filter(|_| self.is_draining(disk)) else { return true };
         if self.is_provisional(handle) {
-            return !self.is_complete(handle, row) || self.own_disks(handle.lease).contains(&disk);
+            return !self.is_complete(handle, &row) || self.own_disks(handle.lease).contains(&disk);
         }
         let pieces = self.pieces_of(handle).unwrap_or_default();
         let is_heard = |disk: &DiskNumber| !self.down_since().contains_key(&self.disk(*disk).server);

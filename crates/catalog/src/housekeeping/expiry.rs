@@ -9,7 +9,7 @@ use protocol::{ChunkIndex, FileId, Lease, LeaseId};
 
 use super::retention::{DroppedChunks, ROW_TIME_RESOLUTION};
 use super::trim_limit::Trimmer;
-use crate::{Answer, Catalog, DiskNumber, ROOT, Row, Uptime};
+use crate::{Answer, Catalog, DiskNumber, ROOT, Uptime};
 
 /// After a late seal, readers get as long to catch up as they were kept waiting, within these limits.
 const CATCH_UP_TIME_MIN: Duration = Duration::from_secs(5 * 60);
@@ -46,7 +46,7 @@ impl Catalog {
             let pieces = self.table.pieces(file, row.index).unwrap_or_default();
             !row.holders.iter().any(&is_within_reach)
                 && pieces.disks().filter(|disk| is_within_reach(*disk)).count() < DATA_PIECES
-                && !self.is_lost(file, row)
+                && !self.is_lost(file, &row)
         })
     }
 
@@ -63,7 +63,7 @@ impl Catalog {
                 later_bytes >= bytes
             })
         });
-        let due = by_age.into_iter().chain(by_size.map(Row::finished)).min()? + ROW_TIME_RESOLUTION;
+        let due = by_age.into_iter().chain(by_size.map(|row| row.finished())).min()? + ROW_TIME_RESOLUTION;
         now.since(due.max(*self.file(file)?.retention_resumes))
     }
 
@@ -96,7 +96,7 @@ impl Catalog {
 
     /// A seal is about to become final, so consumers can at last reach its chunks.
     pub(super) fn defer_retention_for_final_seal(&mut self, lease: LeaseId) {
-        let sealed = self.provisional_rows(lease).iter().map(Row::finished).max();
+        let sealed = self.provisional_rows(lease).iter().map(|row| row.finished()).max();
         let waited = sealed.and_then(|sealed| self.uptime().since(sealed)).unwrap_or_default();
         let has_rule = self.retention_of(lease.file).is_some();
         if self.has(Feature::RetentionAfterFinalSeals) && has_rule && waited > PROMPT_SEAL_TIME_MAX {

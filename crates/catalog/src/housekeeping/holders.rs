@@ -49,7 +49,7 @@ pub enum ReplicaState {
 }
 
 impl Catalog {
-    pub fn row_of(&self, handle: Handle) -> Option<&Row> {
+    pub fn row_of(&self, handle: Handle) -> Option<Row> {
         self.table.row(handle.lease.file, handle.index).filter(|row| row.lease == handle.lease.version)
     }
 
@@ -61,9 +61,9 @@ impl Catalog {
         let is_open = self.lease(handle.lease).is_some_and(|grant| handle.index >= grant.lease.unrecorded);
         let id = handle.lease.file;
         match (self.row_of(handle), self.file(id)) {
-            (Some(row), _) if row.holders.contains(disk) => ReplicaState::Counted(*row),
+            (Some(row), _) if row.holders.contains(disk) => ReplicaState::Counted(row),
             _ if is_open || self.is_provisional(handle) => ReplicaState::Undecided,
-            (Some(row), _) => ReplicaState::Excess(*row),
+            (Some(row), _) => ReplicaState::Excess(row),
             (None, Some(file)) if handle.lease.version > file.version => ReplicaState::Unknown,
             (None, Some(file)) if self.chunk_size().start_of(handle.index) < file.start => {
                 ReplicaState::Deleted
@@ -158,7 +158,7 @@ impl Catalog {
 
     pub(super) fn row_at_version(&self, handle: Handle, version: Version) -> Result<Row, Refusal> {
         let row = self.row_of(handle).filter(|row| row.version == version);
-        row.copied().ok_or_else(|| stale_command("the chunk has been trimmed, or sealed again"))
+        row.ok_or_else(|| stale_command("the chunk has been trimmed, or sealed again"))
     }
 
     pub(super) fn invalidate_replicas(&mut self, disk: DiskNumber, handles: &[Handle]) -> Answer {

@@ -166,7 +166,7 @@ impl Catalog {
         (self.rows_below(file, cut).count() + skipped.count()) as u32
     }
 
-    pub(crate) fn rows_below(&self, file: FileId, end: ChunkIndex) -> impl Iterator<Item = &Row> {
+    pub(crate) fn rows_below(&self, file: FileId, end: ChunkIndex) -> impl Iterator<Item = Row> {
         self.untrimmed_rows(file, ChunkIndex(0)).take_while(move |row| row.index < end)
     }
 
@@ -209,7 +209,7 @@ impl Catalog {
     fn clean_cut(&self, file: FileId, cut: ChunkIndex, trimmer: Option<Trimmer>, now: Uptime) -> ChunkIndex {
         let at_row = |mut cut| {
             while let Some(row) = self.last_row_below(file, cut, |_| true) {
-                if trimmer.is_none_or(|trimmer| !self.splits_failed_lease(file, row, trimmer, now)) {
+                if trimmer.is_none_or(|trimmer| !self.splits_failed_lease(file, &row, trimmer, now)) {
                     return row.index + 1;
                 }
                 cut = row.index;
@@ -270,7 +270,7 @@ impl Catalog {
             return earlier.or(Some(self.file_numbers(file).trimmed_below));
         }
         let mut dropped = self.rows_below(file, until).filter(|row| row.digest().records > 0);
-        dropped.try_fold(earlier?, |from, row| Some(from.max(self.number_after_chunk(file, row)?)))
+        dropped.try_fold(earlier?, |from, row| Some(from.max(self.number_after_chunk(file, &row)?)))
     }
 
     fn note_forced_gaps(&mut self, file: FileId, kept_from: Option<RecordNumber>) {

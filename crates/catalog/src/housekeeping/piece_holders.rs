@@ -66,8 +66,8 @@ impl Catalog {
         match holder {
             _ if self.is_provisional(item.handle) => ReplicaState::Undecided,
             _ if (row.version, row.digest().length) != (item.version, item.length) => ReplicaState::Unknown,
-            Some(holder) if holder == disk => ReplicaState::Counted(*row),
-            _ => ReplicaState::Excess(*row),
+            Some(holder) if holder == disk => ReplicaState::Counted(row),
+            _ => ReplicaState::Excess(row),
         }
     }
 

@@ -25,11 +25,7 @@ impl Catalog {
     /// The lease's chunks that are provisional.
     pub fn provisional_rows(&self, lease: LeaseId) -> Vec<Row> {
         let Some(seal) = self.provisional(lease) else { return Vec::new() };
-        self.table
-            .rows(lease.file, seal.first)
-            .take_while(|row| row.lease == lease.version)
-            .copied()
-            .collect()
+        self.table.rows(lease.file, seal.first).take_while(|row| row.lease == lease.version).collect()
     }
 
     /// Whether the frame that follows `prefix` is below a reported commit mark. `None` once its lease's end is final.

@@ -66,7 +66,7 @@ impl Catalog {
         let lower = self.concurrent_records(file, self.start_of_overlap(file, old.index));
         let old_until = (lower.map(|record| &record.lease.chunks))
             .take_while(|chunks| chunks.end <= old.index)
-            .find(|chunks| self.last_row_below(file, chunks.end, |_| true).is_some_and(|last| !is_old(last)))
+            .find(|chunks| self.last_row_below(file, chunks.end, |_| true).is_some_and(|last| !is_old(&last)))
             .map_or(old.index + 1, |chunks| chunks.start);
         // Below a chunk that is too new, the leases that overlap its own may be as new.
         let first_kept =
@@ -121,12 +121,12 @@ impl Catalog {
         file: FileId,
         end: ChunkIndex,
         is_old: impl Fn(&Row) -> bool,
-    ) -> Option<&Row> {
+    ) -> Option<Row> {
         let (mut low, mut high, mut found) = (0, end.0, None);
         while low < high {
             let middle = low.midpoint(high);
             match self.untrimmed_rows(file, ChunkIndex(middle)).next() {
-                Some(row) if row.index.0 < high && is_old(row) => {
+                Some(row) if row.index.0 < high && is_old(&row) => {
                     low = row.index.0 + 1;
                     found = Some(row);
                 }

@@ -129,7 +129,7 @@ impl Catalog {
                 let overlaps = self.later_overlaps(file, grant.lease.first);
                 let newer_from = overlaps.last().map_or(grant.lease.limit, |record| record.lease.chunks.end);
                 let newer = self.table.rows(file, newer_from).next()?;
-                exceeds_retention(retention, newer, self.bytes_from(file, grant.lease.first), now)
+                exceeds_retention(retention, &newer, self.bytes_from(file, grant.lease.first), now)
             }
         };
         (is_droppable && next.is_none_or(|row| row.index >= grant.lease.limit)).then_some(grant)
@@ -160,7 +160,7 @@ impl Catalog {
         limit: ChunkIndex,
         now: Uptime,
     ) -> Option<Row> {
-        let row = *self.untrimmed_rows(file, ChunkIndex(0)).next()?;
+        let row = self.untrimmed_rows(file, ChunkIndex(0)).next()?;
         // A lease that was skipped may yet put chunks before this one, and the start mustn't pass them (S12).
         let is_first = self.leases_of(file).all(|grant| row.index < grant.lease.unrecorded);
         (is_first && row.index < limit && self.lets_go(file, keep, &row, row.digest().retained_bytes(), now))

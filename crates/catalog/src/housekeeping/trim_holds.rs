@@ -80,9 +80,9 @@ impl Catalog {
         let mut end = cut;
         while let Some(row) = self.last_row_below(file, end, |_| true) {
             let last = self.last_row_below(file, ChunkIndex(u32::MAX), |it| it.lease <= row.lease)?;
-            if let Some(resends) = self.unjudged_old_resends(file, last, cut, now) {
+            if let Some(resends) = self.unjudged_old_resends(file, &last, cut, now) {
                 let is_old =
-                    |it: &Row| it.lease < last.lease || self.is_beyond_resending(file, it, last, now);
+                    |it: &Row| it.lease < last.lease || self.is_beyond_resending(file, it, &last, now);
                 let allowed =
                     self.last_row_below(file, last.index, is_old).map_or(ChunkIndex(0), |it| it.index + 1);
                 if allowed <= row.index {
@@ -103,7 +103,7 @@ impl Catalog {
         cut: ChunkIndex,
         now: Uptime,
     ) -> Option<Range<Offset>> {
-        let is_old = |row: &&Row| self.predates_windows(LeaseId { file, version: row.lease });
+        let is_old = |row: &Row| self.predates_windows(LeaseId { file, version: row.lease });
         if last.version == last.lease || !is_old(&last) {
             return None;
         }

@@ -36,13 +36,14 @@ impl Catalog {
             Trimmer::Request if self.has(Feature::GuardedTrims) => NO_LIMIT,
             Trimmer::Request | Trimmer::Unguarded => return Some(NO_LIMIT),
         };
-        let mut last_of_lease: Option<&Row> = None;
+        let mut last_of_lease: Option<Row> = None;
         let mut passed_bytes = 0;
         let mut limit = None;
         let rows = self.untrimmed_rows(file, ChunkIndex(0)).take_while(|row| row.index < barrier);
         for (count, row) in (1..).zip(rows) {
             passed_bytes += row.digest().retained_bytes();
-            if !self.lets_go(file, keep, row, passed_bytes, now) || self.is_spared(file, row, trimmer, now) {
+            if !self.lets_go(file, keep, &row, passed_bytes, now) || self.is_spared(file, &row, trimmer, now)
+            {
                 break;
             }
             if last_of_lease.is_none_or(|last| last.lease != row.lease) {
@@ -50,7 +51,8 @@ impl Catalog {
             }
             // An exact offset comes from a preview or a cursor, which have allowed for resends, or from a user who chose it.
             let is_exact = matches!(keep, Keep::From(_) | Keep::OnlyFrom(..));
-            if is_exact || last_of_lease.is_none_or(|last| self.may_cut_after(file, row, last, trimmer, now))
+            if is_exact
+                || last_of_lease.is_none_or(|last| self.may_cut_after(file, &row, &last, trimmer, now))
             {
                 limit = Some(row.index + 1);
                 if count >= chunks_wanted {
@@ -106,7 +108,7 @@ impl Catalog {
     pub(super) fn splits_failed_lease(&self, file: FileId, row: &Row, trimmer: Trimmer, now: Uptime) -> bool {
         let barrier = self.retention_barrier(file, now).filter(|_| trimmer == Trimmer::Rule);
         let last = self.last_row_below(file, barrier.unwrap_or(NO_LIMIT), |other| other.lease <= row.lease);
-        last.is_some_and(|last| !self.may_cut_after(file, row, last, trimmer, now))
+        last.is_some_and(|last| !self.may_cut_after(file, row, &last, trimmer, now))
     }
 
     /// Only a failover gives a lease's `last` chunk a version of its own. A cut between two records that a writer had in

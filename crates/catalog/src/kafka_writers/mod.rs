@@ -262,7 +262,7 @@ impl Catalog {
     }
 
     /// A file's unfolded chunks in order, but for those that a second seal could still shorten (S13).
-    pub fn unfolded_rows(&self, file: FileId) -> impl Iterator<Item = &Row> {
+    pub fn unfolded_rows(&self, file: FileId) -> impl Iterator<Item = Row> {
         let unfolded =
             self.kafka_writers.unfolded.range((file, ChunkIndex(0))..=(file, ChunkIndex(u32::MAX)));
         let rows = unfolded.filter_map(move |((_, index), _)| self.table.row(file, *index));

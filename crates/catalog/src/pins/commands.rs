@@ -207,7 +207,7 @@ impl Catalog {
             && let Some((file, from)) = self.pins.next_release()
         {
             let start = self.end_of_held_chunks(file);
-            let row = self.table.rows(file, from).next().filter(|row| row.index < start).copied();
+            let row = self.table.rows(file, from).next().filter(|row| row.index < start);
             if let Some(row) = row.filter(|row| !self.pins.cover(file, row.index)) {
                 self.drop_row(file, &row, dropped);
             }

@@ -44,20 +44,20 @@ impl Catalog {
     }
 
     /// A file's own rows from an index on, which leaves out those that are only held for snapshots. This takes no pin's id.
-    pub fn untrimmed_rows(&self, file: FileId, from: ChunkIndex) -> impl DoubleEndedIterator<Item = &Row> {
+    pub fn untrimmed_rows(&self, file: FileId, from: ChunkIndex) -> impl DoubleEndedIterator<Item = Row> {
         self.table.rows(file, from.max(self.end_of_held_chunks(file)))
     }
 
     /// The rows that a file's readers see, from an index on. A pin's last row in a lease may be a prefix of a longer chunk.
     pub fn readable_rows(&self, id: FileId, from: ChunkIndex) -> impl Iterator<Item = Row> {
         let pinned = self.pins.get(id).into_iter().flat_map(move |pin| self.pinned_rows(pin, from));
-        self.untrimmed_rows(id, from).copied().chain(pinned)
+        self.untrimmed_rows(id, from).chain(pinned)
     }
 
     /// The last of those rows that `is_wanted`, searching from the end.
     pub(crate) fn last_readable_row(&self, id: FileId, is_wanted: impl Fn(&Row) -> bool) -> Option<Row> {
         let Some(pin) = self.pins.get(id) else {
-            return self.untrimmed_rows(id, ChunkIndex(0)).copied().rfind(is_wanted);
+            return self.untrimmed_rows(id, ChunkIndex(0)).rfind(is_wanted);
         };
         let stretches = Vec::from_iter(pin.extent.stretches());
         stretches
@@ -79,7 +79,7 @@ impl Catalog {
         whole: Range<ChunkIndex>,
         cut: Option<&Cut>,
     ) -> impl DoubleEndedIterator<Item = Row> {
-        self.table.rows_within(file, whole).copied().chain(cut.and_then(|cut| self.row_of_cut(file, cut)))
+        self.table.rows_within(file, whole).chain(cut.and_then(|cut| self.row_of_cut(file, cut)))
     }
 
     /// A chunk that is still open is read from its lease's disks, as a follower would read it (S15).

@@ -110,7 +110,7 @@ impl Catalog {
     /// From above the highest live number that a trim to `until` leaves trimmed to above the highest of all, if those differ.
     pub fn dead_numbers_after_trim(&self, file: FileId, until: ChunkIndex) -> Option<Range<RecordNumber>> {
         let mut dead = self.dead_numbers(file);
-        let has_dead_frames = |row: &crate::Row| self.verdict_runs_of(file, row.index).next().is_some();
+        let has_dead_frames = |row: crate::Row| self.verdict_runs_of(file, row.index).next().is_some();
         if dead.is_empty() && !self.rows_below(file, until).any(has_dead_frames) {
             return None;
         }
@@ -121,7 +121,7 @@ impl Catalog {
                     live.ordinal = run.ordinal;
                 }
             }
-            dead.end = dead.end.max(self.number_after_chunk(file, row)?);
+            dead.end = dead.end.max(self.number_after_chunk(file, &row)?);
             dead.start = dead.start.max(self.number_before(file, live).unwrap_or_default());
         }
         Some(dead).filter(|dead| !dead.is_empty())

@@ -63,7 +63,7 @@ impl FileView for CatalogFile<'_> {
         match row.filter(|row| row.lease == version) {
             Some(row) => Standing::Undecided {
                 from: row.index,
-                are_disks_destroyed: catalog.is_lost(self.file, row) && catalog.lease_copies(id).is_empty(),
+                are_disks_destroyed: catalog.is_lost(self.file, &row) && catalog.lease_copies(id).is_empty(),
             },
             // No second seal is longer than the first, so one that has no chunks left can't change.
             None => Standing::Final,

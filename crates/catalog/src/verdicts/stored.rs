@@ -61,7 +61,7 @@ impl Catalog {
         let mut unrecorded = unrecorded.peekable();
         std::iter::from_fn(move || {
             match rows.next_if(|row| unrecorded.peek().is_none_or(|(index, _)| row.index < *index)) {
-                Some(row) => Some(self.recorded_chunk(file, row)),
+                Some(row) => Some(self.recorded_chunk(file, &row)),
                 None => unrecorded.next().map(|(index, grant)| self.unrecorded_chunk(grant, index)),
             }
         })
@@ -83,15 +83,16 @@ impl Catalog {
             let index = grant.lease.unrecorded.max(indices.start);
             (index < grant.lease.limit.min(indices.end)).then(|| self.unrecorded_chunk(grant, index))
         });
-        unrecorded
-            .chain(self.table.rows_within(file, indices).rev().map(move |row| self.recorded_chunk(file, row)))
+        unrecorded.chain(
+            self.table.rows_within(file, indices).rev().map(move |row| self.recorded_chunk(file, &row)),
+        )
     }
 
     /// The offsets that a chunk of [`chunks_to_search`](Self::chunks_to_search) stands for.
     pub fn extent_of(&self, Handle { lease, index }: Handle) -> Range<Offset> {
         let size = self.chunk_size();
         let end = match self.table.row(lease.file, index) {
-            Some(row) => self.records_end(row),
+            Some(row) => self.records_end(&row),
             None => size.start_of(self.lease(lease).map_or(index, |grant| grant.lease.limit)),
         };
         size.start_of(index)..end

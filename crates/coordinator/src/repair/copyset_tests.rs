@@ -143,7 +143,7 @@ impl Fleet {
             for batch in queued.chunks(SERVERS as usize / 4) {
                 let status_table = DiskStatusTable::new(&self.catalog, &self.registry, &CLOCKS);
                 for &handle in batch {
-                    let row = *self.catalog.row_of(handle).unwrap();
+                    let row = self.catalog.row_of(handle).unwrap();
                     let health = ChunkHealth { status_table: &status_table, handle, holders: row.holders };
                     let planned = match health.priority() {
                         Some(priority) => {

@@ -102,16 +102,16 @@ pub fn waits_for_unavailable_disk(catalog: &Catalog, status_table: &DiskStatusTa
 pub fn movable_chunks(
     catalog: &Catalog,
     status_table: &DiskStatusTable,
-    sample: &[(Handle, &Row)],
+    sample: &[(Handle, Row)],
 ) -> (Reach, Vec<Handle>) {
     let within = |reach| {
-        let has_move = |&&(handle, row): &&(Handle, &Row)| {
+        let has_move = |&&(handle, row): &&(Handle, Row)| {
             if let Some(pieces) = catalog.pieces_of(handle) {
                 let health = PieceHealth { status_table, handle, pieces };
-                return find_piece_move(catalog, &health, row, reach, |_| true).is_some();
+                return find_piece_move(catalog, &health, &row, reach, |_| true).is_some();
             }
             let health = ChunkHealth { status_table, handle, holders: row.holders };
-            find_rebalance_move(catalog, &health, row, reach, |_| true).is_some()
+            find_rebalance_move(catalog, &health, &row, reach, |_| true).is_some()
         };
         let handles: Vec<_> = sample.iter().filter(has_move).map(|(handle, _)| *handle).collect();
         (!handles.is_empty()).then_some((reach, handles))

@@ -74,9 +74,9 @@ impl ReplicationScan {
                 scan.replication.chunks += 1;
                 let is_sampled =
                     !status_table.underfilled.is_empty() && scan.replication.chunks % stride == phase;
-                let wanted = goal.map_or(Form::Either, |goal| catalog.wanted_form(goal, file, row, now));
+                let wanted = goal.map_or(Form::Either, |goal| catalog.wanted_form(goal, file, &row, now));
                 let is_settled = match pieces {
-                    None => wanted != Form::Pieces && is_healthy_fast_path(&healthy, row),
+                    None => wanted != Form::Pieces && is_healthy_fast_path(&healthy, &row),
                     Some(pieces) => {
                         !is_changing_form(wanted, row.holders)
                             && are_pieces_healthy_fast_path(&healthy, pieces)
@@ -90,7 +90,7 @@ impl ReplicationScan {
                     None => scan
                         .judge_replicas(&ChunkHealth { status_table, handle, holders: row.holders }, wanted),
                     Some(pieces) => {
-                        scan.judge_pieces(&PieceHealth { status_table, handle, pieces }, row, wanted)
+                        scan.judge_pieces(&PieceHealth { status_table, handle, pieces }, &row, wanted)
                     }
                 };
                 match priority {

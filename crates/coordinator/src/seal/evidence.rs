@@ -39,7 +39,7 @@ impl Evidence {
 
     /// Takes the chunk's row as it is now. `None` if the chunk has been dropped, or sealed again.
     pub fn refresh(&mut self, catalog: &Catalog) -> Option<Row> {
-        let row = *catalog.row_of(self.chunk.handle).filter(|row| row.version == self.chunk.row.version)?;
+        let row = catalog.row_of(self.chunk.handle).filter(|row| row.version == self.chunk.row.version)?;
         self.confirmed.retain(|disk| catalog.surviving_holders(&row).any(|holder| holder == *disk));
         self.chunk.row = row;
         Some(row)

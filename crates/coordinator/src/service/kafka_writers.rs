@@ -136,15 +136,15 @@ impl Leader {
         self.prefixes_of(catalog, file, catalog.unfolded_rows(file))
     }
 
-    pub(super) fn prefixes_of<'a>(
+    pub(super) fn prefixes_of(
         &self,
         catalog: &Catalog,
         file: FileId,
-        rows: impl Iterator<Item = &'a Row>,
+        rows: impl Iterator<Item = Row>,
     ) -> Vec<Prefix> {
         let registry = self.registry.read();
         let prefixes = rows.map(|row| {
-            let mut disks = catalog.disks_of(file, row);
+            let mut disks = catalog.disks_of(file, &row);
             disks.sort_by_key(|disk| registry.read_order(*disk));
             let holders = disks.into_iter().filter_map(|disk| catalog.holder(disk)).collect();
             Prefix { handle: row.handle(file), version: row.version, length: row.digest().length, holders }
@@ -204,7 +204,8 @@ impl Leader {
     /// `None` unless the list is whole, and fits in a log entry.
     async fn list_provisional_batches(&self, lease: LeaseId) -> Option<LastBatches> {
         let mut batches = LastBatches::new();
-        for prefix in self.read(|it| self.prefixes_of(it, lease.file, it.provisional_rows(lease).iter())) {
+        for prefix in self.read(|it| self.prefixes_of(it, lease.file, it.provisional_rows(lease).into_iter()))
+        {
             let list = self.list_batches(&prefix, None).await.ok().filter(|list| !list.is_partial)?;
             batches
                 .extend(list.writers.into_iter().filter_map(|(writer, mut own)| Some((writer, own.pop()?))));

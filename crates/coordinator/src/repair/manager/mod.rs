@@ -288,25 +288,25 @@ impl RepairManager {
         }
         let Context { catalog, status_table, uptime, .. } = *context;
         let (row, file) = (catalog.row_of(handle).ok_or(Skip::Forget)?, handle.lease.file);
-        let wanted = catalog.wanted_form(catalog.coding_goal(file), file, row, uptime);
+        let wanted = catalog.wanted_form(catalog.coding_goal(file), file, &row, uptime);
         if let Some(pieces) = catalog.pieces_of(handle) {
             return self.plan_coded(
                 context,
                 &PieceHealth { status_table, handle, pieces },
-                row,
+                &row,
                 wanted,
                 queued_as,
             );
         }
         let health = ChunkHealth { status_table, handle, holders: row.holders };
         if health.is_due_for_coding(wanted) {
-            return self.plan_conversion(context, &health, row, queued_as);
+            return self.plan_conversion(context, &health, &row, queued_as);
         }
-        match self.plan_taking_back(context, &health, row, queued_as) {
-            None => self.plan_replica(context, handle, row, queued_as),
+        match self.plan_taking_back(context, &health, &row, queued_as) {
+            None => self.plan_replica(context, handle, &row, queued_as),
             // Damaged replicas may still add up to a whole one.
             Some(Err(stuck @ Skip::Stuck(_))) => {
-                self.plan_replica(context, handle, row, queued_as).or(Err(stuck))
+                self.plan_replica(context, handle, &row, queued_as).or(Err(stuck))
             }
             Some(planned) => planned,
         }

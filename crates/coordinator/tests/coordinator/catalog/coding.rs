@@ -59,7 +59,7 @@ impl Log {
 
     fn form_after(&self, handle: Handle, seconds: u64) -> Form {
         let (file, row) = (handle.lease.file, self.row_of(handle).unwrap());
-        self.wanted_form(self.coding_goal(file), file, row, row.finished() + Duration::from_secs(seconds))
+        self.wanted_form(self.coding_goal(file), file, &row, row.finished() + Duration::from_secs(seconds))
     }
 }
 

@@ -33,7 +33,7 @@ impl History {
     }
 
     fn rows(&self) -> Vec<Row> {
-        self.log.table().rows(self.file, ChunkIndex(0)).copied().collect()
+        self.log.table().rows(self.file, ChunkIndex(0)).collect()
     }
 
     fn precedes(&self, earlier: Version, later: Version) -> bool {

@@ -152,7 +152,7 @@ fn nothing_is_copied_when_a_cluster_that_was_stopped_for_long_comes_back_bit_by_
         let late = cluster.holders().await;
         let finished_chunks = async || {
             let (_, catalog) = cluster.leader().await;
-            catalog.table().pages().flat_map(|(_, rows)| rows).take(2).copied().collect::<Vec<_>>()
+            catalog.table().pages().flat_map(|(_, rows)| rows).take(2).collect::<Vec<_>>()
         };
         let before = finished_chunks().await;
         // The first to stop is recorded as down, before it is plain that they all are stopping.
