@@ -53,10 +53,12 @@ pub struct Config {
     /// A snapshot is taken after at most this much log, or less if the last was smaller than this. As much again is
     /// kept, for members that are a little behind.
     pub snapshot_after_bytes: u64,
+    /// A snapshot is also taken once the log since the last has taken this long to apply, since a restart applies it again.
+    pub snapshot_after_applying: Duration,
     /// The log passes this only by what is in flight, and by what the leader insists on proposing while its own snapshot
     /// is slow. It must be several times `snapshot_after_bytes`. See [`log_percent`](crate::Consensus::log_percent).
     pub log_bytes_max: u64,
-    /// When a snapshot has more layers than this, those above the first are merged.
+    /// When a snapshot has more layers than this, the newest are merged.
     pub snapshot_layers: usize,
     pub segment_bytes: u64,
     /// How often the data directory is read back and verified. It is also done at the start.
@@ -80,6 +82,7 @@ impl Default for Config {
             status_timeout: Duration::from_millis(500),
             demotion_timeout: Duration::from_secs(30),
             snapshot_after_bytes: 16 << 20,
+            snapshot_after_applying: Duration::from_millis(500),
             log_bytes_max: 192 << 20,
             snapshot_layers: 8,
             segment_bytes: 16 << 20,

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use std::{io, mem};
 
 use futures::{Stream, TryStreamExt};
 use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use protocol::LogIndex;
 use protocol::wire::decode_at;
 use rpc::Identity;
@@ -25,6 +26,8 @@ pub struct LiveState<M> {
     pub applied: watch::Sender<LogIndex>,
     /// The size of the entries that no snapshot has begun to cover.
     pub unsaved_bytes: AtomicU64,
+    /// How long those entries took to apply.
+    pub unsaved_time: Mutex<Duration>,
     /// Each term holds a clone, for as long as anything that began in it could still read the machine.
     pub relied_on: Arc<()>,
     /// Its level is raised to the machine's before anybody can read the machine.
@@ -37,6 +40,7 @@ impl<M: StateMachine> LiveState<M> {
             live: RwLock::new(snapshot),
             applied: Default::default(),
             unsaved_bytes: 0.into(),
+            unsaved_time: Mutex::default(),
             relied_on: Arc::default(),
             identity: Identity::default(),
         };
@@ -61,7 +65,9 @@ impl<M: StateMachine> LiveState<M> {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))
                 })?;
                 let outcome = live.machine.apply(index, command);
-                Box::new((outcome, began.elapsed()))
+                let apply_time = began.elapsed();
+                *self.unsaved_time.lock() += apply_time;
+                Box::new((outcome, apply_time))
             }
             Content::Membership(membership) => {
                 live.meta.membership = Some(LoggedMembership { since: entry.id, membership });
@@ -71,6 +77,11 @@ impl<M: StateMachine> LiveState<M> {
         live.meta.last = Some(entry.id);
         self.identity.raise_level(live.machine.level());
         Ok(outcome)
+    }
+
+    fn note_saved(&self) {
+        self.unsaved_bytes.store(0, Ordering::Relaxed);
+        *self.unsaved_time.lock() = Duration::ZERO;
     }
 
     fn publish_applied_index(&self) {
@@ -123,7 +134,7 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder<M> {
-        self.state.unsaved_bytes.store(0, Ordering::Relaxed);
+        self.state.note_saved();
         SnapshotBuilder { snapshot: self.state.live.read().clone(), snapshots: self.snapshots.clone() }
     }
 
@@ -149,7 +160,7 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
         self.state.identity.raise_level(snapshot.machine.level());
         let outdated = mem::replace(&mut *self.state.live.write(), snapshot);
         drop(outdated);
-        self.state.unsaved_bytes.store(0, Ordering::Relaxed);
+        self.state.note_saved();
         self.state.publish_applied_index();
         Ok(())
     }

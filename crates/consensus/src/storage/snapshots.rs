@@ -81,6 +81,13 @@ impl Files {
     }
 }
 
+/// Given the lengths of some layers, where those that are to be merged begin. A layer is left alone while it is longer than all
+/// those above it, so that frequent snapshots don't rewrite a long one each time. At least two are merged, if there are two.
+fn first_to_merge(lengths: &[u64]) -> usize {
+    let last_pair = lengths.len().saturating_sub(2);
+    (0..last_pair).find(|nth| lengths[*nth] <= lengths[nth + 1..].iter().sum()).unwrap_or(last_pair)
+}
+
 impl<M: StateMachine> Snapshots<M> {
     pub(super) async fn open(
         directory: Arc<Directory>,
@@ -172,14 +179,15 @@ impl<M: StateMachine> Snapshots<M> {
         upper.push(self.write_layer(machine, Some(earlier)).await?);
         if upper.len() >= self.config.snapshot_layers {
             runtime::cover("a snapshot's upper layers are merged");
-            upper = match self.merge(&upper).await {
-                Ok(merged) => vec![merged],
+            let newest = upper.split_off(first_to_merge(&Vec::from_iter(upper.iter().map(|it| it.length))));
+            match self.merge(&newest).await {
+                Ok(merged) => upper.push(merged),
                 Err(StorageError::Damaged(damage)) => {
                     tracing::warn!(%damage, "writing the coordinator's snapshot afresh");
                     return Ok(None);
                 }
                 Err(error) => return Err(error.into()),
-            };
+            }
         }
         upper.insert(0, base.clone());
         Ok(Some(upper))
@@ -282,4 +290,18 @@ impl<M: StateMachine> Snapshots<M> {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_thousand_small_snapshots_rewrite_each_byte_a_few_times() {
+    let (mut lengths, mut rewritten) = (Vec::new(), 0);
+    for _ in 0..1000 {
+        lengths.push(1);
+        if lengths.len() >= Config::default().snapshot_layers {
+            let merged = lengths.drain(first_to_merge(&lengths)..).sum();
+            lengths.push(merged);
+            rewritten += merged;
+        }
+    }
+    assert!(rewritten < 10_000, "{rewritten}");
 }
