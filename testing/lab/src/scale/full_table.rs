@@ -45,12 +45,10 @@ enum Trial {
     Idle,
     /// The leader is killed, beside real appends
     Leader,
-    /// Every member is killed, and restarted
+    /// Every member is killed and restarted, beside real appends
     Restart,
     /// The same, with the members' files put out of the page cache
     ColdRestart,
-    /// Every member is killed and restarted while the fake servers keep their leases
-    PlainRestart,
     /// Leases and seals alone, to compare the next ones with
     Baseline,
     /// A follower loses its disk, and is sent the whole table
@@ -108,7 +106,6 @@ impl Options {
             Trial::Leader => table.kill_leader().await?,
             Trial::Restart => table.kill_all(false).await?,
             Trial::ColdRestart => table.kill_all(true).await?,
-            Trial::PlainRestart => table.restart_with_leases().await?,
             Trial::Baseline => table.baseline().await?,
             Trial::Wipe => table.wipe().await?,
             Trial::Load => table.load().await?,
@@ -124,13 +121,19 @@ impl Options {
 
 impl FullTable<'_> {
     /// Has new leases go only to real servers, or only to fake ones. A lease can't mix the two, since fake chunkservers
-    /// take no appends and real ones hold no synthetic chunks.
+    /// take no appends and real ones hold no synthetic chunks. Maintenance would end the leases that the fake ones have, so
+    /// they report a lack of space instead.
     async fn send_leases_to_real_servers(&self, to_real: bool) -> Result<()> {
         let TestCluster { rig, client, .. } = self.bench;
         let (real, fake_servers) = (&rig.addrs(rig.servers.clone()), &self.synthetic.addrs);
-        let (open, closed) = if to_real { (real, fake_servers) } else { (fake_servers, real) };
-        synthetic::set_mode(client, open, Mode::InService).await?;
-        synthetic::put_in_maintenance(client, closed).await
+        self.manifest.set_short_of_space(to_real);
+        runtime::sleep(2 * coordinator::Config::default().heartbeat_interval).await;
+        synthetic::set_mode(client, fake_servers, Mode::InService).await?;
+        if to_real {
+            synthetic::set_mode(client, real, Mode::InService).await
+        } else {
+            synthetic::put_in_maintenance(client, real).await
+        }
     }
 
     async fn hold_leases(&self, count: usize) -> Result<()> {

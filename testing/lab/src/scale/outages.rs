@@ -43,6 +43,7 @@ impl FullTable<'_> {
         let (members, written) = (Vec::from_iter(rig.coordinators.clone()), new_path());
         let offset = append_one(client, &written, 1024).await?;
         let (load, appends) = self.begin_appending().await?;
+        let before = client.call(&Status).await?;
         members.iter().filter(|_| is_cold).for_each(|&member| disks::drop_cache(&rig.nodes[member].dir));
         let killed = runtime::now();
         rig.kill(&members);
@@ -52,27 +53,17 @@ impl FullTable<'_> {
             tokio::try_join!(self.append_afresh(killed), self.read_afresh(killed, &written, offset))?;
         show("new clients", format!("append after {appended:.2?}, and read after {read:.2?}"));
         self.await_servers(killed).await?;
+        runtime::sleep(REPAIR_WATCH_DURATION).await;
         load.stop().await?;
         show("appends", appends.all());
-        runtime::sleep(REPAIR_WATCH_DURATION).await;
+        let after = client.call(&Status).await?;
+        let failovers = after.failover_count - before.failover_count;
+        show(
+            "leases",
+            format!("{} before, {} after, {failovers} failed over", before.open_leases, after.open_leases),
+        );
         let totals = client.call(&GetRepairInfo).await?.totals;
         show("copies ordered", totals.copies + totals.failed_copies);
-        Ok(())
-    }
-
-    /// Has no real appends, since to put the fake servers under maintenance would end all their leases.
-    pub async fn restart_with_leases(&self) -> Result<()> {
-        let TestCluster { rig, client, .. } = self.bench;
-        let members = Vec::from_iter(rig.coordinators.clone());
-        let killed = runtime::now();
-        rig.kill(&members);
-        members.iter().try_for_each(|&member| rig.restart(member))?;
-        let newcomer = new_client(rig);
-        next_lease(&newcomer, newcomer.open(&new_path(), true).await?.file, Version(0)).await?;
-        show("next lease", format!("{:.2?}", killed.elapsed()));
-        self.await_servers(killed).await?;
-        runtime::sleep(REPAIR_WATCH_DURATION).await;
-        show("failovers", client.call(&Status).await?.failover_count);
         Ok(())
     }
 

@@ -13,7 +13,9 @@ use crate::rig::sys::SharedWords;
 const COUNT: usize = 0;
 /// The index of the word that says which rack is down: one more than the rack's number, or 0 for none.
 const DEAD_RACK: usize = 1;
-const FIRST_RANGE: usize = 2;
+/// The index of the word that says whether the fake disks are to take no new leases.
+const IS_SHORT_OF_SPACE: usize = 2;
+const FIRST_RANGE: usize = 3;
 const WORDS_PER_RANGE: usize = 7;
 
 /// Consecutive chunks of one lease, and the numbers of the fake chunkservers that hold them.
@@ -53,6 +55,14 @@ impl Manifest {
 
     pub fn is_dead(&self, rack: usize) -> bool {
         self.words[DEAD_RACK].load(SeqCst) == rack as u64 + 1
+    }
+
+    pub fn set_short_of_space(&self, is_short: bool) {
+        self.words[IS_SHORT_OF_SPACE].store(is_short.into(), SeqCst);
+    }
+
+    pub fn is_short_of_space(&self) -> bool {
+        self.words[IS_SHORT_OF_SPACE].load(SeqCst) != 0
     }
 
     pub fn add(&self, ChunkRange { lease, first, count, holders: [a, b, c] }: ChunkRange) -> Result<()> {
