@@ -36,8 +36,8 @@ pub struct Config {
     /// How long a vote or an acknowledgement counts toward a quorum, and so how long a restarted member waits
     /// when some voter doesn't answer it (S18). A call between members may take half of this.
     pub reply_lifetime: Duration,
-    /// How many members may be on old images of their disks at once, in a cluster that has no witnesses (S18). With 2, five
-    /// members that all restart wait for the fifth, or for an operator to forget it. With 1, four will do.
+    /// How many members may be on old images of their disks at once (S18). With 2, five members that all restart wait for
+    /// the fifth: for `absence_timeout` if the cluster has witnesses, and otherwise until it is forgotten. With 1, four will do.
     pub old_images_tolerated: usize,
     /// How long restarted members wait for the others, from the first call by a witness, before a majority goes on without
     /// them (S18). Only waiting is sure to lose nothing, so this is as long as a site that has just booted can afford.

@@ -44,6 +44,8 @@ pub(crate) struct Term<M: StateMachine> {
     rounds_confirmed: watch::Sender<u64>,
     /// Held across the steps of one change to the membership.
     pub changing_membership: tokio::sync::Mutex<MemberRevisions>,
+    /// See [`Leadership::take_last_renewal`].
+    pub last_round_before: parking_lot::Mutex<Option<Instant>>,
     pub stalls: parking_lot::Mutex<Stalls>,
     /// The changes to the membership that have been committed, and are waiting for witnesses.
     pub unwitnessed_changes: watch::Sender<Vec<oneshot::Sender<()>>>,
@@ -208,6 +210,7 @@ impl<M: StateMachine> Term<M> {
         loop {
             self.round_wanted.notified().await;
             let round = self.rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
+            self.peers.renewals.note_confirmation();
             let is_ours = |read: openraft::raft::linearizable_read::ReadLogId<_>| {
                 self.ballot == Ballot::from(*read.committed_leader_id())
             };
@@ -313,6 +316,11 @@ impl<M: StateMachine> Member<M> {
             round_wanted: Notify::new(),
             rounds_begun: AtomicU64::new(0),
             rounds_confirmed: watch::Sender::new(0),
+            last_round_before: self
+                .peers
+                .renewals
+                .last_round_before(ballot, self.peers.me, &self.peers.log)
+                .into(),
             stalls: Default::default(),
             changing_membership: MemberRevisions::new(self.peers.log.membership()).into(),
             unwitnessed_changes: watch::Sender::default(),

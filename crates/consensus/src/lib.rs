@@ -22,6 +22,7 @@ mod peers;
 mod raft;
 mod raft_types;
 mod reconfigure;
+mod renewals;
 mod reply_expiry;
 mod restart_recovery;
 mod restore;
@@ -62,8 +63,18 @@ impl<M: StateMachine> Consensus<M> {
     ///
     /// A member with no data waits for [`init`], or for its cluster's leader to admit it again (S17).
     pub async fn start(options: StartOptions, router: &mut rpc::Router) -> Result<Self, StartError> {
+        Self::start_giving_stays(options, router, oneshot::channel().0).await
+    }
+
+    /// Like [`start`](Self::start). Before it loads a snapshot, it sends `while_loading` what to serve until it returns, so that
+    /// no lease runs out meanwhile (S3).
+    pub async fn start_giving_stays(
+        options: StartOptions,
+        router: &mut rpc::Router,
+        while_loading: oneshot::Sender<(rpc::Identity, rpc::Router)>,
+    ) -> Result<Self, StartError> {
         let (running, stopped) = oneshot::channel();
-        let member = Member::start(options, stopped).await?;
+        let member = Member::start(options, stopped, while_loading).await?;
         routes::add(&member, router);
         admin::add_routes(&member, router);
         forget::add_routes(&member, router);

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 use crate::raft_types::{Entry, EntryId, Generation, LoggedMembership, RaftId, SnapshotMeta, Vote};
+use crate::renewals::RenewalAges;
 use crate::witnesses::HistoryVerdict;
 
 macro_rules! requests {
@@ -85,6 +86,7 @@ pub enum MemberReply<T> {
         reply: T,
         /// How much of `log_bytes_max` that member's log takes.
         log_percent: u64,
+        renewal_ages: Hint<3, Option<RenewalAges>>,
     },
     /// That member's data is no longer at this address (S17).
     DiskGone,
@@ -132,6 +134,7 @@ pub struct MemberStatus {
     /// The last index that each other member has told this process it holds, when this process was leading.
     pub matched: BTreeMap<RaftId, u64>,
     pub history_verdict: Hint<1, HistoryVerdict>,
+    pub renewal_ages: Hint<3, Option<RenewalAges>>,
 }
 
 /// Has a member compute flat out for up to a second, to see how much CPU time it can get.

@@ -18,6 +18,7 @@ use crate::messages::{
     AppendEntries, AppendEntriesReply, MemberReply, RaftMessage, RequestVote, ToMember, VoteReply,
 };
 use crate::raft_types::{Ballot, EntryId, RaftId, Vote};
+use crate::renewals::{RenewalAges, Renewals};
 use crate::reply_expiry::{QuorumReplies, QuorumReply};
 use crate::storage::Log;
 use crate::witnesses::HistoryVerdict;
@@ -79,6 +80,7 @@ pub struct Peers {
     /// The recovery bound on logs: this member votes for no log that ends before this entry, its own included (S18).
     pub log_bound: Mutex<Option<EntryId>>,
     pub quorum_replies: Mutex<QuorumReplies>,
+    pub renewals: Arc<Renewals>,
     /// The last index that Raft has been asked to purge. It puts that off while it is sending a follower any of it.
     pub purge_wanted: Mutex<Option<u64>>,
     /// Pre-votes are refused until then, since the election that this member last voted in may still be waiting for
@@ -89,7 +91,8 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(me: RaftId, log: Log, identity: &Identity, config: Config) -> Self {
+    pub fn new(me: RaftId, log: Log, identity: &Identity, config: Config, renewals: Arc<Renewals>) -> Self {
+        renewals.handle_log_opened(&log);
         Self {
             me,
             log,
@@ -106,6 +109,7 @@ impl Peers {
             loss_accepted: Mutex::default(),
             log_bound: Mutex::default(),
             quorum_replies: Mutex::default(),
+            renewals,
             purge_wanted: Mutex::default(),
             voting_until: Mutex::new(Instant::BOOT),
             first_candidate: Mutex::default(),
@@ -207,13 +211,15 @@ impl Peers {
         vote_request: &RequestVote,
     ) -> Result<VoteReply, PeerError> {
         let quorum_reply = QuorumReply { asked: runtime::now(), up_to: Some(u64::MAX) };
-        let reply = self.call(target, Channel::Control, vote_request.clone()).await?;
-        if reply.granted
-            && !vote_request.is_pre_vote
-            && !self.admit(vote_request.vote, target.id, quorum_reply)
-        {
+        let calling = self.call_for_ages(target, Channel::Control, vote_request.clone(), self.call_timeout());
+        let (reply, ages) = calling.await?;
+        if !reply.granted || vote_request.is_pre_vote {
+            return Ok(reply);
+        }
+        if !self.admit(vote_request.vote, target.id, quorum_reply) {
             return Err(PeerError::Withheld("the election has taken too long"));
         }
+        ages.inspect(|ages| self.renewals.handle_vote(target.id, vote_request.vote.ballot, *ages));
         Ok(reply)
     }
 
@@ -364,6 +370,17 @@ impl Peers {
         message: T,
         timeout: Duration,
     ) -> Result<T::Reply, PeerError> {
+        self.call_for_ages(target, channel, message, timeout).await.map(|(reply, _)| reply)
+    }
+
+    async fn call_for_ages<T: RaftMessage>(
+        &self,
+        target: &PeerAddress,
+        channel: Channel,
+        message: T,
+        timeout: Duration,
+    ) -> Result<(T::Reply, Option<RenewalAges>), PeerError> {
+        let asked = runtime::now();
         let pool = match channel {
             Channel::Control => &self.control,
             Channel::Entries => &self.entries,
@@ -372,9 +389,10 @@ impl Peers {
         let is_history_checked = self.is_history_checked();
         let connection = pool.get(&target.addr);
         match connection.call(&ToMember { member: target.id, is_history_checked, message }, timeout).await? {
-            MemberReply::Reply { reply, log_percent } => {
+            MemberReply::Reply { reply, log_percent, renewal_ages } => {
                 self.log_percents.lock().insert(target.id, (log_percent, runtime::now()));
-                Ok(reply)
+                renewal_ages.inspect(|ages| self.renewals.handle_reply(target.id, asked, *ages));
+                Ok((reply, *renewal_ages))
             }
             // A node that doesn't say its name may be another member. A poll of the statuses will tell.
             MemberReply::DiskGone if connection.callee() != Callee::Verified => {

@@ -25,6 +25,9 @@ pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
         .call(member, async |_, MeasureCpu| Ok(starvation::measure_cpu().await))
         .call(member, bootstrap)
         .call(member, join_cluster);
+    if let Ok(disk) = member.disk() {
+        member.peers.renewals.add_route(router, member.peers.me, &member.peers.log, &disk.directory);
+    }
     add_raft(member, router, append_entries);
     add_raft(member, router, request_vote);
     add_raft(member, router, transfer_leader);
@@ -51,13 +54,15 @@ fn add_raft<
         let raft = member.raft.get().ok_or_else(waiting)?.clone();
         let leader = (&request.message as &dyn Any).downcast_ref().map(|it: &AppendEntries| it.vote.ballot);
         if let Some(ballot) = leader {
+            member.peers.renewals.note_confirmation();
             member.settle_divergence(ballot, request.is_history_checked);
         }
         let reply = handler(member.clone(), raft, request.message).await?;
         if let Some(ballot) = leader {
             member.peers.set_history_checked(ballot, request.is_history_checked);
         }
-        Ok(MemberReply::Reply { reply, log_percent: member.peers.log_percent() })
+        let renewal_ages = Some(member.peers.renewals.ages(&member.peers.log)).into();
+        Ok(MemberReply::Reply { reply, log_percent: member.peers.log_percent(), renewal_ages })
     });
 }
 

@@ -1,6 +1,8 @@
 //! What consensus knows of witnesses: the nodes outside Raft that remember how far the log went, and so can show that the
 //! members have lost some of it (S18, S19). The crate's caller talks to them.
 
+use std::time::Duration;
+
 use openraft::async_runtime::WatchReceiver;
 use protocol::{ClusterId, LogIndex, Refusal};
 use runtime::Instant;
@@ -63,11 +65,11 @@ impl<M: StateMachine> Member<M> {
         reports.newest = reports.newest.max(index);
     }
 
-    /// The newest index of the Raft log that a witness knows of. It is `None` until they have had time to say, and always
+    /// The newest index of the Raft log that a witness knows of. It is `None` until they have had `time` to say, and always
     /// if the cluster has no witnesses.
-    pub async fn witnessed_index(&self) -> Option<u64> {
+    pub async fn witnessed_index(&self, time: Duration) -> Option<u64> {
         let reports = *self.witness_reports.lock();
-        let reports = reports.filter(|it| it.first_heard.elapsed() >= self.config().absence_timeout)?;
+        let reports = reports.filter(|it| it.first_heard.elapsed() >= time)?;
         Some(reports.newest.0.saturating_sub(self.witness_offset().await?))
     }
 

@@ -7,12 +7,15 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use protocol::level::OUTDATED_CLUSTER;
+use protocol::level::{Added, OUTDATED_CLUSTER};
 use protocol::messages::consumers::{ChangeConsumer, ClaimRange, CommitRange};
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::FindLeader;
 use protocol::messages::relay::{Hop, RELAYED_METHOD_BASE, Relayed, can_be_relayed};
+use protocol::messages::stays::{AskForStay, STAY_TIMEOUT};
 use protocol::{Access, Addr, Refusal, Request};
 use rpc::{CallError, Connection, Identity, Pool};
 use runtime::{Backoff, Instant, Task};
@@ -145,6 +148,20 @@ impl CoordinatorClient {
             Ok(_) => self.caller.members.lock().handle_search_succeeded(),
             Err(_) => self.caller.members.lock().handle_search_failed(from),
         }
+    }
+
+    /// Asks all the members for a stay (S3). Gives when it asked, if a quorum has given one in time.
+    pub async fn ask_for_stays(&self, members: &[Addr]) -> Option<Instant> {
+        let (asked, mut stays) = (runtime::now(), Vec::new());
+        let ask = |member| self.caller.pool.call(member, &AskForStay(Added), STAY_TIMEOUT);
+        let mut answers = FuturesUnordered::from_iter(members.iter().map(ask));
+        while let Some(answer) = answers.next().await {
+            stays.extend(answer);
+            if stays.last().is_some_and(|stay| stay.has_quorum_in(&stays)) {
+                return (asked.elapsed() <= STAY_TIMEOUT).then_some(asked);
+            }
+        }
+        None
     }
 
     pub fn learn_members(&self, addrs: &[Addr]) {

@@ -19,6 +19,7 @@ pub mod traffic;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use catalog;
 use consensus::Consensus;
@@ -26,7 +27,7 @@ pub use consensus::{BackupHeader, InitError};
 use futures::future::BoxFuture;
 use protocol::level::OUTDATED_CLUSTER;
 use protocol::stats::{CoordinatorStats, StatsSource};
-use protocol::{Addr, ClusterId};
+use protocol::{Addr, ClusterId, Refusal};
 use rpc::{Credentials, Identity, Router};
 use runtime::Task;
 
@@ -35,6 +36,9 @@ use crate::catalog::{Catalog, Command, Proposal, Uptime};
 pub use crate::config::Config;
 pub use crate::repair::Config as RepairConfig;
 use crate::service::CoordinatorService;
+
+/// A member that starts more quickly than this gives no stays meanwhile, which spares every server a handshake.
+const QUICK_START: Duration = Duration::from_millis(500);
 
 pub type Backup = consensus::Backup<Catalog>;
 
@@ -111,12 +115,19 @@ impl Coordinator {
             identity: identity.clone(),
             timeout: config.consensus.status_timeout,
         };
+        let (while_loading, stays) = tokio::sync::oneshot::channel();
         let starting = async {
-            let consensus = Consensus::start(member, &mut router).await?;
+            let consensus = Consensus::start_giving_stays(member, &mut router, while_loading).await?;
             old_members.run(&consensus).await?;
             Ok::<_, StartError>(consensus)
         };
-        let (consensus, listener) = rpc::reject_connections_during(listener, starting).await;
+        let early_routes = async {
+            runtime::sleep(QUICK_START).await;
+            let (identity, mut router) = stays.await.ok()?;
+            router.refuse_others_with(Refusal::NotLeader { leader: None, members: Vec::new() });
+            Some((identity, router))
+        };
+        let (consensus, listener) = rpc::serve_during_start(listener, early_routes, starting).await;
         let consensus = consensus?;
         let service = CoordinatorService::new(consensus.clone(), &identity);
         service.add_routes(&mut router);

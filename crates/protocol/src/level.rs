@@ -353,6 +353,10 @@ pub enum Feature {
     /// A lease's servers answer its clients' questions, and renew their file tokens.
     #[error("guides")]
     Guides,
+
+    /// Coordinators that have no leader keep leases live (S3).
+    #[error("stays")]
+    Stays,
 }
 
 impl Feature {
@@ -425,6 +429,7 @@ impl Feature {
             | Self::FilledSegments
             | Self::KafkaConfigs
             | Self::TokenRenewals
+            | Self::Stays
             | Self::ProducerIdBlocks => Level(3),
         }
     }

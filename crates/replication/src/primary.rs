@@ -123,6 +123,10 @@ impl<A> Primary<A> {
         }
     }
 
+    pub fn is_live(&self, now: Instant) -> bool {
+        self.live_until > now
+    }
+
     /// S3: a primary without a live lease accepts nothing, and nor does one that has begun a hand-over (W9).
     pub fn takes_appends(&self, now: Instant) -> bool {
         self.stage == Stage::Serving && now < self.live_until

@@ -138,6 +138,12 @@ impl<A, B> Shard<A, B> {
         changes
     }
 
+    /// S3: a quorum of stays renews the leases that are still live. A leader may have gone on past any other.
+    pub fn handle_stays(&mut self, live_until: Instant, now: Instant) {
+        let live = self.primaries().filter(|primary| primary.is_live(now));
+        live.for_each(|primary| primary.extend_life(live_until));
+    }
+
     /// Takes the leader's time of day from the reply to a heartbeat that was sent at `asked`. Frames are stamped from then on.
     pub fn handle_time_of_day(&mut self, time: TimeOfDay, asked: Instant, now: Instant) {
         let before = self.leader_clock.at(now);

@@ -47,7 +47,7 @@ pub use reach::check_reach;
 pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
 pub use scheduler::{Scheduler, Share, current_principal};
-pub use server::{reject_connections_during, serve};
+pub use server::{serve, serve_during_start};
 pub use unpackers::Unpackers;
 pub use weak_map::WeakMap;
 

@@ -38,6 +38,7 @@ pub struct Router {
     pub(crate) http_handler: Option<HttpHandler>,
     pub(crate) limits: Limits,
     pub(crate) shares_threads: bool,
+    pub(crate) refusal_of_others: Option<Refusal>,
     /// Present if the node [refuses lower levels](Self::refuse_lower_levels).
     pub(crate) old_clients: Option<Arc<OldClients>>,
 }
@@ -210,6 +211,12 @@ impl Router {
         )
     }
 
+    /// For a node that is still starting. Only other nodes may connect, and a request that has no route gets this refusal.
+    pub fn refuse_others_with(&mut self, refusal: Refusal) -> &mut Self {
+        self.refusal_of_others = Some(refusal);
+        self
+    }
+
     /// Without an authorizer, a secured node answers only those who have certificates.
     pub fn authorizer(&mut self, authorizer: Arc<dyn Authorizer>) -> &mut Self {
         self.authorizer = Some(authorizer);
@@ -265,7 +272,7 @@ impl Router {
         }
         let reason =
             format!("this node doesn't answer method {}; is it the right kind of node?", envelope.method);
-        incoming.refuse(envelope, Refusal::Invalid(reason)).await
+        incoming.refuse(envelope, self.refusal_of_others.clone().unwrap_or(Refusal::Invalid(reason))).await
     }
 }
 

@@ -40,7 +40,11 @@ struct Server {
 
 /// Answers everyone who connects, until this is dropped. Bad bytes cost their sender its connection, and
 /// nothing more.
-pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, mut router: Router) {
+pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: Router) {
+    serve_on(&mut *listener, identity, router).await;
+}
+
+async fn serve_on(listener: &mut dyn Listener, identity: Identity, mut router: Router) {
     crate::levels::add_routes(&mut router, &identity);
     let mut gate = identity.node_key().map(Gate::new);
     let limiter = ConnectionLimiter::new(router.limits);
@@ -89,27 +93,43 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, mut rout
 }
 
 /// Closes every new connection until `starting` is done, so that callers try another node rather than wait for this
-/// one.
-pub async fn reject_connections_during<T>(
+/// one. If `early_routes` gives any meanwhile, it serves those.
+pub async fn serve_during_start<T>(
     mut listener: Box<dyn Listener>,
+    early_routes: impl Future<Output = Option<(Identity, Router)>> + Send + 'static,
     starting: impl Future<Output = T>,
 ) -> (T, Box<dyn Listener>) {
-    let (started, mut stop) = tokio::sync::oneshot::channel::<()>();
+    let (started, stop) = tokio::sync::oneshot::channel::<()>();
     // A task of its own, since starting may keep a thread busy for seconds.
-    let rejecting = runtime::Task::spawn(async move {
-        loop {
-            tokio::select! {
+    let serving = runtime::Task::spawn(async move {
+        let serving = async {
+            let (identity, router) = tokio::select! {
                 biased;
-                _ = &mut stop => return listener,
-                accepted = listener.accept() => if accepted.is_err() {
-                    runtime::sleep(ACCEPT_RETRY_DELAY).await;
-                },
-            }
+                Some(routes) = early_routes => routes,
+                never = reject_connections(&mut *listener) => match never {},
+            };
+            serve_on(&mut *listener, identity, router).await;
+        };
+        tokio::select! {
+            biased;
+            _ = stop => {}
+            () = serving => {}
         }
+        // The next gate begins open.
+        let _ = listener.admit_only(None);
+        listener
     });
     let outcome = starting.await;
     drop(started);
-    (outcome, rejecting.await)
+    (outcome, serving.await)
+}
+
+async fn reject_connections(listener: &mut dyn Listener) -> Infallible {
+    loop {
+        if listener.accept().await.is_err() {
+            runtime::sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }
 }
 
 async fn serve_connection(
@@ -128,6 +148,8 @@ async fn serve_connection(
         let opened = opened.map_err(|_| io::ErrorKind::TimedOut)??;
         if opened.is_from_node {
             permit.stop_counting();
+        } else if router.refusal_of_others.is_some() {
+            return Err(io::Error::other("this node is starting, and answers only other nodes"));
         }
         // Waiting for a turn doesn't count, or a node that is behind would drop each handshake that it had half done.
         let time_left = HANDSHAKE_TIMEOUT.saturating_sub(began.elapsed());

@@ -8,6 +8,7 @@
 //!
 //! [`wide`] is a second model, of a design that is not built: a file with several leases open at once.
 
+pub mod absences;
 pub mod consumers;
 pub mod late_disk;
 mod log;
@@ -15,6 +16,7 @@ mod machines;
 pub mod numbers;
 mod promises;
 mod state;
+pub mod stays;
 mod steps;
 pub mod times;
 pub mod wide;

@@ -1,5 +1,6 @@
 //! What the rest of the server asks of its heartbeat [`task`], and learns from it.
 
+pub mod stays;
 pub mod task;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,6 +27,7 @@ pub(crate) struct HeartbeatState {
     /// Until a leader has accepted this process, its cluster may still be running an older release.
     pub has_registered: AtomicBool,
     last_reply: Mutex<Option<Instant>>,
+    last_renewal: Mutex<Option<stays::LastRenewal>>,
     /// The coordinators that the last reply named.
     members: Mutex<Vec<Addr>>,
     frame_key: Mutex<Option<FrameKey>>,
@@ -55,6 +57,11 @@ impl HeartbeatState {
             Some(at) if at.elapsed() > UNHEALTHY_TIMEOUT => Err("it is out of touch with the coordinator"),
             Some(_) => Ok(()),
         }
+    }
+
+    fn note_renewal(&self, renewal: stays::LastRenewal) {
+        let mut last = self.last_renewal.lock();
+        *last = last.max(Some(renewal));
     }
 
     pub fn has_reply_within(&self, time: Duration) -> bool {

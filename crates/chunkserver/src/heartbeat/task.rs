@@ -17,6 +17,7 @@ use rpc::{CallError, Connection, Identity};
 use runtime::Instant;
 use store::Store;
 
+use super::stays::LastRenewal;
 use crate::StartError;
 use crate::config::COORDINATOR_TIMEOUT;
 use crate::driver::now;
@@ -238,6 +239,9 @@ fn apply_reply(
     }
     server.note_log_position_if_far_behind(reply.log_position);
     server.note_level();
+    if renews_all {
+        server.heartbeat.note_renewal(LastRenewal { asked, lease_duration: reply.lease_duration });
+    }
     let asked = replication::Instant(asked.since_boot);
     server.leases.renew(server, &Renewal { reply, asked, renews_all, chunk_size });
     *server.heartbeat.last_reply.lock() = Some(runtime::now());

@@ -11,6 +11,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use parking_lot::{Mutex, RwLock};
 use protocol::LogIndex;
+use protocol::level::Level;
 use protocol::wire::decode_at;
 use rpc::Identity;
 use tokio::sync::watch;
@@ -77,6 +78,11 @@ impl<M: StateMachine> LiveState<M> {
         live.meta.last = Some(entry.id);
         self.identity.raise_level(live.machine.level());
         Ok(outcome)
+    }
+
+    /// The cluster's level, as far as this member knows it. It takes no lock.
+    pub fn level(&self) -> Level {
+        self.identity.level()
     }
 
     fn note_saved(&self) {

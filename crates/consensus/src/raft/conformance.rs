@@ -30,8 +30,14 @@ impl StoreBuilder<Types, LogStore, Applier<Slots>, Keep> for Fresh {
         let (dir, config) = (tempfile::tempdir().unwrap(), Config::default());
         let directory = Directory::lock(dir.path()).await.unwrap();
         let Storage { id, log, log_writer, snapshots, .. } =
-            Storage::open(&directory, &config).await.unwrap();
-        let log = LogStore(Arc::new(Peers::new(id, log, &Default::default(), config)));
+            Storage::open(&directory, &config, |_, _| {}).await.unwrap();
+        let log = LogStore(Arc::new(Peers::new(
+            id,
+            log,
+            &Default::default(),
+            config,
+            crate::renewals::Renewals::new(Default::default()),
+        )));
         let applier = Applier { state: Arc::new(LiveState::new(Default::default())), snapshots };
         Ok(((dir, Mutex::new(log_writer)), log, applier))
     }

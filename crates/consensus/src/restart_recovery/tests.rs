@@ -33,6 +33,7 @@ fn member(id: u64, last: u64, voter_sets: &[&[u64]]) -> MemberStatus {
         is_new: false,
         matched: Default::default(),
         history_verdict: Default::default(),
+        renewal_ages: Default::default(),
         leads: false,
         vote: None,
         last: Some(at(last)),

@@ -89,7 +89,7 @@ impl<M: StateMachine> Backup<M> {
     /// Applies the whole log, committed or not, just as the member would on being elected.
     pub(crate) async fn read_directory(directory: &Arc<Directory>) -> Result<Self, StorageError> {
         let Storage { identity, log, snapshots, log_writer: _writer, .. } =
-            Storage::<M>::load(directory, &Config::default()).await?;
+            Storage::<M>::load(directory, &Config::default(), |_, _| {}).await?;
         let Snapshot { meta, mut machine } = snapshots.current().unwrap_or_default();
         let (Some(identity), Some(_)) = (identity, log.last()) else {
             return Err(StorageError::Damaged("it holds no coordinator's data".to_owned()));
@@ -116,7 +116,7 @@ impl<M: StateMachine> Backup<M> {
         members: &[Addr],
     ) -> Result<(), StorageError> {
         let Storage { id, identity, log, snapshots, log_writer: _writer } =
-            Storage::<M>::load(directory, &Config::default()).await?;
+            Storage::<M>::load(directory, &Config::default(), |_, _| {}).await?;
         if identity.is_some() {
             return Err(StorageError::Damaged("it holds a coordinator's data; give an empty one".to_owned()));
         }

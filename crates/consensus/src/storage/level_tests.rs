@@ -61,7 +61,7 @@ fn id(index: u64) -> EntryId {
 
 async fn open() -> Storage<Machine> {
     let directory = Directory::lock(Path::new("/data")).await.unwrap();
-    let storage = Storage::open(&directory, &Config::default()).await.unwrap();
+    let storage = Storage::open(&directory, &Config::default(), |_, _| {}).await.unwrap();
     let (cluster, generation) = (ClusterId(1), Default::default());
     let identity =
         MemberIdentity { cluster, generation, id: storage.id, addr: "a:1".into(), peers: Vec::new() };

@@ -196,6 +196,11 @@ impl Log {
         Ok(())
     }
 
+    /// The entry that made the newest membership.
+    pub fn membership_since(&self) -> Option<EntryId> {
+        self.contents.lock().membership().map(|(since, _)| since)
+    }
+
     pub(super) fn note_snapshot(&self, meta: SnapshotMeta) {
         self.contents.lock().snapshot = meta;
     }

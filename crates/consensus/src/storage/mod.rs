@@ -56,11 +56,17 @@ impl From<StorageError> for io::Error {
 
 impl<M: StateMachine> Storage<M> {
     /// Damaged data is set aside, which leaves a blank member that the leader will admit again (S17).
-    pub async fn open(directory: &Arc<Directory>, config: &Config) -> Result<Self, StartError> {
+    ///
+    /// `before_loading` is called once the log knows the membership, if there is a snapshot to load.
+    pub async fn open(
+        directory: &Arc<Directory>,
+        config: &Config,
+        before_loading: impl FnOnce(&MemberIdentity, &Log) + Send + 'static,
+    ) -> Result<Self, StartError> {
         let dir = directory.path().to_owned();
         let (directory, config) = (directory.clone(), config.clone());
         let opening = runtime::on_disk_thread(async move {
-            let mut loaded = Self::load(&directory, &config).await;
+            let mut loaded = Self::load(&directory, &config, before_loading).await;
             if matches!(loaded, Err(StorageError::Io(_)))
                 && let Ok(Some(name)) = directory.find_bad_sector().await
             {
@@ -75,7 +81,7 @@ impl<M: StateMachine> Storage<M> {
                         %damage, kept_in = %kept_in.display(),
                         "this coordinator's data is damaged; it will copy the others' instead"
                     );
-                    Self::load(&directory, &config).await
+                    Self::load(&directory, &config, |_, _| {}).await
                 }
                 loaded => loaded,
             }
@@ -86,11 +92,21 @@ impl<M: StateMachine> Storage<M> {
         })
     }
 
-    async fn load(directory: &Arc<Directory>, config: &Config) -> Result<Self, StorageError> {
+    async fn load(
+        directory: &Arc<Directory>,
+        config: &Config,
+        before_loading: impl FnOnce(&MemberIdentity, &Log),
+    ) -> Result<Self, StorageError> {
         let identity = directory.identity().await?;
         let id = identity.as_ref().map_or_else(RaftId::draw, |identity| identity.id);
         let (log, log_writer) = Log::open(directory.clone(), id, config.segment_bytes).await?;
-        let snapshots = Snapshots::open(directory.clone(), id, log.clone(), config.clone()).await?;
+        let before_loading = || {
+            if let Some(identity) = &identity {
+                before_loading(identity, &log);
+            }
+        };
+        let snapshots =
+            Snapshots::open(directory.clone(), id, log.clone(), config.clone(), before_loading).await?;
         log.continue_from_snapshot(snapshots.current().and_then(|snapshot| snapshot.meta.last)).await?;
         Ok(Self { id, identity, log, log_writer, snapshots: Arc::new(snapshots) })
     }

@@ -94,6 +94,7 @@ impl<M: StateMachine> Snapshots<M> {
         member: RaftId,
         log: Log,
         config: Config,
+        before_loading: impl FnOnce(),
     ) -> Result<Self, StorageError> {
         let mut files = Files { highest: 0, users: BTreeMap::new() };
         directory.numbers(LAYER).await?.into_iter().for_each(|number| drop(files.hold(number)));
@@ -114,6 +115,8 @@ impl<M: StateMachine> Snapshots<M> {
                 })?;
             let hold = |(number, length)| Layer { number: this.files.lock().hold(number), length, level };
             let layers: Vec<_> = layers.into_iter().map(hold).collect();
+            this.log.note_snapshot(meta.clone());
+            before_loading();
             this.make_current(Snapshot { meta, machine: this.restore(&layers).await? });
             *this.layers.lock().await = layers;
         }

@@ -65,7 +65,7 @@ fn on_a_disk<F: Future<Output = ()> + 'static>(test: impl FnOnce(Volume) -> F + 
 async fn open() -> Result<Storage<Slots>, StartError> {
     let config = Config { segment_bytes: 1000, piece_bytes: 3000, ..Config::default() };
     let directory = Directory::lock(Path::new("/data")).await?;
-    let storage = Storage::open(&directory, &config).await?;
+    let storage = Storage::open(&directory, &config, |_, _| {}).await?;
     let identity = MemberIdentity {
         cluster: ClusterId(1),
         generation: Default::default(),

@@ -41,8 +41,10 @@ pub struct Context<'a> {
     pub config: &'a Config,
     pub now: Instant,
     pub uptime: Uptime,
-    /// When this leader epoch began.
-    pub elected: Instant,
+    /// Every renewal by an earlier leader was asked for before this (S3).
+    pub inherited_renewal: Instant,
+    /// Whether no stay has kept a lease live that would otherwise have run out at this time (S3).
+    pub has_no_stay_past: &'a dyn Fn(Instant) -> bool,
     /// Whether a client is waiting for a change to this file.
     pub is_awaited: &'a dyn Fn(FileId) -> bool,
 }

@@ -26,7 +26,7 @@ use std::time::Duration;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat, LateReplica};
 use protocol::{DiskId, Handle, LeaseId};
 use runtime::Instant;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::copysets::Copysets;
 pub use self::delays::Delays;
@@ -56,6 +56,8 @@ pub struct ServerRegistry {
     /// Silence before this says nothing about a server, since this leader wasn't listening, or couldn't yet be found.
     listening_since: Instant,
     last_tick: Instant,
+    /// When each process last sent a heartbeat, for as long as its leases may be live. That can outlast its state.
+    heartbeats: FxHashMap<protocol::Incarnation, Instant>,
     lateness: Lateness,
     /// The servers that are `Eligible`.
     copysets: Copysets,
@@ -142,6 +144,7 @@ impl ServerRegistry {
             // Servers have to find the new leader before they can be heard.
             listening_since: now + config.heartbeat_timeout,
             last_tick: now,
+            heartbeats: FxHashMap::default(),
             lateness: Lateness::default(),
             config,
             chunk_bytes: catalog.chunk_size().bytes().into(),
@@ -168,6 +171,11 @@ impl ServerRegistry {
 
     pub fn state_of(&self, number: ServerNumber) -> Option<&ServerState> {
         self.states.get(&number)
+    }
+
+    /// `false` only if no lease that this leader has renewed for the process can still be live.
+    pub fn has_lately_heard(&self, process: protocol::Incarnation) -> bool {
+        self.heartbeats.contains_key(&process)
     }
 
     pub fn states(&self) -> impl Iterator<Item = (ServerNumber, &ServerState)> {
@@ -282,6 +290,7 @@ impl ServerRegistry {
             Some(same) if same.server.incarnation == server.incarnation => ServerState { server, ..same },
             // A restart ends an exclusion but keeps the history, so a server that keeps failing is excluded for longer.
             earlier => {
+                self.heartbeats.retain(|_, at| now < *at + catalog.settings().lease_duration_max());
                 reports.clear();
                 left_out.clear();
                 let predecessor = earlier.as_ref().map(|state| state.server.incarnation);
@@ -328,6 +337,7 @@ impl ServerRegistry {
         let Some(state) = state.filter(|state| state.server.incarnation == heartbeat.incarnation) else {
             return false;
         };
+        self.heartbeats.insert(heartbeat.incarnation, now);
         state.leaving = heartbeat.leaving;
         state.failed_disks.clone_from(&heartbeat.failed_disks);
         // A disk that has just opened is reported before it is registered.

@@ -65,7 +65,11 @@ impl Leader {
             return Ok(());
         };
         // Every lease has to run out first, those of the lost history too (S3).
-        runtime::sleep_until(raised + self.read(|catalog| catalog.settings().lease_duration_max())).await;
+        let expiry = raised + self.read(|catalog| catalog.settings().lease_duration_max());
+        runtime::sleep_until(expiry).await;
+        while !self.read(|catalog| self.has_no_stay_past(expiry, catalog)) {
+            runtime::sleep(self.config.progress_interval).await;
+        }
         let Some(Loss { alarm, silent, .. }) = self.loss() else { return Ok(()) };
         if alarm != accept.alarm {
             return Err(Refusal::Invalid(

@@ -17,6 +17,7 @@
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
+//! | [`stays`] | chunkserver | every coordinator | 540 |
 //! | [`reach`] | anyone | any node | 510…, 650 |
 //! | [`chunkserver_control`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
@@ -108,6 +109,7 @@ pub mod recovery;
 pub mod relay;
 pub mod replication;
 pub mod snapshots;
+pub mod stays;
 pub mod time_leads;
 pub mod tokens;
 pub mod topics;
@@ -167,6 +169,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     replication::visit(visitor);
     visitor.visit::<replication::Fetch>();
     snapshots::visit(visitor);
+    stays::visit(visitor);
     time_leads::visit(visitor);
     tokens::visit(visitor);
     traffic::visit(visitor);

@@ -41,6 +41,19 @@ fn s3_a_primary_whose_lease_has_run_out_takes_nothing_until_it_is_renewed() {
 }
 
 #[test]
+fn s3_stays_renew_a_live_lease_and_revive_no_other() {
+    let mut it = Cluster::new();
+    it.wait(LEASE_DURATION / 2);
+    it.shards[P].handle_stays(it.now + LEASE_DURATION, it.now);
+    it.wait(LEASE_DURATION / 2);
+    assert_eq!(it.append("a", 0), ["P sends 100 bytes", "P writes 0..100 of chunk 0"]);
+    it.replicate();
+    it.wait(LEASE_DURATION / 2);
+    it.shards[P].handle_stays(it.now + LEASE_DURATION, it.now);
+    assert_eq!(it.append("a", 1), ["P answers a with NoLease"]);
+}
+
+#[test]
 fn s4_a_replica_takes_a_batch_only_at_its_next_offset() {
     let mut it = Cluster::new();
     it.append_sized("a", 0, 600);

@@ -18,7 +18,7 @@ on_both_networks! {
     async fn a_node_that_is_still_starting_rejects_connections_at_once(node) {
         let listener = runtime::net::listen(node.listen).await.unwrap();
         let connection = Connection::open(listener.addr().into(), Identity::client());
-        let (answer, _) = tallyfs_rpc::reject_connections_during(listener, connection.call(&Echo(1), TIMEOUT)).await;
+        let (answer, _) = tallyfs_rpc::serve_during_start(listener, async { None }, connection.call(&Echo(1), TIMEOUT)).await;
         assert!(matches!(answer, Err(CallError::Unreachable { reason, .. }) if !reason.contains("timed out")));
     }
 

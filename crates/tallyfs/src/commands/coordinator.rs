@@ -19,7 +19,7 @@ pub struct Coordinator {
     #[arg(long)]
     dir: Option<PathBuf>,
     /// How many members may be put back to old images of their disks at once. With 2, five members that all restart wait
-    /// for the fifth; with 1, four will do. It has an effect only until an upgrade from 0.1.0 is finalized [default: 2]
+    /// 25 s for the fifth; with 1, four go on after 4.5 s [default: 2]
     #[arg(long, value_name = "N")]
     old_images_tolerated: Option<NonZero<usize>>,
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr)]

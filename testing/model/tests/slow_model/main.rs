@@ -1,8 +1,10 @@
 //! Exploring every state of each model, and seeing each shortcut caught.
 
+mod absences;
 mod consumers;
 mod explore;
 mod late_disk;
 mod numbers;
+mod stays;
 mod times;
 mod wide;

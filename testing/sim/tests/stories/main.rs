@@ -8,6 +8,7 @@ mod cloned_disks;
 mod coding;
 mod coding_beside_appends;
 mod coding_repair;
+mod cold_starts;
 mod consumer_edges;
 mod consumers;
 mod crowded_seals;

@@ -106,7 +106,7 @@ fn needs(method: u16) -> Needs {
         650 => Needs::Coordinator,
         308 => Needs::Nothing,
         768 | 20_000.. => Needs::Chunkserver,
-        520 | 527 => Needs::Chunkserver,
+        520 | 527 | 540 => Needs::Chunkserver,
         660 | 661 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
     }

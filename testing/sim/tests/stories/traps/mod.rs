@@ -8,6 +8,7 @@ mod closed;
 mod crowds;
 mod recoveries;
 mod seals;
+mod stays;
 mod wide;
 
 use std::time::Duration;

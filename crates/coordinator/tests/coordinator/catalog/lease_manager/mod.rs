@@ -164,7 +164,8 @@ fn context<'a>(log: &'a Log, servers: &'a ServerRegistry, config: &'a Config, no
         config,
         now,
         uptime: log.uptime(),
-        elected: Instant::BOOT,
+        inherited_renewal: Instant::BOOT,
+        has_no_stay_past: &|_| true,
         is_awaited: &|_| false,
     }
 }
