@@ -4,7 +4,7 @@
 //! while the members restart and forget. The promise is that the lease is never live once the leader has gone on.
 //! Every time is an age in ticks, which stops growing once it no longer matters.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 const LEASE_TICKS: u8 = 3;
 /// A round of stays must be complete within this.
@@ -89,8 +89,8 @@ impl Scope {
             has_gone_on: false,
         };
         let mut seen = BTreeSet::from([first]);
-        let mut unexplored = vec![first];
-        while let Some(state) = unexplored.pop() {
+        let mut unexplored = VecDeque::from([first]);
+        while let Some(state) = unexplored.pop_front() {
             if state.has_gone_on && state.lease_left > 0 {
                 return Err("no lease is live once a leader has gone on past it");
             }
@@ -185,7 +185,11 @@ impl Scope {
 
     fn restart(self, mut state: State, nth: usize) -> State {
         let forgotten = if self.has(Breach::ForgetAtARestart) { AGE_MAX } else { 0 };
-        state.members[nth] = Member { helped: AGE_MAX, forgotten, uptime: 0 };
+        state.members[nth] = match self.renewer {
+            Renewer::Stays => Member { helped: AGE_MAX, forgotten, uptime: 0 },
+            // Nothing is recalled, so one age will do.
+            Renewer::EarlierLeader => Member { helped: forgotten, ..state.members[nth] },
+        };
         state
     }
 
