@@ -19,6 +19,9 @@ use crate::synthetic::{self, Manifest, SyntheticChunks};
 pub struct Options {
     #[arg(long, default_value_t = 47_000_000)]
     chunks: u64,
+    /// A lease covers more chunks if they are smaller, so the table is filled sooner
+    #[arg(long, default_value_t = 64)]
+    chunk_mib: u32,
     #[arg(long, default_value_t = 4000)]
     fake_servers: usize,
     /// How many disks each fake server has
@@ -73,9 +76,9 @@ pub(super) struct FullTable<'a> {
 
 impl Options {
     pub(super) fn cluster(&self) -> String {
-        let Self { chunks, fake_servers, disks, coordinators, .. } = self;
+        let Self { chunks, chunk_mib, fake_servers, disks, coordinators, .. } = self;
         format!(
-            "coordinators = {coordinators}, ballast_chunks = {chunks}, ballast_servers = {fake_servers}, ballast_disks = {disks}, repair_delay_s = 10"
+            "coordinators = {coordinators}, chunk_mib = {chunk_mib}, ballast_chunks = {chunks}, ballast_servers = {fake_servers}, ballast_disks = {disks}, repair_delay_s = 10"
         )
     }
 
