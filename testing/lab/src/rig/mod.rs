@@ -153,6 +153,9 @@ impl Rig {
             coordinator
                 .flags
                 .extend(given.third_disk_timeout_s.map(|s| format!("--third-disk-timeout={s}s")));
+            coordinator
+                .flags
+                .extend(given.old_images_tolerated.map(|it| format!("--old-images-tolerated={it}")));
         }
         for server in &mut plan.nodes[given.coordinators..] {
             if given.log_on_flash {

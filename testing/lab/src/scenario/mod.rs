@@ -91,6 +91,7 @@ pub struct Cluster {
     pub chunk_mib: f64,
     pub repair_delay_s: Option<f64>,
     pub third_disk_timeout_s: Option<u32>,
+    pub old_images_tolerated: Option<u32>,
     /// An operator runs the `server forget` that an alarm prints for a server that is gone for good.
     pub operator: bool,
     pub repair_throttle: bool,
@@ -120,6 +121,7 @@ impl Default for Cluster {
             chunk_mib: 64.0,
             repair_delay_s: None,
             third_disk_timeout_s: None,
+            old_images_tolerated: None,
             operator: false,
             repair_throttle: true,
             secure: false,
