@@ -40,4 +40,10 @@ Shortening leases to 7 s was dropped. It would give running writers less time wh
 
 ## Figures
 
-FIGURES
+These are simulated times from the power until a writer goes on whose primary stays dead, with five coordinators and twelve servers (`restarted_coordinators.rs`).
+
+| Dead coordinators | The defaults | `--old-images-tolerated 1` |
+|---|---|---|
+| None | 11.5 s | |
+| One | **33.5 s** | 12.1 s |
+| Two | | **34.7 s** |
