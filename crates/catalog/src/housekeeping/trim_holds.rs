@@ -104,7 +104,7 @@ impl Catalog {
         now: Uptime,
     ) -> Option<Range<Offset>> {
         let is_old = |row: &Row| self.predates_windows(LeaseId { file, version: row.lease });
-        if last.version == last.lease || !is_old(&last) {
+        if last.version == last.lease || !is_old(last) {
             return None;
         }
         let later = self.untrimmed_rows(file, cut.max(last.index + 1)).take_while(is_old);

@@ -298,8 +298,8 @@ impl<M: StateMachine> Snapshots<M> {
 #[test]
 fn a_thousand_small_snapshots_rewrite_each_byte_a_few_times() {
     let (mut lengths, mut rewritten) = (Vec::new(), 0);
-    for _ in 0..1000 {
-        lengths.push(1);
+    for length in [1; 1000] {
+        lengths.push(length);
         if lengths.len() >= Config::default().snapshot_layers {
             let merged = lengths.drain(first_to_merge(&lengths)..).sum();
             lengths.push(merged);
