@@ -2989,3 +2989,10 @@ This has had no independent check. In seed 2965, at level 3, a lease had a frame
 |---|---|
 | The check of a reader's or consumer's `MayRepeat` | It also accepts the stop if the frame is a resend that looks back to before the file's start, and a catalog still lists a leap for a trimmed lease of that file. A leap has no offsets, so the check doesn't show that this very trim passed the resend's bound |
 | The check that a consumer commits each record once | A consumer that then goes on with gaps allowed may be given such a resend again, as it may after a forced trim. In this seed it was, so the stop had prevented a real repeat |
+
+## Spinning disks hold 50 ms
+
+| Test | Change |
+|---|---|
+| `with_retention_three_disks_take_50_mb_s_within_70_ms` | It is joined with the test of 30 MB/s, and has that test's limit of 50 ms. The loads and the seed are the same |
+| The simulator's view of what is durable | It also counts a replica that has no durable file, if its first extent lies at or after a durable [birth mark](births.md). This has had no independent check |

@@ -384,7 +384,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H124](H124-a-disk-that-cannot-record-lengths.md) | Fixed | A disk that could never record a length seemed healthy, and never freed its log |
 | [H125](H125-a-copy-undid-a-give-up.md) | Fixed | A copy that was under way could undo an operator's giving up on a frame |
 | [H126](H126-p99-of-a-skewed-load.md) | **Open** | The scenario `wide/reshuffle` misses its p99, even before its reshuffle |
-| [H1101](H1101-appends-beside-the-pools-filling.md) | Open | A light load misses its p99 while a spinning disk fills its pool |
+| [H1101](H1101-appends-beside-the-pools-filling.md) | Fixed | A light load missed its p99 while a spinning disk fills its pool |
 | [H134](H134-a-needless-copy-at-a-leader-that-was-cut-off.md) | Fixed | A leader that was cut off or down while two others restarted keeps a needless copy |
 | [H139](H139-a-new-file-hid-an-overdue-sync.md) | Fixed | Creating a replica's file hid a disk's overdue sync, and appends waited for 15 s |
 | [H140](H140-a-lease-on-a-stalled-disk.md) | Fixed | A new lease went to a stalled disk if that was the last of its rack |

@@ -350,6 +350,10 @@ pub enum Feature {
     #[error("a pool of segments")]
     FilledSegments,
 
+    /// On a spinning disk, the log shows that a replica has begun, and its file's name is synced later.
+    #[error("replicas that are born in the log")]
+    Births,
+
     /// A lease's servers answer its clients' questions, and renew their file tokens.
     #[error("guides")]
     Guides,
@@ -427,6 +431,7 @@ impl Feature {
             | Self::Guides
             | Self::MovedStandIns
             | Self::FilledSegments
+            | Self::Births
             | Self::KafkaConfigs
             | Self::TokenRenewals
             | Self::Stays

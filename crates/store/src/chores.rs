@@ -45,7 +45,7 @@ impl Disk {
 
     /// Makes these bytes all of a small file, which has yet to be synced. Until then, zeros may follow them.
     pub async fn write_in_turn(&self, path: &Path, mut bytes: Vec<u8>) -> io::Result<Arc<dyn File>> {
-        let (turn, length) = (self.chore_turn(Chore::Seek).await, bytes.len());
+        let (turn, length) = (self.chore_turn(Chore::Seek(bytes.len())).await, bytes.len());
         // The page cache would leave the seek to the sync's turn.
         let mode = if turn.is_some() { Mode::WriteThrough } else { Mode::Create };
         if mode == Mode::WriteThrough {

@@ -42,6 +42,7 @@ pub struct Disk {
     pub lengths: tokio::sync::Mutex<Lengths>,
     pub lengths_syncs: DirectorySyncs,
     pub saving_identity: tokio::sync::Mutex<()>,
+    pub changing_birth_mark: tokio::sync::Mutex<()>,
     pub changing_shelf: tokio::sync::Mutex<()>,
     pub reading_lists: tokio::sync::RwLock<()>,
     /// Held while the incomplete segments are read again.
@@ -149,6 +150,7 @@ impl Disk {
             lengths_syncs: DirectorySyncs::default(),
             saving_identity: tokio::sync::Mutex::default(),
             reading_lists: tokio::sync::RwLock::default(),
+            changing_birth_mark: tokio::sync::Mutex::default(),
             changing_shelf: tokio::sync::Mutex::default(),
             reread_backoff: Backoff::new(runtime::now()).into(),
             log_passes: LogPasses::default(),
@@ -408,7 +410,9 @@ impl Disk {
     }
 
     async fn sync_chunks_unshared(&self) -> Result<(), StoreError> {
-        self.write(disk::sync_dir(&self.dir.join(CHUNKS))).await
+        let creation_count = self.state().births.creation_count;
+        let synced = self.write(disk::sync_dir(&self.dir.join(CHUNKS))).await;
+        synced.map(|()| self.state().births.handle_files_synced(creation_count))
     }
 
     /// Durably removes the files that a locked replica's own has replaced. The log no longer has their bytes, so none may

@@ -183,13 +183,15 @@ pub async fn inspect_replica(
     let ReplicaLayout { name: ReplicaName { handle, version, .. }, path, length, extents, spans } = layout;
     let logged_bytes = extents.iter().map(|(extent, _)| extent.length).sum();
     let failed = |error| InspectError::Io { path: path.clone(), error };
-    let file = disk::open(&path, Mode::Read).await.map_err(failed)?;
+    // A power cut may have taken the empty file of a replica that was born in the log.
+    let needs_file = spans.is_empty() || spans.iter().any(|it| matches!(it.place, Place::File { .. }));
+    let file = if needs_file { Some(disk::open(&path, Mode::Read).await.map_err(failed)?) } else { None };
     let skipped = ChunkDigest { length: spans.first().map_or(0, |span| span.position), ..Default::default() };
     let (mut spans, mut walker, mut fault) = (spans.into(), Walker::new(handle, skipped), None);
     while fault.is_none()
         && let taken @ [_, ..] = &span::take_for_one_turn(&mut spans, PIECE_BYTES)[..]
     {
-        let (pieces, error) = span::read_spans(taken, Some(&*file), Mode::Read).await;
+        let (pieces, error) = span::read_spans(taken, file.as_deref(), Mode::Read).await;
         error.map_or(Ok(()), |it| Err(failed(it.error)))?;
         fault = pieces.iter().find_map(|piece| walker.feed(piece, &mut visit).err());
     }

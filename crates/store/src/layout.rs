@@ -28,6 +28,7 @@ pub(crate) const FILLED: &str = ".filled";
 pub(crate) const FILLING: &str = "draft.filled";
 pub(crate) const LIST: &str = ".extents";
 pub(crate) const TENANTS: &str = ".tenants";
+const BIRTHS: &str = ".births";
 const PARTIAL: &str = ".partial";
 
 /// The name of a replica's file. Of two names for one chunk, the greater is the newer.
@@ -142,6 +143,16 @@ pub(crate) fn list_path(dir: &Path, handle: Handle) -> PathBuf {
 
 pub(crate) fn pool_path(dir: &Path, salt: u64) -> PathBuf {
     dir.join(LOG).join(format!("{salt:016x}{FILLED}"))
+}
+
+pub(crate) fn birth_mark_path(dir: &Path, segment: u32) -> PathBuf {
+    dir.join(LOG).join(format!("{segment:08x}{BIRTHS}"))
+}
+
+/// The number of the segment from which on replicas may lack their files, if this is the name of a birth mark.
+pub fn birth_mark_in(name: &str) -> Option<u32> {
+    let stem = name.strip_suffix(BIRTHS)?;
+    u32::from_str_radix(stem, 16).ok().filter(|segment| format!("{segment:08x}") == stem)
 }
 
 pub fn identity_path(dir: &Path) -> PathBuf {

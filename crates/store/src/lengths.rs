@@ -11,11 +11,11 @@ use std::sync::Arc;
 use protocol::Handle;
 use runtime::disk::{self, Mode};
 
-use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard};
 use crate::error::is_out_of_space;
 use crate::layout::{LENGTHS, ReplicaName};
 use crate::state::{Access, Chore, Replica};
+use crate::{StoreError, births};
 
 /// What is in the directory of lengths. A replica that has no record counts as having one of 0.
 #[derive(Default)]
@@ -161,6 +161,7 @@ pub async fn raise_all(disk: &Arc<Disk>) -> Result<(), StoreError> {
 /// Must succeed before the log stops showing how long its drained replicas are. A disk that has no room for a record is
 /// excused while the log still has that replica's end, so that deleting other replicas frees their part of it.
 pub async fn raise_for_drained(disk: &Arc<Disk>) -> Result<(), StoreError> {
+    births::sync_files(disk).await?;
     match raise_all(disk).await {
         Err(StoreError::Full) if covers_drained(disk).await => Ok(()),
         raised => raised,

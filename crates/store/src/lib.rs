@@ -10,11 +10,12 @@
 //! | Formats | `layout`, `identity`, `log` | What the bytes and names on the disk mean |
 //! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
 //! | The owner | `disk`, `chores` | Holds that state, and gives each call its turn |
-//! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `pieces`, `quarantine`, `damage_list`, `lengths`, `stamp`, `log_home`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
+//! | Procedures | `append`, `births`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `pieces`, `quarantine`, `damage_list`, `lengths`, `stamp`, `log_home`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
 mod append;
+mod births;
 mod chores;
 mod config;
 mod damage_list;
@@ -54,8 +55,8 @@ pub use inspect::{
 };
 pub use inspect_pieces::{PieceInspection, inspect_piece, join_pieces, piece_at};
 pub use layout::{
-    CHUNKS, INCOMING, LOG, PIECES, QUARANTINE, ReplicaName, STAMP, SegmentId, identity_path, replica_at,
-    replica_path,
+    CHUNKS, INCOMING, LOG, PIECES, QUARANTINE, ReplicaName, STAMP, SegmentId, birth_mark_in, identity_path,
+    replica_at, replica_path,
 };
 pub use log::{Extent, SectorSums, Table};
 pub use log_home::{find as log_home, is_pointer as is_log_pointer};

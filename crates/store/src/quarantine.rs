@@ -18,7 +18,7 @@ use crate::receive::Draft;
 use crate::scan::examine_rest;
 use crate::span::SegmentPath;
 use crate::state::{Class, Stage};
-use crate::{StoreError, lengths, lost_frames};
+use crate::{StoreError, births, lengths, lost_frames};
 
 /// The names of late replicas begin with this, so no sweep takes them.
 const LATE: &str = "late_";
@@ -55,6 +55,7 @@ pub async fn remove(disk: Arc<Disk>, handle: Handle, removal: Removal) -> Result
         sync_quarantine(&disk).await?;
     }
     disk.remove_replaced_files(&guard).await?;
+    births::rule_out_rebirth(&disk, handle).await?;
     lengths::lower(&disk, &guard, 0).await?;
     let path = name.path(&disk.dir);
     disk.state().locked_replica(handle).0.is_being_removed = true;

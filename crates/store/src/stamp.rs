@@ -74,6 +74,7 @@ impl Stamper {
                     self.progress.lock().saved = stamp;
                     is_name_durable = true;
                     disk.state().is_stamp_stuck = false;
+                    disk.state().births.stamp_count += 1;
                 }
                 Err(error) => {
                     tracing::debug!(dir = %disk.dir.display(), %error, "can't save the disk's stamp");
@@ -117,7 +118,7 @@ async fn save(disk: Arc<Disk>, stamp: Stamp, is_name_durable: bool) -> io::Resul
     if disk.has_separate_log() {
         write(&disk.log_home, id, stamp, is_name_durable).await?;
     }
-    let Some(turn) = (if is_name_durable { disk.chore_turn(Chore::Seek).await } else { None }) else {
+    let Some(turn) = (if is_name_durable { disk.chore_turn(Chore::Seek(0)).await } else { None }) else {
         return write(&disk.dir, id, stamp, is_name_durable).await;
     };
     // The seek and the sync each get a turn.

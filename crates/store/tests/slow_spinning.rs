@@ -254,19 +254,12 @@ const ONE_BUSY_FILE: f64 = 2.5;
 const LIMIT: Duration = Duration::from_millis(50);
 
 #[test]
-fn with_retention_three_disks_take_30_mb_s_within_50_ms() {
-    for skew in [1.0, ONE_BUSY_FILE] {
-        let measured = measure(Load { offered_mb_s: 30.0, skew, ..RETAINED });
-        assert!(measured.mb_s > 29.0 && measured.p99_of_three < LIMIT, "{measured:?}");
-    }
-}
-
-/// The target for this load is 50 ms.
-#[test]
-fn with_retention_three_disks_take_50_mb_s_within_70_ms() {
-    for skew in [1.0, ONE_BUSY_FILE] {
-        let measured = measure(Load { skew, ..RETAINED });
-        assert!(measured.mb_s > 48.0 && measured.p99_of_three < Duration::from_millis(70), "{measured:?}");
+fn with_retention_three_disks_take_30_and_50_mb_s_within_50_ms() {
+    for (offered_mb_s, least_mb_s) in [(30.0, 29.0), (50.0, 48.0)] {
+        for skew in [1.0, ONE_BUSY_FILE] {
+            let measured = measure(Load { offered_mb_s, skew, ..RETAINED });
+            assert!(measured.mb_s > least_mb_s && measured.p99_of_three < LIMIT, "{measured:?}");
+        }
     }
 }
 
@@ -289,7 +282,6 @@ fn a_growing_log_takes_50_mb_s_within_50_ms_from_a_pool_that_was_filled_before_a
 }
 
 #[test]
-#[should_panic(expected = "appends wait too long beside the pool's filling")] // Known bug H1101
 fn a_light_load_has_the_pool_filled_beside_it() {
     let measured =
         measure(Load { offered_mb_s: 7.0, warm_up_seconds: 70, seconds: 130, skew: ONE_BUSY_FILE, ..STEADY });

@@ -28,6 +28,9 @@ impl Node {
     ) {
         let names = volume.durable_names(dir.join(store::CHUNKS), ReplicaName::parse);
         let log = DurableLog::read(self, mounted, &is_wanted);
+        for name in log.unnamed.iter().copied().map(ReplicaName::first) {
+            reader(name.handle, name.version, &overlay(name, &[], log.pieces(name)));
+        }
         for name in names.into_iter().filter(|name| is_wanted(name.handle)) {
             let pieces = log.pieces(name);
             volume.with_durable(name.path(dir), |file| {
@@ -89,7 +92,11 @@ pub(crate) fn with_replica_on<T>(
 ) -> Option<T> {
     volume.with_durable(store::replica_path(dir, handle, version), &look).or_else(|| {
         let name = ReplicaName { handle, version, is_whole: false };
-        let pieces = DurableLog::read(node, mounted, |other| other == handle).pieces(name);
+        let log = DurableLog::read(node, mounted, |other| other == handle);
+        let pieces = log.pieces(name);
+        if name == ReplicaName::first(handle) && log.unnamed.contains(&handle) {
+            return Some(look(&overlay(name, &[], pieces)));
+        }
         volume.with_durable(name.path(dir), |file| look(&overlay(name, file, pieces)))
     })
 }
@@ -99,12 +106,14 @@ pub(crate) struct DurableLog<'a> {
     pub dir: PathBuf,
     pub volume: &'a Volume,
     extents: BTreeMap<Handle, Vec<(SegmentId, Extent)>>,
+    /// The replicas that have no durable file, and that a start would make one for.
+    unnamed: Vec<Handle>,
 }
 
 impl<'a> DurableLog<'a> {
     pub fn read(node: &'a Node, mounted: &'a (PathBuf, Volume), is_wanted: impl Fn(Handle) -> bool) -> Self {
         let (dir, volume) = node.log_home(mounted);
-        let mut extents = BTreeMap::<_, Vec<_>>::new();
+        let mut extents = BTreeMap::<_, Vec<(SegmentId, Extent)>>::new();
         for id in volume.durable_names(dir.join(store::LOG), SegmentId::parse) {
             let old_sums = volume.with_durable(id.old_sums_path(&dir), store::SectorSums::decode);
             let extents_in = |segment: &[u8]| {
@@ -120,7 +129,15 @@ impl<'a> DurableLog<'a> {
                 extents.entry(handle).or_default().push((id, extent));
             }
         }
-        Self { dir, volume, extents }
+        let mut unnamed = Vec::new();
+        if let Some(mark) = volume.durable_names(dir.join(store::LOG), store::birth_mark_in).into_iter().min()
+        {
+            let names = mounted.1.durable_names(mounted.0.join(store::CHUNKS), ReplicaName::parse);
+            let is_birth = |(id, extent): &(SegmentId, Extent)| extent.position == 0 && mark <= id.number;
+            let born = extents.iter().filter(|(_, own)| own.iter().any(is_birth)).map(|(handle, _)| *handle);
+            unnamed.extend(born.filter(|handle| names.iter().all(|name| name.handle != *handle)));
+        }
+        Self { dir, volume, extents, unnamed }
     }
 
     /// The extents that lie over a replica's file, oldest first.

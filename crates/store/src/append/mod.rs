@@ -83,7 +83,8 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
             continue;
         }
         // The turn lasts until the files can be used, so that the very next commit group has their appends.
-        let turn = disk.chore_turn(Chore::Creation).await;
+        let needs_sync = !disk.state().takes_births();
+        let turn = if needs_sync { disk.chore_turn(Chore::Creation).await } else { None };
         let wanted = disk.state().files_to_create();
         let paths: Vec<_> = wanted.iter().copied().map(path).collect();
         let creating = runtime::on_disk_thread(async move {
@@ -93,6 +94,7 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
             Ok(())
         });
         let result = match disk.write_unsynced(creating).await {
+            Ok(()) if disk.state().excuse_sync_of_new_files() => Ok(()),
             Ok(()) => disk.sync_chunks_directory_at_once().await,
             failed => failed,
         };

@@ -60,7 +60,14 @@ async fn fill_file(disk: &Arc<Disk>, salt: u64) -> io::Result<bool> {
             let filler = SegmentId { number: 0, salt }.filler(bytes);
             async move { file.write_at(position as u64, vec![filler]).await.map(|()| bytes) }
         };
-        position += disk.transfer(Class::Scrub, Access::Write, length - position, begin).await?;
+        // Beside appends, one long write after a quick group gets more done than a short one after each.
+        let (long_bytes, is_chore) =
+            (3 * disk.config.transfer_bytes, disk.state().queue.has_chores_take_turns(runtime::now()));
+        position += if is_chore {
+            disk.in_turn(Chore::Seek(long_bytes), disk.watch(Access::Write, begin(long_bytes))).await?
+        } else {
+            disk.transfer(Class::Scrub, Access::Write, length - position, begin).await?
+        };
     }
     disk.in_turn(Chore::Sync, disk.watch(Access::Write, file.sync())).await?;
     disk::rename(&draft, &pool_path(&disk.log_home, salt)).await?;

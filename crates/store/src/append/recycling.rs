@@ -28,8 +28,8 @@ async fn rename_free_file(disk: Arc<Disk>, free: SegmentId, id: SegmentId) -> io
     let home = &disk.log_home;
     let sums_file = disk::open(&free.sums_path(home), Mode::ReadDirect).await?;
     disk.sync_in_turn(&*sums_file).await?;
-    let reading = async { sums_file.read_at(0, sums_file.length().await? as usize).await };
-    let encoded = disk.in_turn(Chore::Seek, reading).await?;
+    let sums_bytes = sums_file.length().await? as usize;
+    let encoded = disk.in_turn(Chore::Seek(sums_bytes), sums_file.read_at(0, sums_bytes)).await?;
     let sums = SectorSums::decode_sound(&encoded).ok_or(io::ErrorKind::InvalidData)?;
 
     let file = disk::open(&free.free_path(home), Mode::WriteDirect).await?;
@@ -68,7 +68,7 @@ pub async fn finish(disk: &Disk, id: SegmentId) {
     };
     let Some(mut writer) = writer else { return };
     if writer.has_old_end()
-        && disk.in_turn(Chore::Seek, disk.watch_log_syncs(2, writer.cut_off_old_end())).await.is_err()
+        && disk.in_turn(Chore::Seek(0), disk.watch_log_syncs(2, writer.cut_off_old_end())).await.is_err()
     {
         return disk.state().log.get_mut(id.number).keep_old_bytes(runtime::now());
     }

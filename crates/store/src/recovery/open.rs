@@ -20,13 +20,13 @@ use crate::error::LOST_IDENTITY_ADVICE;
 use crate::identity::Identity;
 use crate::layout::{
     CHUNKS, FILLED, FREE, IDENTITY, INCOMING, LENGTHS, LIST, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE,
-    ReplicaName, STAMP, SUMS, SegmentId, TENANTS, pool_path,
+    ReplicaName, STAMP, SUMS, SegmentId, TENANTS, birth_mark_in, pool_path,
 };
 use crate::lengths::{self, Lengths};
 use crate::log::Patch;
 use crate::state::{Damage, Listing, Log, Replicas, Segment, Stage};
 use crate::upkeep::{compact, health};
-use crate::{Config, OpenError, Owner, check_owner, log_home, quarantine};
+use crate::{Config, OpenError, Owner, births, check_owner, log_home, quarantine};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a server may leave
 /// on a disk that was swapped beneath it.
@@ -52,6 +52,7 @@ pub struct Contents {
     lengths: Lengths,
     /// The replicas that have a recorded length, and no file.
     pub missing: Vec<Handle>,
+    pub births: births::Found,
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
     /// The segments that have the checksums of their own sectors, and no old bytes.
@@ -216,6 +217,7 @@ async fn read_patched_contents(dir: &Path, log_home: &Path) -> io::Result<Conten
         disk::sync_dir(&dir.join(CHUNKS)).await?;
         has_changed = true;
     }
+    contents.births.settle(dir, log_home).await?;
     if has_changed { read_contents(dir, log_home, Indexes::Unshelved).await } else { Ok(contents) }
 }
 
@@ -229,6 +231,7 @@ pub async fn read_contents(dir: &Path, log_home: &Path, indexes: Indexes) -> io:
         has_rot: false,
         lengths,
         missing: Vec::new(),
+        births: births::Found::default(),
         leftovers,
         summed: Vec::new(),
         compacted_copies: Vec::new(),
@@ -237,9 +240,10 @@ pub async fn read_contents(dir: &Path, log_home: &Path, indexes: Indexes) -> io:
         patches: Vec::new(),
         superseded: Vec::new(),
     };
-    let file_lengths = contents.find_files(dir).await?;
-    contents.missing = contents.lengths.handles().filter(|it| contents.replicas.get(*it).is_none()).collect();
+    let mut file_lengths = contents.find_files(dir).await?;
     let last_lacking_table = contents.find_extents(log_home, indexes).await?;
+    contents.missing = contents.lengths.handles().filter(|it| contents.replicas.get(*it).is_none()).collect();
+    file_lengths.extend(contents.births.unnamed.iter().map(|handle| (ReplicaName::first(*handle), 0)));
     for (name, file_bytes) in file_lengths {
         let replica = contents.replicas.get_mut(name.handle).expect("each file has been entered");
         if replica.is_paged_out() {
@@ -290,6 +294,17 @@ impl Contents {
         Ok(newest)
     }
 
+    /// Enters the replicas that begin in a segment which the birth mark covers, and have no files.
+    fn find_births(&mut self, recovered: &Recovered) {
+        self.births.may_have_more |= recovered.lacks_table;
+        for &(handle, extent) in recovered.extents.iter().chain(&recovered.unverifiable) {
+            if extent.position == 0 && self.replicas.get(handle).is_none() {
+                self.replicas.insert(ReplicaName::first(handle), self.lengths.get(handle), &mut self.log);
+                self.births.unnamed.push(handle);
+            }
+        }
+    }
+
     /// Moves the marked ones of `segments` to the shelf, and leaves each replica that has a list paged out.
     fn find_shelf(&mut self, dir: &Path, entries: &[Entry], segments: &mut BTreeMap<u32, (SegmentId, u64)>) {
         for Entry { name, .. } in entries {
@@ -326,6 +341,8 @@ impl Contents {
                 } else if segments.insert(id.number, (id, entry.length)).is_some() {
                     return Err(io::Error::other(format!("two segments of the log have the number of {id}")));
                 }
+            } else if let Some(mark) = birth_mark_in(&entry.name) {
+                self.births.marks.push(mark);
             } else if let Some(stem) = entry.name.strip_suffix(FILLED) {
                 let path = dir.join(LOG).join(&entry.name);
                 match u64::from_str_radix(stem, 16).ok().filter(|salt| pool_path(dir, *salt) == path) {
@@ -388,6 +405,9 @@ impl Contents {
             self.has_rot |= recovered.has_rot || recovered.is_incomplete();
             last_lacking_table = recovered.lacks_table.then_some(id.number).or(last_lacking_table);
             self.log.insert(segment);
+            if self.births.covers(id.number) {
+                self.find_births(&recovered);
+            }
             self.torn.extend(recovered.torn.map(|(offset, bytes)| (id, offset, bytes)));
             self.patches.push((id, recovered.patches));
             for (handle, extent) in recovered.extents {

@@ -43,7 +43,7 @@ struct OpenReplica {
     /// Where the next append must begin.
     end: u32,
     is_closing: bool,
-    /// Its file's name is durable. Until then its extents would count for nothing, so none is written.
+    /// Its file's name is durable, or a start would make it again. Until then its extents would count for nothing, so none is written.
     has_file: bool,
     unconfirmed: VecDeque<Append>,
     /// How many of those are in commit groups.

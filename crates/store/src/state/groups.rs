@@ -42,6 +42,7 @@ impl<W> State<W> {
         let runs = self.appends.take_group(limit_bytes, now);
         let write = self.log.append(runs, self.identity.level, self.pacer.busy_group_bytes(), now);
         let extents = write.table.extents.clone();
+        self.births.note_group(&extents);
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
         let mut grant = self.queue.start_group(bytes, limit_bytes, now);
         grant.write_count = write.step_count();
@@ -75,8 +76,9 @@ impl<W> State<W> {
         while let Some(group) = self.groups.pop_front_if(|group| group.result.is_some()) {
             let result = group.result.expect("it has returned");
             self.queue.finish_group(group.grant, now);
+            self.queue.foresee_group(self.appends.waiting_bytes(), self.log.is_head_full());
             let are_appends_waiting = self.appends.waiting_bytes() > 0 || !self.groups.is_empty();
-            self.pacer.finish_group(now - group.grant.at, are_appends_waiting);
+            self.pacer.finish_group(now - group.grant.at, group.grant.write_count, are_appends_waiting);
             match &result {
                 Ok(()) => self.confirm(&group.extents, group.grant, now),
                 Err(error) => {

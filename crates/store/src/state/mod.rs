@@ -2,6 +2,7 @@
 
 mod appends;
 mod backoff;
+mod births;
 mod cache;
 mod drain_orders;
 mod free_files;
@@ -21,7 +22,6 @@ mod shelf;
 mod sure_lengths;
 #[cfg(test)]
 mod tests;
-mod turns;
 mod watchdog;
 mod write_once;
 
@@ -36,6 +36,7 @@ use runtime::disk::Space;
 use self::appends::Appends;
 pub use self::appends::{Append, Run};
 pub use self::backoff::Backoff;
+use self::births::Births;
 use self::cache::RunLimits;
 pub use self::drain_orders::{DrainOrder, RunReason};
 use self::groups::Group;
@@ -43,11 +44,10 @@ pub use self::groups::GroupId;
 use self::medium::Medium;
 use self::meter::LoadMeter;
 use self::pacing::Pacer;
-pub use self::queue::{Class, Grant, Queue};
+pub use self::queue::{Chore, Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
 pub use self::segments::{Log, Segment, Stage};
 pub use self::shelf::Listing;
-pub use self::turns::Chore;
 use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use self::write_once::Workload;
@@ -84,6 +84,7 @@ pub struct State<W> {
     pub wanted_log_position: Option<LogPosition>,
     pub replicas: Replicas,
     pub log: Log,
+    pub births: Births,
     pub queue: Queue<W>,
     pub watchdog: Watchdog,
     pub meter: LoadMeter,
@@ -109,6 +110,7 @@ pub struct State<W> {
     /// Replicas whose empty files are to be created, and those whose files are durable and have yet to be used.
     files_to_create: BTreeSet<Handle>,
     unused_files: BTreeSet<Handle>,
+    unused_files_revision: u64,
     /// The replicas that are being adopted, drained, replaced or removed. Appends and reads take no lock.
     pub locked: BTreeSet<Handle>,
     /// Those of them that may be about to lose bytes, so that their recorded lengths mustn't rise.
@@ -166,6 +168,7 @@ impl<W> State<W> {
             wanted_log_position: None,
             replicas,
             log,
+            births: Births::default(),
             watchdog: Watchdog::new(config),
             meter: LoadMeter::new(now),
             group_stats: GroupStats::default(),
@@ -186,6 +189,7 @@ impl<W> State<W> {
             workload: Workload::default(),
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
+            unused_files_revision: 0,
             locked: BTreeSet::new(),
             shrinking: BTreeSet::new(),
             draining: BTreeSet::new(),

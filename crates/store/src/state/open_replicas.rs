@@ -86,13 +86,20 @@ impl<W> State<W> {
         self.files_to_create.clone()
     }
 
-    /// A file that was created for a lease's next chunk, though the lease has ended before it.
+    /// A file that was created for a lease's next chunk, though the lease has ended before it. They are searched
+    /// only once for each [revision](super::Log::revision) of the log.
     pub fn take_unwanted_file(&mut self) -> Option<Handle> {
+        if self.unused_files_revision == self.log.revision {
+            return None;
+        }
         // A lease may have thousands of replicas here, and the open one is its last.
         let is_unwanted = |handle: &&Handle| {
             !self.replicas.of_lease(handle.lease).rev().any(|it| self.is_open(it.name.handle))
         };
-        let handle = *self.unused_files.iter().find(is_unwanted)?;
+        let Some(&handle) = self.unused_files.iter().find(is_unwanted) else {
+            self.unused_files_revision = self.log.revision;
+            return None;
+        };
         self.unused_files.take(&handle)
     }
 

@@ -16,8 +16,13 @@ const INTERVAL_FACTOR: u32 = 3;
 /// The bounds on the time from the start of one group to the start of the next.
 const INTERVAL_MIN: Duration = Duration::from_millis(2);
 const INTERVAL_MAX: Duration = Duration::from_millis(6);
+/// Within those bounds, a group also gathers this many bytes for each of its writes. Its tables, parity, padding and filler then
+/// add 4% to them.
+const WANTED_WRITE_BYTES: usize = 192 << 10;
 /// The appends of each period of this length decide how those of the next are treated.
 const PERIOD: Duration = Duration::from_millis(250);
+/// A period with fewer bytes, which is 16 MB/s, can't be what keeps a drive busy. So its groups get the shortest interval.
+const HEAVY_PERIOD_BYTES: usize = 4_000_000;
 const CROWD_FILES_MIN: usize = 48;
 /// The interval grows only until groups have this many extents. If a crowd's writers each wait for an answer, each of its files
 /// gets an extent for each round trip, so the interval stops at a third of a round trip.
@@ -32,6 +37,7 @@ struct Period {
     bytes: usize,
     extent_count: usize,
     group_count: usize,
+    write_count: usize,
     /// How long the groups took in all.
     write_time: Duration,
     /// How many of the groups had an append that came before the previous group had been confirmed.
@@ -44,9 +50,14 @@ impl Period {
     }
 
     fn interval(&self) -> Duration {
+        if self.bytes < HEAVY_PERIOD_BYTES {
+            return INTERVAL_MIN;
+        }
         let mean_time = self.write_time / self.group_count.max(1) as u32;
         let filling_time = PERIOD * WANTED_EXTENTS / self.extent_count.max(1) as u32;
-        (mean_time * INTERVAL_FACTOR).min(filling_time).clamp(INTERVAL_MIN, INTERVAL_MAX)
+        let wanted_bytes = WANTED_WRITE_BYTES * self.write_count / self.group_count.max(1);
+        let gathering_time = PERIOD.mul_f64(wanted_bytes as f64 / self.bytes as f64);
+        (mean_time * INTERVAL_FACTOR).max(gathering_time).min(filling_time).clamp(INTERVAL_MIN, INTERVAL_MAX)
     }
 }
 
@@ -86,7 +97,8 @@ impl Pacer {
         self.last_group = now;
     }
 
-    pub fn finish_group(&mut self, time: Duration, are_appends_waiting: bool) {
+    pub fn finish_group(&mut self, time: Duration, write_count: u32, are_appends_waiting: bool) {
+        self.current.write_count += write_count as usize;
         self.current.write_time += time;
         self.current.close_group_count += usize::from(are_appends_waiting);
     }
@@ -124,8 +136,8 @@ mod tests {
     fn pause_ms(pacer: &mut Pacer, file_count: u64, group_micros: u64, is_concurrent: bool) -> Option<u128> {
         for step in 0..1000 {
             let now = pacer.last_group + Duration::from_millis(1);
-            pacer.start_group([FileId(step % file_count)].into_iter(), 1000, now);
-            pacer.finish_group(Duration::from_micros(group_micros), is_concurrent);
+            pacer.start_group([FileId(step % file_count)].into_iter(), 100_000, now);
+            pacer.finish_group(Duration::from_micros(group_micros), 1, is_concurrent);
         }
         pacer.pause_end(pacer.last_group).map(|end| (end - pacer.last_group).as_millis())
     }
@@ -147,12 +159,25 @@ mod tests {
     }
 
     #[test]
+    fn groups_gather_bytes_for_each_of_their_writes_unless_the_load_is_light() {
+        for (write_count, bytes, expected_ms) in [(1, 90_000, 2), (2, 90_000, 4), (2, 8000, 2)] {
+            let mut pacer = Pacer::new(Instant::BOOT);
+            for step in 0..1000 {
+                let now = pacer.last_group + Duration::from_millis(1);
+                pacer.start_group([FileId(step)].into_iter(), bytes, now);
+                pacer.finish_group(Duration::from_micros(200), write_count, true);
+            }
+            assert_eq!(pacer.previous.interval().as_millis(), expected_ms);
+        }
+    }
+
+    #[test]
     fn writers_that_await_each_answer_get_the_shortest_pause_even_on_a_busy_drive() {
         let mut pacer = Pacer::new(Instant::BOOT);
         for _ in 0..100 {
             let now = pacer.last_group + INTERVAL_MAX;
-            pacer.start_group((0..CROWD_FILES_MIN).map(|file| FileId(file as u64)), 1000, now);
-            pacer.finish_group(INTERVAL_MAX / 2, true);
+            pacer.start_group((0..CROWD_FILES_MIN).map(|file| FileId(file as u64)), 1 << 20, now);
+            pacer.finish_group(INTERVAL_MAX / 2, 1, true);
         }
         assert_eq!(pacer.pause_end(pacer.last_group), Some(pacer.last_group + INTERVAL_MIN));
     }

@@ -276,6 +276,9 @@ impl Replicas {
     /// Enters a file, in place of any other replica of its chunk.
     pub fn insert(&mut self, name: ReplicaName, length: u32, log: &mut Log) {
         let damage_count = self.get(name.handle).map_or(0, |old| old.damage_count);
+        for extent in self.get(name.handle).map_or(&[][..], Replica::extents) {
+            log.get_mut(extent.segment).has_released = true;
+        }
         self.remove(name.handle, log);
         self.entered_count += 1;
         let replica = Replica {
@@ -308,7 +311,7 @@ impl Replicas {
                 log.shelf.obsolete_lists.push((handle, replica.is_paged_out()));
             }
             for extent in replica.extents {
-                log.release(extent);
+                log.release_deleted(extent);
                 log.get_mut(extent.segment).removed_bytes += u64::from(extent.length);
             }
             log.note_removed(handle, replica.segments);

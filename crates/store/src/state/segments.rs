@@ -50,7 +50,7 @@ pub struct Segment {
     pub bytes: u64,
     pub live_bytes: u64,
     pub live_extents: usize,
-    /// Some of its extents are no longer live, so an index won't list them.
+    /// Some of its extents are no longer live though their replicas are, so an index won't list them.
     pub has_released: bool,
     /// How many of its bytes belong to replicas that have been removed.
     pub removed_bytes: u64,
@@ -222,6 +222,10 @@ impl Log {
         self.head.is_some()
     }
 
+    pub fn head_number(&self) -> Option<u32> {
+        self.head.as_ref().map(GroupWriter::number)
+    }
+
     pub fn has_spare(&self) -> bool {
         self.spare.is_some()
     }
@@ -291,11 +295,16 @@ impl Log {
     }
 
     pub fn release(&mut self, extent: Extent) {
+        self.get_mut(extent.segment).has_released = true;
+        self.release_deleted(extent);
+    }
+
+    /// Releases an extent of a replica that has gone, and so needs no record of its length.
+    pub fn release_deleted(&mut self, extent: Extent) {
         self.shelf.release(extent);
         let segment = self.get_mut(extent.segment);
         segment.live_bytes -= u64::from(extent.length);
         segment.live_extents -= 1;
-        segment.has_released = true;
         self.revision += u64::from(segment.live_extents == 0);
     }
 
@@ -328,21 +337,21 @@ impl Log {
         Room { usual_bytes: self.segment_bytes, limit_bytes }
     }
 
+    pub fn is_head_full(&self) -> bool {
+        self.head.as_ref().is_some_and(|head| head.is_full(self.room()))
+    }
+
     /// Moves on to the spare if the head is full or is slower, and returns the number of the head, if there is one.
     pub fn prepare_head(&mut self, now: Instant) -> Option<u32> {
         let has_pooled_spare = self.is_busy() && self.spare.as_ref().is_some_and(GroupWriter::is_from_pool);
-        if self
-            .head
-            .as_ref()
-            .is_some_and(|head| head.is_full(self.room()) || head.is_blank() && has_pooled_spare)
-        {
+        if self.is_head_full() || has_pooled_spare && self.head.as_ref().is_some_and(GroupWriter::is_blank) {
             self.close_head(now);
         }
         if self.head.is_none() {
             self.head = self.spare.take();
             self.head_opened = now;
         }
-        self.head.as_ref().map(|head| head.number())
+        self.head_number()
     }
 
     pub fn close_head(&mut self, now: Instant) {

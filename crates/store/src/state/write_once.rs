@@ -8,6 +8,7 @@ use protocol::level::Feature;
 use runtime::Instant;
 
 use super::State;
+use super::queue::SEEK_TRANSFERS;
 use crate::Config;
 
 /// At each health check the tally of recent appends loses one part in this many, so it covers about as many checks.
@@ -15,8 +16,6 @@ const RECENT_CHECKS: u64 = 4;
 /// The rates at which a load begins and ceases to be heavy, in shortest transfers a second. By default they are 21 and 16 MB/s.
 const HEAVY_TRANSFERS: u64 = 80;
 const LIGHT_TRANSFERS: u64 = 60;
-/// Reading this many of the shortest transfers takes about as long as a seek.
-const SEEK_TRANSFERS: usize = 4;
 
 /// How far one file dominates some extents, by Boyer and Moore's majority vote.
 #[derive(Clone, Copy, Default)]

@@ -13,7 +13,7 @@ use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, IDENTITY, LOG, RESERVE, identity_path};
 use crate::state::{Access, Chore, Liveness, TICK_INTERVAL};
-use crate::{StoreError, append, lengths, log_home, quarantine};
+use crate::{StoreError, append, births, lengths, log_home, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const IDENTITY_ROOM_BYTES: [u64; 4] = [16 << 10, 32 << 10, 64 << 10, u64::MAX];
@@ -57,7 +57,7 @@ async fn ping(disk: &Disk) -> io::Result<()> {
         let file = disk::open(&identity_path(&disk.dir), Mode::ReadDirect).await?;
         file.read_at(0, 1).await.map(|_| file)
     };
-    let file = disk.in_turn(Chore::Seek, disk.watch(Access::Read, reading)).await?;
+    let file = disk.in_turn(Chore::Seek(0), disk.watch(Access::Read, reading)).await?;
     // Appends make the log's device sync, but no other.
     let is_taking_appends = disk.state().queue.is_taking_appends(runtime::now());
     match (is_taking_appends, disk.has_separate_log()) {
@@ -96,6 +96,10 @@ pub async fn monitor_health(disk: Arc<Disk>) {
             _filling = Some(runtime::Task::spawn(append::fill_pool(disk.clone())));
         }
         let has_failed = disk.state().has_failed();
+        if !has_failed {
+            // A failure is the disk's, and has been noted.
+            let _ = births::review_mark(&disk).await;
+        }
         let lacks_inodes = !has_failed
             && disk.state().has_unrecorded_lengths
             && lengths::raise_all(&disk).await == Err(StoreError::Full);

@@ -219,7 +219,7 @@ async fn count_tenants(disk: &Disk) {
 /// A segment's extents, from its index or else from its own tables.
 async fn read_extents(disk: &Disk, id: SegmentId) -> io::Result<Vec<(Handle, Extent)>> {
     let reading = disk.watch(Access::Read, recovery::read_index(&disk.log_home, id));
-    if let Some(extents) = disk.in_turn(Chore::Seek, reading).await {
+    if let Some(extents) = disk.in_turn(Chore::Seek(0), reading).await {
         return Ok(extents);
     }
     let (began, busy_before) = (runtime::now(), disk.busy_time());
@@ -236,7 +236,7 @@ async fn read_extents(disk: &Disk, id: SegmentId) -> io::Result<Vec<(Handle, Ext
 }
 
 async fn read_file(disk: &Disk, path: PathBuf) -> io::Result<Bytes> {
-    let _turn = disk.chore_turn(Chore::Seek).await;
+    let _turn = disk.chore_turn(Chore::Seek(0)).await;
     let reading = runtime::on_disk_thread(async move { disk::read(&path).await });
     disk.watch(Access::Read, reading).await?.ok_or_else(|| io::ErrorKind::NotFound.into())
 }

@@ -21,13 +21,13 @@ use tallyfs_store::{Config, SegmentId, extents_in_segment};
 use crate::sample::{Sample, TestStore};
 use crate::simulated::*;
 
-const FRAMES: usize = 6;
+pub const FRAMES: usize = 6;
 const RECORD_BYTES_MAX: usize = 256 << 10;
 
 /// Each chunk, with how many of its frames have been confirmed.
-type Model = Rc<RefCell<Vec<Rc<(Sample, Cell<usize>)>>>>;
+pub type Model = Rc<RefCell<Vec<Rc<(Sample, Cell<usize>)>>>>;
 
-fn sample(file: usize, bytes_max: usize, random: &Random) -> Sample {
+pub fn sample(file: usize, bytes_max: usize, random: &Random) -> Sample {
     let payload = |_| {
         let bytes = *random.pick(&[1, random.spread(1..=bytes_max), random.spread(1..=bytes_max), bytes_max]);
         let mut payload = vec![*random.pick(&[0, 0xff, 7]); bytes];
@@ -124,7 +124,7 @@ async fn run_spinning_process(model: Model, random: Random) {
     }
 }
 
-async fn append_overlapping(store: &TestStore, (sample, confirmed): &(Sample, Cell<usize>)) {
+pub async fn append_overlapping(store: &TestStore, (sample, confirmed): &(Sample, Cell<usize>)) {
     join_all((0..FRAMES).map(async |frame| {
         runtime::sleep(Duration::from_millis(3 * frame as u64)).await;
         if sample.append(store, frame).await.is_ok() {
@@ -157,7 +157,7 @@ async fn run_process(model: Model, random: Random) {
 }
 
 /// Damages the newest segment, mostly in or just after its last frames.
-async fn damage(machine: &Machine, random: &Random) {
+pub async fn damage(machine: &Machine, random: &Random) {
     let disk = machine.disk();
     // The spare has bytes too, if it is a recycled file or one from the pool.
     let is_spare = |id: &SegmentId| {

@@ -5,29 +5,25 @@
 //! One such limit is on commit groups, and another on a window that everything else shares. A flood of appends makes
 //! the window's requests late, and so squeezes it down to its floor. Within the window, each [`Class`] has a share.
 //!
-//! On a drive with slow syncs, commit groups and all other work [take turns](super::turns) instead. A group that was queued
+//! On a drive with slow syncs, commit groups and all other work [take turns](turns) instead. A group that was queued
 //! behind other work would have had its appends chosen too early, and its time would shrink the next group for no reason.
 
+mod class;
+mod estimates;
+mod groups;
+mod turns;
+
 use std::collections::VecDeque;
-use std::mem;
 use std::time::Duration;
 
-use protocol::messages::coding::Purpose;
 use runtime::Instant;
 
-use super::turns::{Chore, Turns};
-use crate::recovery::GROUPS_IN_FLIGHT_MAX;
+pub use self::class::Class;
+use self::estimates::{Rate, SyncTime};
+use self::groups::GROUP_TIME_MIN;
+pub use self::turns::Chore;
+use self::turns::Turns;
 
-/// A full commit group takes this many times as long as its sync, so that a flood gets most of the drive's bandwidth.
-const SYNCS_PER_GROUP: u32 = 8;
-/// The bounds on that time. A quiet file's append waits for one group, and then for its own.
-const GROUP_TIME_MIN: Duration = Duration::from_millis(10);
-const GROUP_TIME_MAX: Duration = Duration::from_millis(40);
-/// A second group is started this long before the first should end. That leaves the drive no gap in a flood, and yet its
-/// appends are chosen as late as possible.
-const OVERLAP: Duration = Duration::from_millis(10);
-/// A flood has no short groups, which alone show the time of a sync. So this often, a group is kept short.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// No healthy drive takes this long to sync. One that does is spared the syncs that only make a healthy one faster.
 const SLOW_SYNC_TIME: Duration = Duration::from_millis(200);
 
@@ -54,9 +50,8 @@ const CONVERSION_PAUSE_MAX: Duration = Duration::from_millis(500);
 const HALVINGS: u32 = 1;
 const WINDOW_HALVINGS_BESIDE_APPENDS: u32 = 3;
 
-/// The limits on a commit group and on the window, as multiples of their floor. The window's is low, since reads that
-/// the page cache answers make a drive seem faster than it is.
-const GROUP_FACTOR_MAX: usize = 128;
+/// The limit on the window, as a multiple of its floor. It is low, since reads that the page cache answers make a drive seem
+/// faster than it is.
 const WINDOW_FACTOR_MAX: usize = 5;
 /// The same for a turn, whose time is known better.
 const TURN_FACTOR_MAX: usize = 8;
@@ -70,68 +65,10 @@ const RUN_FACTOR_MAX: usize = 16;
 const RUN_SEEK_DIVISOR: usize = 5;
 /// In a flood, appends wait for many turns in any case, so turns that are this many times as long serve them sooner.
 const FLOOD_TURN_FACTOR: u32 = 3;
+/// Reading this many of the shortest transfers takes about as long as a seek.
+pub const SEEK_TRANSFERS: usize = 4;
 /// A drive whose syncs take this long is taken to serve one request at a time.
 const SERIAL_SYNC_TIME: Duration = Duration::from_millis(4);
-
-/// What a read or a write is for, if it isn't an append.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Class {
-    /// The copying of a chunk's last copy, from this disk or to it.
-    Rescue,
-    /// A reader at a file's tail.
-    Tail,
-    /// A seal, which such readers wait for.
-    Seal,
-    /// The drain of a run from memory. Its requests have a limit of their own, which may be longer than the window.
-    Run,
-    /// Any other reader.
-    Scan,
-    Repair,
-    Drain,
-    Scrub,
-    /// The erasure coding of a cold chunk: reading its replicas, and writing and verifying its pieces.
-    Conversion,
-}
-
-impl From<Purpose> for Class {
-    fn from(purpose: Purpose) -> Self {
-        match purpose {
-            Purpose::Client => Self::Scan,
-            Purpose::Repair => Self::Repair,
-            Purpose::UrgentRepair => Self::Rescue,
-            Purpose::Conversion => Self::Conversion,
-        }
-    }
-}
-
-impl Class {
-    pub const ALL: [Self; 9] = [
-        Self::Rescue,
-        Self::Tail,
-        Self::Seal,
-        Self::Run,
-        Self::Scan,
-        Self::Repair,
-        Self::Drain,
-        Self::Scrub,
-        Self::Conversion,
-    ];
-
-    /// Classes that are waiting together get bytes in inverse proportion to this.
-    ///
-    /// Seals give way to a last copy. They don't stop, since another last copy may have to be sealed before it is copied.
-    fn cost_per_byte(self, is_rescue_waiting: bool) -> u64 {
-        match self {
-            Self::Seal if is_rescue_waiting => 16,
-            Self::Rescue | Self::Tail | Self::Seal => 1,
-            Self::Run => 0,
-            Self::Scan => 2,
-            Self::Repair => 4,
-            Self::Drain | Self::Conversion => 8,
-            Self::Scrub => 16,
-        }
-    }
-}
 
 /// Leave to put this many bytes on the drive.
 #[derive(Clone, Copy, Debug)]
@@ -162,49 +99,6 @@ impl Grant {
             is_chore: false,
             at,
         }
-    }
-}
-
-/// How many bytes a second the drive has been getting through, in requests of one kind.
-struct Rate(f64);
-
-impl Rate {
-    fn bytes_in(&self, time: Duration) -> usize {
-        (self.0 * time.as_secs_f64()) as usize
-    }
-
-    fn time_of(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.0)
-    }
-
-    /// One request, however early or late, moves the limit by a factor of two at most.
-    fn record(&mut self, bytes: usize, time: Duration, target: Duration, halvings: u32) {
-        let sample = bytes as f64 / time.clamp(target / 4, target * 4).as_secs_f64();
-        self.0 = (0..halvings).fold(sample, |towards, _| (self.0 * towards).sqrt());
-    }
-}
-
-/// What a durable write takes, however short.
-#[derive(Default)]
-struct SyncTime {
-    /// The last two samples. One slow sync shows nothing, so the estimate is the lesser.
-    samples: [Duration; 2],
-    measured: Option<Instant>,
-}
-
-impl SyncTime {
-    fn estimate(&self) -> Duration {
-        self.samples[0].min(self.samples[1])
-    }
-
-    fn record(&mut self, sample: Duration, now: Instant) {
-        self.samples = [self.samples[1], sample];
-        // A surprise is measured again at once.
-        self.measured = (sample <= GROUP_TIME_MAX.max(2 * self.estimate())).then_some(now);
-    }
-
-    fn is_stale(&self, now: Instant) -> bool {
-        self.measured.is_none_or(|measured| now - measured > PROBE_INTERVAL.max(16 * self.estimate()))
     }
 }
 
@@ -275,7 +169,7 @@ impl<W> Queue<W> {
             last_run: None,
             runs_in_flight: 0,
             run_bytes_in_flight: 0,
-            turns: Turns::new(),
+            turns: Turns::new(SEEK_TRANSFERS * floor_bytes),
             window_rate: Rate(first_guess / 2.0),
             window_bytes_in_flight: 0,
             bare_sync_time: SyncTime::default(),
@@ -287,12 +181,6 @@ impl<W> Queue<W> {
             served: Default::default(),
             virtual_time: 0,
         }
-    }
-
-    /// Where a sync alone takes longer than the usual bound, a group's bytes get as long again.
-    fn group_time(&self) -> Duration {
-        let sync_time = self.sync_time.estimate();
-        (SYNCS_PER_GROUP * sync_time).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX.max(2 * sync_time))
     }
 
     pub fn has_slow_syncs(&self) -> bool {
@@ -331,94 +219,6 @@ impl<W> Queue<W> {
     /// When a commit group that waits for a turn may go in any case. Each time is given once.
     pub fn poll_timer(&mut self, now: Instant) -> Option<Instant> {
         (self.takes_turns() && self.is_turn_in_flight(now)).then(|| self.turns.poll_timer(now))?
-    }
-
-    /// On a drive that takes turns, a probe would cost each waiting append a sync. So it is made only if they are late anyway.
-    fn is_probe_due(&self, now: Instant) -> bool {
-        self.sync_time.is_stale(now) && (!self.takes_turns() || self.has_backlog(now))
-    }
-
-    /// A commit group of this size gains little by being longer.
-    pub fn long_group_bytes(&self) -> usize {
-        8 * self.floor_bytes
-    }
-
-    /// When a second commit group may start, if just one is in flight.
-    pub fn overlap_at(&self) -> Option<Instant> {
-        let bytes = self
-            .groups
-            .front()
-            .filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX && !self.takes_turns())?;
-        let time = self.group_rate.time_of(*bytes).max(self.sync_time.estimate());
-        Some(self.group_began + time.saturating_sub(OVERLAP))
-    }
-
-    /// The size at which a commit group is full, if one should be written now.
-    pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
-        if waiting_bytes == 0 || self.is_paused || self.allowance.is_some_and(|bytes| bytes <= 0) {
-            return None;
-        }
-        let is_other_next = || self.next_chore(now).is_some() || self.next_transfer(now).is_some();
-        if self.takes_turns() && (self.is_turn_in_flight(now) || is_other_next()) {
-            return None;
-        }
-        if self.is_probe_due(now) {
-            // Where syncs are slow, a group of one append would cost the others a whole sync, and more barely lengthen it.
-            let time = if self.has_slow_syncs() { self.sync_time.estimate() / 4 } else { Duration::ZERO };
-            let bytes = self.group_rate.bytes_in(time);
-            return self.groups.is_empty().then(|| bytes.clamp(1, GROUP_FACTOR_MAX * self.floor_bytes));
-        }
-        let limit = self.group_rate.bytes_in(self.group_time() * self.turn_factor(now));
-        let limit = limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes);
-        // A second group delays the first, and shuts out the appends that come meanwhile. So it begins early only if it is full.
-        let may_overlap = waiting_bytes >= limit && self.overlap_at().is_some_and(|at| at <= now);
-        (self.groups.is_empty() || may_overlap).then_some(limit)
-    }
-
-    pub fn start_group(&mut self, bytes: usize, limit_bytes: usize, now: Instant) -> Grant {
-        if self.groups.is_empty() {
-            self.group_began = now;
-        }
-        self.groups.push_back(bytes);
-        self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
-        self.last_group = Some(now);
-        let is_probe = self.is_probe_due(now);
-        let is_limited = bytes >= limit_bytes && !is_probe;
-        if is_limited {
-            self.last_limited_group = Some(now);
-        }
-        Grant { is_probe, ..Grant::new(bytes, self.groups.iter().sum(), is_limited, now) }
-    }
-
-    /// Groups finish in the order in which they started.
-    pub fn finish_group(&mut self, grant: Grant, now: Instant) {
-        self.groups.pop_front();
-        let time = now - mem::replace(&mut self.group_began, now);
-        self.turns.begin_after_group(time, now);
-        // A group that is kept short to time a sync has left the other appends waiting.
-        self.turns.is_over = grant.is_probe && self.sync_time.measured.is_some();
-        let is_short = grant.bytes <= self.floor_bytes || grant.is_probe;
-        // With no probes, only a long group that is quick can show that syncs have become quicker.
-        let is_quick = self.takes_turns() && time < self.sync_time.estimate();
-        // A rate that was learned while groups took two writes would otherwise make a mere burst pass for a flood.
-        if self.takes_turns() && !is_short {
-            self.group_rate.0 =
-                self.group_rate.0.max(grant.bytes as f64 / time.max(SERIAL_SYNC_TIME).as_secs_f64());
-        }
-        if grant.is_limited {
-            self.group_rate.record(grant.bytes, time, self.group_time() * self.turn_factor(now), HALVINGS);
-        } else if (is_short || is_quick) && grant.in_flight_bytes == grant.bytes {
-            let sample = if is_short {
-                time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 2)
-            } else {
-                time
-            };
-            self.sync_time.record(sample, now);
-            self.write_time.record(sample / grant.write_count, now);
-            if self.window_bytes_in_flight == 0 && self.last_turn < grant.at {
-                self.bare_sync_time.record(sample, now);
-            }
-        }
     }
 
     pub fn is_quiet(&self) -> bool {
@@ -507,10 +307,10 @@ impl<W> Queue<W> {
         must_wait
     }
 
-    fn next_chore(&self, now: Instant) -> Option<Chore> {
+    fn is_chore_next(&self, now: Instant) -> bool {
         let is_drive_free =
             || self.groups.is_empty() && !self.is_turn_in_flight(now) && !self.turns.is_chore_in_flight;
-        self.turns.next_chore().filter(|_| !self.takes_turns() || is_drive_free())
+        self.turns.is_chore_due() && (!self.takes_turns() || is_drive_free())
     }
 
     /// Where syncs are slow, a request is late whatever its size, and appends lose little more by waiting for it.
@@ -582,13 +382,13 @@ impl<W> Queue<W> {
         if self.is_paused {
             return None;
         }
-        let has_next = || self.next_chore(now).is_some() || self.next_transfer(now).is_some();
+        let has_next = || self.is_chore_next(now) || self.next_transfer(now).is_some();
         if self.groups.is_empty() && !self.is_turn_in_flight(now) && (self.turns.is_spent(now) || !has_next())
         {
             self.turns.begin(now);
         }
-        if let Some(chore) = self.next_chore(now) {
-            let waiter = self.turns.start_chore(chore, now);
+        if self.is_chore_next(now) {
+            let waiter = self.turns.start_chore(now);
             return Some((waiter, Grant { is_chore: true, ..Grant::new(0, 0, false, now) }));
         }
         let (class, bytes, window_bytes) = self.next_transfer(now)?;
@@ -618,7 +418,7 @@ impl<W> Queue<W> {
     /// `began` is when the turn's transfer reached a disk thread, if it was made at all.
     pub fn finish_turn(&mut self, grant: Grant, began: Option<Instant>, now: Instant) {
         if grant.is_chore {
-            self.turns.finish_chore(now - grant.at >= SERIAL_SYNC_TIME / 2);
+            self.turns.finish_chore(now - grant.at >= SERIAL_SYNC_TIME / 2, now);
             return;
         }
         self.turns.finish_transfer(grant.is_run, self.has_backlog(now), now);

@@ -14,27 +14,19 @@ const APPEND_TIME: Duration = Duration::from_millis(40);
 /// A turn that has been given nothing new for this long no longer holds appends up. The drive may not be serial after all.
 const HOLD_TIME_MAX: Duration = Duration::from_millis(100);
 
-/// One short call to the drive, in the order in which they get their turns.
+/// A chore waits for a turn with which the oldest append would wait no longer than this, if no more came meanwhile.
+const CHORE_APPEND_TIME: Duration = Duration::from_millis(39);
+/// Once it has let this many turns pass, it accepts a commit group's time more. That slack grows with the square of its wait.
+const PATIENCE_TURNS: f64 = 22.0;
+
+/// One short call to the drive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Chore {
     /// The sync of new replicas' names, which their first appends wait for.
     Creation,
-    /// A read or a write outside the log, after which the next commit group has to seek too.
-    Seek,
+    /// A read or a write of this many bytes outside the log, after which the next commit group has to seek too.
+    Seek(usize),
     Sync,
-}
-
-impl Chore {
-    const ALL: [Self; 3] = [Self::Creation, Self::Seek, Self::Sync];
-
-    /// It waits for a commit group that took no more than this many times the mean, but lets only so many turns pass.
-    fn patience(self) -> (f64, u32) {
-        match self {
-            Self::Creation => (1.3, 1),
-            Self::Seek => (1.0, 8),
-            Self::Sync => (1.15, 4),
-        }
-    }
 }
 
 pub struct Turns<W> {
@@ -43,42 +35,59 @@ pub struct Turns<W> {
     pub is_over: bool,
     has_had_chore: bool,
     pub is_chore_in_flight: bool,
-    /// How long the appends that are waiting now have waited for the last commit group, and whether a chore had lengthened that.
+    /// How long the appends that are waiting now have waited for the last commit group.
     last_group_time: Duration,
-    follows_chore: bool,
+    /// What their own group would take if it began now, without its seek, and whether it has to seek in any case.
+    next_group_time: Duration,
+    next_group_seeks: bool,
+    /// A seek is taken to last as long.
+    sync_time: Duration,
     last_grant: Instant,
     /// When the timer that was last asked for goes off.
     timer: Instant,
     mean_group_time: Duration,
-    /// For each kind of chore, its waiters, and how many turns the first has let pass.
-    chores: [(VecDeque<W>, u32); Chore::ALL.len()],
+    /// So many bytes take about as long to transfer as a seek does.
+    seek_bytes: usize,
+    group_count: u64,
+    /// In order, each with the `group_count` at which it began to wait.
+    chores: VecDeque<(Chore, u64, W)>,
 }
 
 impl<W> Turns<W> {
-    pub fn new() -> Self {
+    pub fn new(seek_bytes: usize) -> Self {
         Self {
             began: Instant::BOOT,
             is_over: false,
             has_had_chore: false,
             is_chore_in_flight: false,
             last_group_time: Duration::ZERO,
-            follows_chore: false,
+            next_group_time: Duration::ZERO,
+            next_group_seeks: false,
+            sync_time: Duration::ZERO,
             last_grant: Instant::BOOT,
             timer: Instant::BOOT,
             mean_group_time: Duration::ZERO,
-            chores: Default::default(),
+            seek_bytes,
+            group_count: 0,
+            chores: VecDeque::new(),
         }
     }
 
     pub fn begin_after_group(&mut self, group_time: Duration, now: Instant) {
-        let follows_chore = self.has_had_chore;
         self.begin(now);
-        self.follows_chore = follows_chore;
         self.last_group_time = group_time;
         self.mean_group_time = (self.mean_group_time * 7 + group_time) / 8;
-        for (waiters, passed_count) in &mut self.chores {
-            *passed_count = if waiters.is_empty() { 0 } else { *passed_count + 1 };
-        }
+        self.group_count += 1;
+    }
+
+    pub fn foresee_group(&mut self, bytes: usize, seeks: bool, sync_time: Duration) {
+        self.sync_time = sync_time;
+        self.next_group_time = sync_time + self.transfer_time(bytes);
+        self.next_group_seeks = seeks;
+    }
+
+    fn transfer_time(&self, bytes: usize) -> Duration {
+        self.sync_time.mul_f64(bytes as f64 / self.seek_bytes.max(1) as f64)
     }
 
     /// The last turn has ended, and no commit group has followed it.
@@ -86,8 +95,8 @@ impl<W> Turns<W> {
         self.began = now;
         self.is_over = false;
         self.has_had_chore = false;
-        self.follows_chore = false;
         self.last_group_time = Duration::ZERO;
+        self.next_group_time = Duration::ZERO;
     }
 
     /// Where commit groups alone take too long, other work still gets a third of the drive, unless appends are queueing.
@@ -101,38 +110,41 @@ impl<W> Turns<W> {
     }
 
     pub fn push_chore(&mut self, chore: Chore, waiter: W) {
-        self.chores[chore as usize].0.push_back(waiter);
+        let place = if chore == Chore::Creation { 0 } else { self.chores.len() };
+        self.chores.insert(place, (chore, self.group_count, waiter));
     }
 
-    pub fn next_chore(&self) -> Option<Chore> {
-        let is_waiting = |chore: Chore| !self.chores[chore as usize].0.is_empty();
-        let is_ready = |chore: &Chore| {
-            let (factor, turn_count) = chore.patience();
-            // A seek goes only after a group that no chore has lengthened, and syncs leave room for such a group.
-            let is_in_the_way = match chore {
-                Chore::Creation => false,
-                Chore::Seek => self.follows_chore,
-                Chore::Sync => is_waiting(Chore::Seek),
-            };
-            let is_good_time = self.last_group_time <= self.mean_group_time.mul_f64(factor) && !is_in_the_way;
-            is_waiting(*chore) && (is_good_time || self.chores[*chore as usize].1 > turn_count)
+    pub fn is_chore_due(&self) -> bool {
+        let Some((chore, since, _)) = self.chores.front().filter(|_| !self.has_had_chore && !self.is_over)
+        else {
+            return false;
         };
-        Chore::ALL.into_iter().find(is_ready).filter(|_| !self.has_had_chore && !self.is_over)
+        let passed_count = self.group_count - since;
+        let (chore_time, seeks_back) = match *chore {
+            Chore::Creation if passed_count > 1 => return true,
+            Chore::Creation | Chore::Sync => (self.sync_time, self.next_group_seeks),
+            Chore::Seek(bytes) => (self.sync_time + self.transfer_time(bytes), true),
+        };
+        let seek_time = if seeks_back { self.sync_time } else { Duration::ZERO };
+        let wait = self.last_group_time + chore_time + seek_time + self.next_group_time;
+        // Where commit groups alone take too long, no turn would be good enough.
+        let usual = CHORE_APPEND_TIME.max(2 * self.mean_group_time + self.sync_time);
+        wait <= usual + self.mean_group_time.mul_f64((passed_count as f64 / PATIENCE_TURNS).powi(2))
     }
 
-    pub fn start_chore(&mut self, chore: Chore, now: Instant) -> W {
-        let (waiters, passed_count) = &mut self.chores[chore as usize];
-        *passed_count = 0;
+    pub fn start_chore(&mut self, now: Instant) -> W {
+        let (.., waiter) = self.chores.pop_front().expect("a chore is due");
         self.has_had_chore = true;
         self.is_chore_in_flight = true;
         self.last_grant = now;
-        waiters.pop_front().expect("the chore is waiting")
+        waiter
     }
 
     /// A chore may find that another has done its work.
-    pub fn finish_chore(&mut self, has_used_drive: bool) {
+    pub fn finish_chore(&mut self, has_used_drive: bool, now: Instant) {
         self.is_chore_in_flight = false;
         self.has_had_chore &= has_used_drive;
+        self.is_over |= has_used_drive && self.is_half_gone(false, now);
     }
 
     pub fn start_transfer(&mut self, now: Instant) {
@@ -141,7 +153,11 @@ impl<W> Turns<W> {
 
     /// Reads that the page cache answers leave the turn's time to others.
     pub fn finish_transfer(&mut self, is_run: bool, has_backlog: bool, now: Instant) {
-        self.is_over |= is_run || now - self.began >= self.time(has_backlog) / 2;
+        self.is_over |= is_run || self.is_half_gone(has_backlog, now);
+    }
+
+    fn is_half_gone(&self, has_backlog: bool, now: Instant) -> bool {
+        now - self.began >= self.time(has_backlog) / 2
     }
 
     /// Whether the drive has been left alone for longer than a turn, so that what comes now can have a whole one.

@@ -1,0 +1,67 @@
+# Births in the log, and choosing a turn
+
+**Chosen:** on a spinning disk a replica's first append no longer waits for a sync of its file's name, and each short call waits for the turn that an append can best afford.
+One modelled disk now takes 50 MB/s with retention at a p99 of 46 ms. [The format's reference](../docs/reference/chunk-format.md#births) has the rules.
+
+## The problem
+
+[With turns](turns-on-a-spinning-disk.md), that load had a p99 of 53 ms, and up to 60 on three disks. Of 43 turns a second, 31 had a short call, and over half of those were syncs of new replicas' names.
+They left few quick groups for the five seeks in each second to follow.
+
+## What each change gains
+
+The method is that page's: seed 0 of `slow_spinning.rs`, at 50 MB/s with retention. "Of three" is the disk's 99.67th percentile, which bounds the p99 on three disks. Each row adds to the one above, and times are in ms.
+
+| Change | 300 busy files: p99, and of three | One busy file | Short calls a second |
+|---|---|---|---|
+| None | 53.5, 60.5 | 50.9, 54.6 | 31 |
+| Births | 52.0, 56.6 | 50.3, 53.9 | 16 |
+| Choosing a turn | 45.5, 48.6 | 45.8, 49.6 | |
+| No sync of lengths when deleted extents leave the log, a rarer move of the mark, and patience by age | 46.1, 49.7 | 44.8, 48.1 | 13 |
+
+The last row gains nothing at this seed. It is for the seeds in which a segment's calls fell behind, so that the next segment was late and groups took two writes. Choosing a turn wasn't timed without births.
+Over six seeds of each load, a nearly identical build had a p99 of 44.8 to 46.1 ms, and 48.0 to **50.4** of three. So the bound has little room, and one run of twelve missed it.
+
+## Births
+
+The design called for notes in the log's tables: of each replica's creation, length, seal and removal, and of the stamp and the log position. Only creation was worth it, and it needs no note, since an extent at position 0 already says that a replica began.
+
+What it needs is a way to say that the extent no longer counts, or a removed replica would come back. That is the *birth mark*, a name in the log's directory. It can be renamed or removed on a full disk, where a note couldn't be written.
+
+- **The file is still created before the first append,** and only its sync is put off. So a disk that has no inodes refuses the append as before, and reads, drains and seals always find a file.
+- **A lost table can hide a birth.** An empty file used to show that the replica might have frames there. Now a start can't know which replicas to doubt, so it drops the stamp, and the disk counts as an old image.
+  That needs a stamp in the catalog, so a process makes no mark until it has saved eight. A bad sector that later reads again doesn't bring the stamp back.
+- **Flash has no mark.** Its sync is quick, and isn't worth that rule.
+
+`births.rs` in the store's tests cuts the power at any step while writes fail and sectors are damaged. Four mutants undo its rules.
+
+## Choosing a turn
+
+A short call used to wait for a group that was no slower than the mean, and after four or eight turns it went in any case. That was often just after a seek's long group, which is the worst time.
+
+When a group ends, the store knows how long the waiting appends have waited and how many bytes they have. It adds the call's seek, its bytes and the seek back, and lets the call go if that comes to 39 ms.
+The limit rises with the square of the turns that the call has let pass, and calls go in order.
+
+| Limit, ms | Turns after which it is a group's time higher | Of three, in four runs |
+|---|---|---|
+| 38 | 20 | 48.2 to 49.6 |
+| 38 | 32 | 47.6 to **82.2** |
+| 41 | 20 | 48.2 to 50.0 |
+| 41 | 32 | 47.8 to 50.1 |
+
+We chose 39 and 22, so they are fitted to this model of a disk.
+
+## What wasn't kept
+
+| Try | Result |
+|---|---|
+| Issuing each sync of a name together with a group, so that they share a flush | Only reasoned. The simulator would have shown a gain, but the lab's disk and a real journal wouldn't |
+| No short call before the group that may pad its segment out | No gain in twelve runs |
+| A shorter group after a seek | Only reasoned. The appends that it leaves out then wait longer than the oldest did |
+
+## What is left
+
+The slowest appends are those around the writing and reading of a segment's checksums, which take 12 ms each, and around a segment's padding.
+
+**A scan of one busy file among 300 still gets 6% of the disk while the drain is put off.** That file has 16% of the log's bytes, so no reading of the log can give it more than that.
+Gathering its bytes means writing them again, in runs of at least 1.8 MB for a scan to get 60%. For that one file this would be 4.5 more calls a second, of 20 ms each, where no call over 12 ms fits within 50.
