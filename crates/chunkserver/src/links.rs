@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use protocol::messages::heartbeat::{Cause, Close, Release};
 use protocol::messages::replication::{Confirm, Probe, Replicate};
 use protocol::{DiskId, Incarnation, Lease, LeaseId};
@@ -32,7 +31,6 @@ pub(crate) struct Links {
     connections: [Connection; 2],
     /// One for each connection.
     detectors: [FailureDetector; 2],
-    confirming: Option<Task>,
     closing: Option<Task>,
     ending: Option<Task>,
 }
@@ -50,7 +48,6 @@ impl Links {
             lane: Lane::SHARED,
             connections: secondaries.each_ref().map(|peer| peer.lane(Lane::SHARED)),
             detectors: [detector.clone(), detector],
-            confirming: None,
             closing: None,
             ending: None,
             secondaries,
@@ -59,13 +56,9 @@ impl Links {
 
     /// Only while no batch is in flight, so that batches arrive in the order sent.
     pub fn choose_lane(&mut self, has_small_records: bool) {
-        let is_light = || {
-            self.server.turn_interval().is_some()
-                && self.server.append_credits.held_bytes() < self.server.config.primary_queue_bytes / 4
-        };
         let lane = match has_small_records {
             true => Lane::SHARED,
-            false if is_light() => Lane::CROWD,
+            false if self.server.is_keeping_up_with_crowd() => Lane::CROWD,
             false => Lane::of(self.lease),
         };
         if lane != self.lane {
@@ -98,14 +91,20 @@ impl Links {
         }
     }
 
-    pub fn confirm(&mut self, request: &Confirm) {
-        let (lease, driver) = (self.lease, self.driver.clone());
-        let calls = self.secondaries.each_ref().map(|peer| peer.control().send(request, &[]));
-        self.confirming = Some(Task::spawn(async move {
-            for (slot, answer) in (OWN + 1..).zip(join_all(calls).await) {
-                driver.with(|shard| shard.handle_confirm(lease, slot, answer.is_ok()));
+    /// For a crowd, it shares a write with the turn's batches. Otherwise it mustn't queue behind any.
+    pub fn confirm(&self, request: &Confirm) {
+        let is_for_crowd = self.server.is_keeping_up_with_crowd();
+        for (nth, (peer, lane)) in self.secondaries.iter().zip(&self.connections).enumerate() {
+            let is_shared = is_for_crowd && lane.is_established() && !lane.is_closed();
+            let connection = if is_shared { lane.clone() } else { peer.control() };
+            let (lease, slot, driver) = (self.lease, OWN + 1 + nth, self.driver.clone());
+            let handle_answer = move |answer: Result<(), _>| {
+                driver.with(|shard| shard.handle_confirm(lease, slot, answer.is_ok()))
+            };
+            if connection.send_then(request, 0, |_| {}, handle_answer).is_err() {
+                self.driver.with(|shard| shard.handle_confirm(lease, slot, false));
             }
-        }));
+        }
     }
 
     /// Closes a connection that has stopped answering, which fails its batches.

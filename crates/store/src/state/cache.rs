@@ -4,6 +4,7 @@
 //! a replica's last extents, which go from memory to its file in one long write.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,6 +61,18 @@ impl Replica {
     pub(super) fn bytes_in_memory(&self) -> &VecDeque<(u32, Bytes)> {
         let is_longer = |run: &&MemoryRun| self.recent.front().is_none_or(|(start, _)| run.start() < *start);
         self.run.as_deref().filter(is_longer).map_or(&self.recent, |run| &run.pieces)
+    }
+
+    /// Its bytes at these positions, as far as it goes, if they are in memory and make at most `pieces_max` pieces.
+    pub fn cached(&self, positions: Range<u32>, pieces_max: usize) -> Option<Vec<Bytes>> {
+        let (pieces, start, end) = (self.bytes_in_memory(), positions.start, positions.end.min(self.length));
+        let first = pieces.partition_point(|(at, _)| *at <= start).checked_sub(1)?;
+        let wanted = first..pieces.partition_point(|(at, _)| *at < end);
+        let cut = |(at, piece): &(u32, Bytes)| {
+            piece.slice(start.saturating_sub(*at) as usize..piece.len().min((end - at) as usize))
+        };
+        (self.hidden_end <= start && start < end && wanted.len() <= pieces_max)
+            .then(|| pieces.range(wanted).map(cut).collect())
     }
 
     pub(super) fn count_extents_from(&self, position: u32) -> usize {
