@@ -21,7 +21,10 @@ pub use failure_detector::FailureDetector;
 pub use host::{
     Entered, ExecutorId, Host, cover, enter, executor_id, jitter, random, random_below, worker_count,
 };
-pub use linux::{guard_look_ups_against_forks, overflow_from, sleep_between_turns, wake_idle_overflow};
+pub use linux::{
+    guard_look_ups_against_forks, move_heap_to_huge_pages, overflow_from, sleep_between_turns,
+    wake_idle_overflow,
+};
 pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, with_panic_handler, yield_now};
 
 /// The process is short of memory or of file descriptors, which says nothing about the disk or the peer that it was using.

@@ -1,15 +1,16 @@
 //! Giving the memory that a chunkserver has freed back to the kernel.
 //!
-//! Freed pages are kept for a few seconds, since faulting them in again costs a tenth more CPU. They can come to half as much
-//! as is in use, so a server that is past its budget keeps none.
+//! Faulting freed pages in again costs a tenth more CPU. So they are kept for a few seconds, and a busy server keeps them all,
+//! in huge pages. They can come to half as much as is in use, so a server that is past its budget keeps none.
 
 use std::cell::Cell;
 use std::convert::Infallible;
+use std::ffi::c_long;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use mimalloc::sys::mi_option_purge_delay;
-use runtime::Instant;
+use runtime::{Instant, Task};
 
 /// How often the server's memory is compared with its budget, and how often spare memory goes back while it is past that.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -18,6 +19,13 @@ const PURGE_INTERVAL: Duration = Duration::from_secs(4);
 /// How often a thread that has work frees its heap's unused pages. A disk thread that has none does so by exiting.
 const HEAP_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A server is busy while it uses this much CPU time between two checks.
+const BUSY_CPU_TIME: Duration = Duration::from_millis(100);
+/// A busy server's allocator waits this long before it gives free memory back. It must still note what it could give back.
+const BUSY_PURGE_DELAY_MS: c_long = 3_600_000;
+/// How much of the time between two checks may go on moving the heap to huge pages.
+const MOVING_TIME_MAX: Duration = Duration::from_millis(20);
+
 static IS_PAST_BUDGET: AtomicBool = AtomicBool::new(false);
 
 /// The allocator gives unused memory back only while it is being asked for more, so a server that fell idle would
@@ -25,10 +33,23 @@ static IS_PAST_BUDGET: AtomicBool = AtomicBool::new(false);
 pub async fn keep_returning(budget_bytes: u64) -> Infallible {
     let usual_delay_ms = mimalloc::option_get(mi_option_purge_delay);
     let mut purged_at = runtime::now();
+    let mut cpu_time = runtime::cpu_time();
+    let mut moving = None::<Task>;
     loop {
         runtime::sleep(CHECK_INTERVAL).await;
         let is_past_budget = monitor::resident_bytes().is_some_and(|bytes| bytes > budget_bytes);
         IS_PAST_BUDGET.store(is_past_budget, Ordering::Relaxed);
+        let earlier_cpu_time = std::mem::replace(&mut cpu_time, runtime::cpu_time());
+        if !is_past_budget && cpu_time - earlier_cpu_time >= BUSY_CPU_TIME {
+            purged_at = runtime::now();
+            mimalloc::option_set(mi_option_purge_delay, BUSY_PURGE_DELAY_MS);
+            if !moving.as_mut().is_some_and(Task::is_running) {
+                moving = Some(runtime::on_disk_thread(async {
+                    runtime::move_heap_to_huge_pages(MOVING_TIME_MAX)
+                }));
+            }
+            continue;
+        }
         if is_past_budget || purged_at.elapsed() >= PURGE_INTERVAL {
             purged_at = runtime::now();
             runtime::disk::release_buffers();

@@ -11,9 +11,9 @@ use memmap2::{Advice, MmapMut};
 use rustix::fs::{AtFlags, StatxFlags};
 use rustix::io::retry_on_intr;
 
+use super::huge_pages::{self, HUGE_PAGE_BYTES};
 use crate::disk::{BLOCK_BYTES, Mode};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Only the part of a buffer that has been used takes memory.
 const BUFFER_BYTES: usize = 32 << 20;
 /// A shorter write uses ordinary pages, so a server that is never busy holds no huge page.
@@ -138,18 +138,8 @@ fn write_through(buffer: &mut [u8], file: &fs::File, mut position: u64, pieces: 
     file.write_all_at(&buffer[..filled], position)
 }
 
-#[allow(unsafe_code)]
 fn map_huge_pages() -> io::Result<MmapMut> {
-    // The allocator turns huge pages off for the whole process. From Linux 6.18 they can be allowed just where they are
-    // asked for, and before that only everywhere.
-    const EXCEPT_ADVISED: libc::c_ulong = 2;
-    let (off, on, unused): (libc::c_ulong, libc::c_ulong, libc::c_ulong) = (0, 1, 0);
-    // SAFETY: the calls take no pointers.
-    unsafe {
-        if libc::prctl(libc::PR_SET_THP_DISABLE, on, EXCEPT_ADVISED, unused, unused) != 0 {
-            libc::prctl(libc::PR_SET_THP_DISABLE, off, unused, unused, unused);
-        }
-    }
+    huge_pages::allow();
     let buffer = MmapMut::map_anon(BUFFER_BYTES + HUGE_PAGE_BYTES)?;
     // Without them the write is only slower.
     let _ = buffer.advise(Advice::HugePage);

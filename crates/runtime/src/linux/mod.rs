@@ -7,6 +7,7 @@ mod direct;
 mod disk;
 mod disk_threads;
 mod held_dirs;
+mod huge_pages;
 mod machine;
 mod mounts;
 mod movable_socket;
@@ -25,6 +26,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::{has_huge_pages, release_buffers};
 pub use self::disk_threads::{on_thread_done, refused_threads, reserve_threads};
+pub use self::huge_pages::move_heap_to_huge_pages;
 pub use self::names::guard_look_ups_against_forks;
 pub use self::overflow::{overflow_from, sleep_between_turns, wake_idle_overflow};
 use crate::{Clock, Host, Instant};
