@@ -13,6 +13,8 @@ use runtime::Instant;
 const PERIOD: Duration = Duration::from_millis(250);
 /// Writers are counted by hashing them to this many bits. A collision only shortens the turns.
 const WRITER_BITS: usize = 1 << 14;
+/// Up to this many times the least rate for turns, a server has the CPU to send a batch of each lease in each turn.
+const EAGER_LOAD_MAX: f64 = 6.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct TurnLimits {
@@ -43,12 +45,14 @@ pub(crate) struct CrowdMeter {
     period_began: Instant,
     frames: u64,
     writers: Box<[u64; WRITER_BITS / 64]>,
+    /// The last period's frames, as a multiple of the least rate for turns.
+    load: f64,
     interval: Option<Duration>,
 }
 
 impl CrowdMeter {
     pub fn new(limits: TurnLimits, now: Instant) -> Self {
-        Self { limits, period_began: now, frames: 0, writers: Box::new([0; _]), interval: None }
+        Self { limits, period_began: now, frames: 0, writers: Box::new([0; _]), load: 0.0, interval: None }
     }
 
     /// Takes the writer of each frame.
@@ -64,6 +68,8 @@ impl CrowdMeter {
     pub fn turn_interval(&mut self, now: Instant) -> Option<Duration> {
         let elapsed = now - self.period_began;
         if elapsed >= PERIOD {
+            self.load =
+                self.frames as f64 / elapsed.as_secs_f64() / f64::from(self.limits.frames_per_second_min);
             self.interval = self.interval_after(elapsed);
             self.period_began = now;
             self.frames = 0;
@@ -72,10 +78,14 @@ impl CrowdMeter {
         self.interval
     }
 
+    /// Whether the turns gather small records well enough, so that those needn't also wait for their lease's batch in flight.
+    pub fn is_eager(&self) -> bool {
+        self.interval.is_some() && self.load <= EAGER_LOAD_MAX
+    }
+
     fn interval_after(&self, elapsed: Duration) -> Option<Duration> {
-        let TurnLimits { frames_per_second_min, interval_max, interval_min, turns_per_frame_min } =
-            self.limits;
-        let load = self.frames as f64 / elapsed.as_secs_f64() / f64::from(frames_per_second_min);
+        let TurnLimits { interval_max, interval_min, turns_per_frame_min, .. } = self.limits;
+        let load = self.load;
         if load < 1.0 {
             return None;
         }
@@ -107,6 +117,9 @@ mod tests {
         assert_eq!(turn_micros(&mut meter, 3000, 2400), None);
         assert_eq!(turn_micros(&mut meter, 3000, 4000), Some(1666));
         assert_eq!(turn_micros(&mut meter, 3000, 10_000), Some(2000));
+        assert!(meter.is_eager());
+        assert_eq!(turn_micros(&mut meter, 3000, 20_000), Some(2000));
+        assert!(!meter.is_eager());
         assert_eq!(meter.turn_interval(meter.period_began + 4 * PERIOD), None);
     }
 

@@ -287,6 +287,10 @@ impl<A> Primary<A> {
         self.sequencer.raise_stamp(time.unwrap_or_default());
     }
 
+    pub fn set_eager(&mut self, is_eager: bool) {
+        self.sequencer.is_eager = is_eager;
+    }
+
     pub fn handle_confirm(&mut self, slot: usize, is_confirmed: bool, out: &mut Outputs<A>) {
         match self.barrier.handle_answer(slot - 1, is_confirmed) {
             Some(true) => out.push(Action::WakeReads(self.lease)),

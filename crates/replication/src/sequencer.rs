@@ -57,6 +57,8 @@ pub struct Sequencer {
     /// The positions of the open chunk's frames that some replica has yet to sync.
     uncommitted: VecDeque<u32>,
     unsent: VecDeque<Batch>,
+    /// Small records don't wait for the batch in flight.
+    pub is_eager: bool,
 }
 
 impl Sequencer {
@@ -77,6 +79,7 @@ impl Sequencer {
             kafka_writers: BTreeSet::new(),
             uncommitted: VecDeque::new(),
             unsent: VecDeque::new(),
+            is_eager: false,
         }
     }
 
@@ -188,7 +191,8 @@ impl Sequencer {
         if inflight_count == 0 || is_full {
             return true;
         }
-        let is_filling = batch.has_small_records() && batch.bytes() < self.config.eager_bytes;
+        let is_filling =
+            !self.is_eager && batch.has_small_records() && batch.bytes() < self.config.eager_bytes;
         !is_filling && inflight_count < self.config.batches_in_flight
     }
 

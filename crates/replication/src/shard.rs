@@ -41,6 +41,7 @@ pub struct Shard<A, B> {
     next_idle_tick: Option<Instant>,
     busy: BTreeSet<LeaseId>,
     leader_clock: LeaderClock,
+    is_eager: bool,
 
     leases: FxHashMap<LeaseId, ActiveLease<A>>,
     /// The log index of the newest heartbeat reply.
@@ -93,6 +94,7 @@ impl<A, B> Shard<A, B> {
             next_idle_tick: None,
             busy: BTreeSet::new(),
             leader_clock: LeaderClock::default(),
+            is_eager: false,
             leases: FxHashMap::default(),
             as_of: LogIndex::default(),
             complete_as_of: None,
@@ -226,6 +228,12 @@ impl<A, B> Shard<A, B> {
         self.leases.get_mut(&lease).into_iter().for_each(|active| active.replica.give_up_syncs());
     }
 
+    /// Whether the small records that come from now on are sent at the next poll, though their lease has a batch in flight.
+    /// Waiting for that batch saves messages, and makes an append take half as long again.
+    pub fn set_eager(&mut self, is_eager: bool) {
+        self.is_eager = is_eager;
+    }
+
     pub fn handle_append(
         &mut self,
         lease: LeaseId,
@@ -236,9 +244,10 @@ impl<A, B> Shard<A, B> {
         if self.primary(lease).is_none() {
             return self.out.push(Action::Answer(append.call, Err(Refusal::NoLease)));
         }
-        let time = self.leader_clock.at(now);
+        let (time, is_eager) = (self.leader_clock.at(now), self.is_eager);
         self.with_primary(lease, |primary, _, out| {
             primary.raise_stamp(time);
+            primary.set_eager(is_eager);
             primary.handle_append(append, pool, now, out);
         });
     }

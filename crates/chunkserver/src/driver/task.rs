@@ -31,6 +31,7 @@ impl Driver {
                 () = self.has_work.notified() => {}
             }
             let turn = server.turn_interval();
+            let is_eager = server.crowd.lock().is_eager();
             let next_turn = turn.map(|interval| runtime::now() + interval);
             std::mem::swap(&mut new_followers, &mut self.new_followers.lock());
             let timeout = {
@@ -43,6 +44,7 @@ impl Driver {
                         now,
                     );
                 }
+                shard.set_eager(is_eager);
                 shard.handle_timeout(now);
                 followers.step(&mut new_followers, turn, shard, now);
                 while let Some(action) = shard.poll_action(now) {
