@@ -190,6 +190,14 @@ fn a_small_batch_waits_for_company_only_while_another_is_in_flight() {
 }
 
 #[test]
+fn an_eager_primary_sends_a_small_batch_though_another_is_in_flight() {
+    let mut sequencer = sequencer(9, &Config::default());
+    sequencer.is_eager = true;
+    append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
+    assert!(sequencer.should_send(1) && !sequencer.should_send(usize::MAX));
+}
+
+#[test]
 fn ordinals_count_on_across_chunks_and_a_repeat_gets_the_one_that_it_had() {
     let mut sequencer = sequencer(9, &Config::default());
     let mut ordinals = |writer, first, sizes: &[usize]| {

@@ -66,6 +66,32 @@ fn a_primary_answers_tails_that_go_unread_without_their_bytes() {
     });
 }
 
+#[test]
+fn a_tail_waits_for_about_one_long_poll_and_is_answered_at_once_by_a_record() {
+    on_cluster(async |cluster| {
+        let appender = cluster.appender(60 * SECOND).await;
+        append(&appender, 1).await;
+        let chunk = cluster.client.locate(FILE).await.unwrap().pop().unwrap();
+        let from = Offset(chunk.length.into());
+        let tail = Tail { lease: chunk.handle.lease, from, max_bytes: 1 << 20, wait: true };
+        let connection = Connection::open(chunk.primary().unwrap().clone(), Identity::client());
+
+        let began = runtime::now();
+        let (mark, bytes) = connection.send(&tail, &[]).await.unwrap();
+        assert_eq!((mark.0, bytes.len()), (from, 0));
+        assert!((SECOND * 9 / 10..SECOND * 11 / 10).contains(&began.elapsed()), "{:?}", began.elapsed());
+
+        // These are more than a step answers itself, or than may share the cache's buffers.
+        let tails = Vec::from_iter((0..100).map(|_| connection.send(&tail, &[])));
+        runtime::sleep(SECOND / 5).await;
+        appender.append(vec![7; 100]).await.unwrap().await.unwrap();
+        for reply in runtime::timeout(SECOND / 10, join_all(tails)).await.unwrap() {
+            let (mark, bytes) = reply.unwrap();
+            assert!(mark.0 == from + bytes.len() as u64 && !bytes.is_empty());
+        }
+    });
+}
+
 /// A server with a slow disk, and a check of one of its full chunks.
 async fn slow_replica(cluster: &Cluster) -> (sim_runtime::Machine, Addr, Check) {
     append(&cluster.appender(20 * SECOND).await, 20).await;
