@@ -5,9 +5,15 @@
 
 mod authority;
 mod certificate;
+mod handshake;
+mod keys;
 mod pinned_authority;
 mod public_certificate;
+mod reader;
+#[cfg(test)]
+mod tests;
 mod transport;
+mod writer;
 
 use protocol::Role;
 use rustls::pki_types::ServerName;

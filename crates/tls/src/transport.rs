@@ -7,28 +7,27 @@ use futures::future::BoxFuture;
 use protocol::{Fingerprint, NodeKey, Role, Token};
 use rpc::{Credentials, TransportSecurity};
 use runtime::net::Stream;
-use rustls::client::{Resumption, WantsClientCert};
+use rustls::client::{Resumption, UnbufferedClientConnection, WantsClientCert};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
+use rustls::server::UnbufferedServerConnection;
 use rustls::{CertificateError, ClientConfig, ConfigBuilder, ServerConfig, SupportedProtocolVersion};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificate::role_of;
+use crate::handshake::{protect, shake_hands};
+use crate::keys::broken;
 use crate::name_of;
 use crate::pinned_authority::PinnedAuthority;
 
 pub const VERSIONS: &[&SupportedProtocolVersion] = &[&rustls::version::TLS13];
 
-/// Left to itself, rustls reads a socket 4 KiB at a time.
-const READ_BYTES: usize = 64 << 10;
-/// How much is encrypted for one write to the socket.
-const WRITE_BYTES: usize = 256 << 10;
+/// A connection takes a new sending key after this many records, which is half of what AES-GCM allows.
+const RECORDS_PER_KEY_MAX: u64 = 1 << 23;
 
 pub struct Tls {
-    connector: TlsConnector,
+    client_config: Arc<ClientConfig>,
     /// `None` for a client, which has no certificate and accepts no connections.
-    acceptor: Option<TlsAcceptor>,
+    server_config: Option<Arc<ServerConfig>>,
     node_key: Option<NodeKey>,
 }
 
@@ -62,11 +61,13 @@ pub fn client_config_for(
 }
 
 impl Tls {
-    pub fn new(mut client_config: ClientConfig, server_config: Option<ServerConfig>) -> Self {
+    pub fn new(mut client_config: ClientConfig, mut server_config: Option<ServerConfig>) -> Self {
         client_config.resumption = Resumption::disabled();
+        client_config.enable_secret_extraction = true;
+        server_config.iter_mut().for_each(|config| config.enable_secret_extraction = true);
         Self {
-            connector: Arc::new(client_config).into(),
-            acceptor: server_config.map(|config| Arc::new(config).into()),
+            client_config: client_config.into(),
+            server_config: server_config.map(Arc::new),
             node_key: None,
         }
     }
@@ -79,37 +80,26 @@ impl Tls {
 impl TransportSecurity for Tls {
     fn connect(&self, stream: Stream, callee: Role) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
-            let connecting = self.connector.connect(name_of(callee), join(stream));
-            let mut stream = connecting.await.map_err(|error| explain(error, callee))?;
-            stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-            Ok(split(stream))
+            let end = UnbufferedClientConnection::new(self.client_config.clone(), name_of(callee));
+            let mut end = end.map_err(broken)?;
+            let stream = shake_hands(&mut end, stream).await.map_err(|error| explain(error, callee))?;
+            protect(end, stream, RECORDS_PER_KEY_MAX)
         })
     }
 
     fn accept(&self, stream: Stream) -> BoxFuture<'_, io::Result<(Stream, Option<Role>)>> {
         Box::pin(async move {
-            let acceptor = self.acceptor.as_ref().ok_or(io::ErrorKind::Unsupported)?;
-            let mut stream = acceptor.accept(join(stream)).await?;
-            let session = stream.get_mut().1;
-            session.set_buffer_limit(Some(WRITE_BYTES));
-            let role = session.peer_certificates().and_then(|chain| role_of(chain.first()?));
-            Ok((split(stream), role))
+            let config = self.server_config.clone().ok_or(io::ErrorKind::Unsupported)?;
+            let mut end = UnbufferedServerConnection::new(config).map_err(broken)?;
+            let stream = shake_hands(&mut end, stream).await?;
+            let role = end.peer_certificates().and_then(|chain| role_of(chain.first()?));
+            Ok((protect(end, stream, RECORDS_PER_KEY_MAX)?, role))
         })
     }
 
     fn node_key(&self) -> Option<NodeKey> {
         self.node_key
     }
-}
-
-fn join(Stream { reader, writer }: Stream) -> impl AsyncRead + AsyncWrite + Send + Unpin {
-    tokio::io::join(BufReader::with_capacity(READ_BYTES, reader), writer)
-}
-
-/// The halves share a lock, but one task drives both.
-fn split(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Stream {
-    let (reader, writer) = tokio::io::split(stream);
-    Stream { reader: Box::new(reader), writer: Box::new(writer) }
 }
 
 fn explain(error: io::Error, callee: Role) -> io::Error {
