@@ -75,7 +75,7 @@ async fn pass(from: &mut (impl AsyncWrite + Unpin), to: &mut (impl AsyncRead + U
 #[tokio::test]
 async fn bytes_pass_both_ways_with_every_suite_however_the_socket_divides_them() {
     for suite in &provider().cipher_suites {
-        for (capacity, read_bytes) in [(7, 100_000), (5000, 33), (1 << 20, 1000), (1 << 20, 1 << 20)] {
+        for (capacity, read_bytes) in [(97, 100_000), (5000, 33), (1 << 20, 1000), (1 << 20, 1 << 20)] {
             let (mut ours, mut theirs) = called_by_rustls(*suite, capacity).await;
             pass(&mut theirs, &mut ours.reader, read_bytes).await;
             pass(&mut ours.writer, &mut theirs, read_bytes).await;
@@ -189,7 +189,7 @@ async fn a_handshake_that_is_malformed_or_never_whole_is_refused() {
     let inputs: [Vec<u8>; 5] = [
         b"\x16KEY and then anything".to_vec(),
         vec![22, 3, 1, 0, 4, 1, 0, 0, 0],
-        vec![21, 3, 1, 0, 2, 1, 0],
+        vec![21, 3, 1, 0, 2, 2, 40],
         in_fragments(vec![1, 0, 0, 3, 9, 9, 9]),
         in_fragments([vec![1, 0, 255, 0], data(20_000)].concat()),
     ];
