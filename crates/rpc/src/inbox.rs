@@ -1,20 +1,31 @@
 //! The receiving half of a connection.
 
-use std::io;
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
+use std::{io, mem};
 
 use bytes::{Buf, BytesMut};
 use protocol::wire::Envelope;
 use runtime::net::ReadHalf;
 use tokio::io::AsyncReadExt;
 
-/// Buffer space beyond what is needed, so that one read brings in many small messages.
-const READ_AHEAD_BYTES: usize = 16 << 10;
-/// The same after a longer message, which is thus read straight into a buffer of about its own size. That has room for the
-/// start of the next message, and whoever keeps the payload needn't copy it.
+/// Messages up to this long share buffers, so that one read brings in many.
+const SHORT_BYTES_MAX: usize = 16 << 10;
+const SHARED_BUFFER_BYTES: usize = 20 << 10;
+/// A longer message is read straight into a buffer of its own size, with this much room for the start of the next message. So
+/// whoever keeps the payload needn't copy it.
 const LONG_READ_AHEAD_BYTES: usize = 256;
 
-/// After a message larger than this, the buffer is replaced, or an idle connection would keep all its memory.
+/// After a message larger than this, the buffer is replaced, or a stalled connection would keep all its memory.
 const KEEP_BUFFER_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// A connection that has nothing to read leaves its buffer here, for the next that is polled. So idle connections hold no
+    /// memory, and busy ones read into memory that is in the cache.
+    static SPARE: Cell<Option<BytesMut>> = const { Cell::new(None) };
+}
 
 pub(crate) struct Inbox {
     reader: ReadHalf,
@@ -51,13 +62,13 @@ impl Inbox {
     /// Copies a payload that was [taken](Self::take), if it is short. Its request is charged only for its length, and a slice
     /// would keep the whole buffer for as long as the request waits.
     pub fn to_keep(taken: BytesMut) -> BytesMut {
-        if taken.len() <= READ_AHEAD_BYTES { BytesMut::from(&taken[..]) } else { taken }
+        if taken.len() <= SHORT_BYTES_MAX { BytesMut::from(&taken[..]) } else { taken }
     }
 
     /// Discards a payload, holding little of it at a time.
     pub async fn skip(&mut self, mut bytes: usize) -> io::Result<()> {
         while bytes > 0 {
-            bytes -= self.take(bytes.min(READ_AHEAD_BYTES)).await?.len();
+            bytes -= self.take(bytes.min(SHORT_BYTES_MAX)).await?.len();
         }
         Ok(())
     }
@@ -68,19 +79,48 @@ impl Inbox {
 
     /// Waits until this much is buffered. If it is cancelled, nothing is lost.
     pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
+        poll_fn(|context| self.poll_fill(context, bytes)).await
+    }
+
+    fn poll_fill(&mut self, context: &mut Context<'_>, bytes: usize) -> Poll<io::Result<()>> {
         if self.buffer.capacity() < bytes {
-            let ahead_bytes = if bytes > READ_AHEAD_BYTES { LONG_READ_AHEAD_BYTES } else { READ_AHEAD_BYTES };
-            let mut larger = BytesMut::with_capacity(bytes + ahead_bytes);
+            let mut larger = match bytes > SHORT_BYTES_MAX {
+                true => BytesMut::with_capacity(bytes + LONG_READ_AHEAD_BYTES),
+                false => SPARE.take().unwrap_or_else(|| BytesMut::with_capacity(SHARED_BUFFER_BYTES)),
+            };
             larger.extend_from_slice(&self.buffer);
-            self.buffer = larger;
+            recycle(mem::replace(&mut self.buffer, larger));
         }
         while self.buffer.len() < bytes {
-            match self.reader.read_buf(&mut self.buffer).await {
-                Ok(1..) => {}
-                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
-                _ => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
+            match pin!(self.reader.read_buf(&mut self.buffer)).poll(context) {
+                Poll::Ready(Ok(1..)) => {}
+                Poll::Ready(Err(error)) if error.kind() != io::ErrorKind::UnexpectedEof => {
+                    return Poll::Ready(Err(error));
+                }
+                Poll::Ready(_) => {
+                    let closed = io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed");
+                    return Poll::Ready(Err(closed));
+                }
+                Poll::Pending => {
+                    // A buffer that replies still point into is used up first, or each short reply could keep a whole one.
+                    if self.buffer.is_empty()
+                        && bytes <= SHORT_BYTES_MAX
+                        && self.buffer.try_reclaim(SHARED_BUFFER_BYTES)
+                    {
+                        recycle(mem::take(&mut self.buffer));
+                    }
+                    return Poll::Pending;
+                }
             }
         }
-        Ok(())
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Makes a buffer the spare, if it is of the usual size and nothing points into it.
+fn recycle(mut buffer: BytesMut) {
+    buffer.clear();
+    if buffer.try_reclaim(SHARED_BUFFER_BYTES) && buffer.capacity() == SHARED_BUFFER_BYTES {
+        SPARE.set(Some(buffer));
     }
 }
