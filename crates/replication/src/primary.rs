@@ -144,7 +144,7 @@ impl<A> Primary<A> {
         }
         self.last_append = now;
         let Some(writer) = records.headers.first().map(|header| header.writer) else {
-            return out.push(Action::Answer(call, Ok(self.appended(Vec::new(), Vec::new()))));
+            return out.push(Action::Answer(call, Ok(self.appended())));
         };
         let bytes = records.frames.len();
         match self.sequencer.place(records, pool) {
@@ -232,24 +232,27 @@ impl<A> Primary<A> {
 
     /// S5: answers every append that is at or below the commit mark, and no other.
     fn acknowledge(&mut self, out: &mut Outputs<A>) {
-        let commit = self.inflights.commit();
+        let (commit, mut blank) = (self.inflights.commit(), None);
         while let Some(append) = self.unanswered.pop_front_if(|append| append.end <= commit) {
             assert!(
                 append.offsets.iter().all(|offset| *offset < commit),
                 "an acknowledged record is committed"
             );
             self.unanswered_bytes -= append.bytes;
-            out.push(Action::Answer(append.call, Ok(self.appended(append.offsets, append.ordinals))));
+            let blank = blank.get_or_insert_with(|| self.appended()).clone();
+            let appended = Appended { offsets: append.offsets, ordinals: append.ordinals.into(), ..blank };
+            out.push(Action::Answer(append.call, Ok(appended)));
         }
     }
 
-    fn appended(&self, offsets: Vec<Offset>, ordinals: Vec<u64>) -> Appended {
+    /// An answer with no records, which only gives the commit mark.
+    fn appended(&self) -> Appended {
         let commit = self.inflights.commit();
         Appended {
-            offsets,
+            offsets: Vec::new(),
             commit,
             commit_tag: self.frame_key.commit_tag(self.lease, self.replicas[OWN], commit),
-            ordinals: ordinals.into(),
+            ordinals: Vec::new().into(),
         }
     }
 

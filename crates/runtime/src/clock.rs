@@ -89,8 +89,13 @@ pub async fn timeout_at<T>(deadline: Instant, work: impl Future<Output = T>) -> 
     }
 }
 
+/// The time counts from when `work` first has to wait, so work that is done at once costs no reading of the clock.
 pub async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, Elapsed> {
-    timeout_at(now() + limit, work).await
+    tokio::select! {
+        biased;
+        done = work => Ok(done),
+        () = async { sleep(limit).await } => Err(Elapsed),
+    }
 }
 
 /// Like [`timeout`], but it leaves out the time by which this task is woken late, as it is in a process that is paused or short of CPU.

@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll};
 
 use futures::future::{BoxFuture, Either, Shared};
 use protocol::{Offset, Sequence};
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Receipt;
 use super::writer::Outcome;
@@ -31,7 +32,7 @@ pub struct Ack {
     first: Sequence,
     outcome: Either<oneshot::Receiver<FrameOutcome>, SharedOutcome>,
     /// Where to put the next sequence number when this is first awaited.
-    report_to: Option<Arc<AtomicU64>>,
+    report_to: Option<Arc<Progress>>,
 }
 
 impl Ack {
@@ -43,8 +44,8 @@ impl Ack {
         Self { sequence, first, outcome: Either::Right(outcome), report_to: None }
     }
 
-    pub(super) fn reporting_to(self, after_last_awaited: Arc<AtomicU64>) -> Self {
-        Self { report_to: Some(after_last_awaited), ..self }
+    pub(super) fn reporting_to(self, progress: Arc<Progress>) -> Self {
+        Self { report_to: Some(progress), ..self }
     }
 
     /// The record's number among its writer's, from 0. Readers see it as
@@ -65,8 +66,8 @@ impl Ack {
     }
 
     fn poll_receipt(&mut self, context: &mut Context<'_>) -> Poll<FrameOutcome> {
-        if let Some(after_last_awaited) = self.report_to.take() {
-            after_last_awaited.store(self.sequence.0 + 1, Relaxed);
+        if let Some(progress) = self.report_to.take() {
+            progress.after_last_awaited.store(self.sequence.0 + 1, Relaxed);
         }
         let outcome = match &mut self.outcome {
             Either::Left(own) => Pin::new(own).poll(context).map(or_stopped),
@@ -110,13 +111,49 @@ pub struct AckSender {
     pub room: u32,
 }
 
+/// What a packer is told of the frames that it has closed.
+#[derive(Default)]
+pub struct Progress {
+    /// How many have their outcome.
+    completed_frames: AtomicU64,
+    /// The sequence number after the last record that was awaited while it had a frame to itself.
+    pub after_last_awaited: AtomicU64,
+    /// Most writers never wait for `completed_frames`, and they needn't pay for being told of each.
+    is_watched: AtomicBool,
+    frame_completed: Notify,
+}
+
+impl Progress {
+    pub fn completed_frames(&self) -> u64 {
+        self.completed_frames.load(SeqCst)
+    }
+
+    /// Waits until the number of completed frames satisfies `is_enough`.
+    pub async fn wait_for(&self, is_enough: impl Fn(u64) -> bool) {
+        self.is_watched.store(true, SeqCst);
+        loop {
+            let completed = self.frame_completed.notified();
+            if is_enough(self.completed_frames()) {
+                return;
+            }
+            completed.await;
+        }
+    }
+
+    fn complete_frame(&self) {
+        self.completed_frames.fetch_add(1, SeqCst);
+        if self.is_watched.load(SeqCst) {
+            self.frame_completed.notify_waiters();
+        }
+    }
+}
+
 /// Completes one writer's acks in order, and the flushes that wait for them.
 pub struct PendingAcks {
     room: Arc<Semaphore>,
     /// Permits of completed records that have yet to be returned to `room`.
     freed: usize,
-    /// How many frames have their outcome.
-    completed: watch::Sender<u64>,
+    progress: Arc<Progress>,
     /// Waiting flushes, each with the number of frames that must be completed first.
     flushes: VecDeque<(u64, oneshot::Sender<Result<(), AppendError>>)>,
     /// The worst failure so far. `Unknown` is worse than `Refused`. It is never cleared, since the flush that reported it
@@ -125,13 +162,13 @@ pub struct PendingAcks {
 }
 
 impl PendingAcks {
-    pub fn new(room: Arc<Semaphore>, completed: watch::Sender<u64>) -> Self {
-        Self { room, freed: 0, completed, flushes: VecDeque::new(), failure: None }
+    pub fn new(room: Arc<Semaphore>, progress: Arc<Progress>) -> Self {
+        Self { room, freed: 0, progress, flushes: VecDeque::new(), failure: None }
     }
 
     /// For a writer whose user bounds its memory, and never flushes.
     pub fn without_appender() -> Self {
-        Self::new(Arc::new(Semaphore::new(0)), watch::Sender::new(0))
+        Self::new(Arc::new(Semaphore::new(0)), Arc::default())
     }
 
     /// Gives a frame its outcome. Any outcome but an acknowledgement needs a `cause`.
@@ -149,10 +186,7 @@ impl PendingAcks {
             self.failure = Some(error.clone());
             self.room.close();
         }
-        self.completed.send_if_modified(|completed| {
-            *completed += 1;
-            self.completed.receiver_count() > 0
-        });
+        self.progress.complete_frame();
         self.freed += ack.room as usize;
         let _ = ack.outcome.send(outcome);
         self.finish_flushes();
@@ -178,7 +212,7 @@ impl PendingAcks {
     }
 
     fn finish_flushes(&mut self) {
-        let completed = *self.completed.borrow();
+        let completed = self.progress.completed_frames();
         while let Some((_, done)) = self.flushes.pop_front_if(|(frames, _)| *frames <= completed) {
             let _ = done.send(self.failure.clone().map_or(Ok(()), Err));
         }

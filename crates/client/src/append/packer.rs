@@ -2,7 +2,7 @@
 //!
 //! Adding a record to it takes no allocation, clock or other task. All of that is spent once for each frame.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,10 +12,10 @@ use parking_lot::Mutex;
 use protocol::pack::{KafkaFields, NewRecord};
 use protocol::{Sequence, WriterId};
 use runtime::Instant;
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::AppendOptions;
-use super::acks::{self, Ack, AckSender, FrameOutcome, PendingAcks, SharedOutcome};
+use super::acks::{self, Ack, AckSender, FrameOutcome, PendingAcks, Progress, SharedOutcome};
 use super::file_sender::FileSender;
 use super::framing::{Frame, Framing, OpenFrame};
 use super::queue::WriterEntry;
@@ -32,13 +32,10 @@ pub struct Packer {
     pub writer: WriterId,
     /// The bytes that may yet be queued. It is closed when the appender is.
     pub room: Arc<Semaphore>,
-    /// How many of its frames have their outcome.
-    completed_frames: watch::Sender<u64>,
+    progress: Arc<Progress>,
     framing: Framing,
     linger: Option<Duration>,
     give_up_after: Duration,
-    /// The sequence number after the last record that was awaited while it had a frame to itself.
-    after_last_awaited: Arc<AtomicU64>,
     wake_timer: Notify,
     state: Mutex<State>,
 }
@@ -91,10 +88,9 @@ impl Packer {
             sender,
             writer,
             room: Arc::new(Semaphore::new(room_bytes)),
-            completed_frames: watch::Sender::new(0),
+            progress: Arc::default(),
             linger: options.linger,
             give_up_after: options.give_up_after,
-            after_last_awaited: Arc::default(),
             wake_timer: Notify::new(),
             state: Mutex::default(),
         }
@@ -188,13 +184,13 @@ impl Packer {
             self.send(state, frame.finish(), deadline, &mut Some(ack))?;
             return Ok(Ack::alone(first, receiver));
         }
-        let was_awaited = first.0 > 0 && self.after_last_awaited.load(Relaxed) == first.0;
+        let was_awaited = first.0 > 0 && self.progress.after_last_awaited.load(Relaxed) == first.0;
         state.awaited_streak = if was_awaited { state.awaited_streak + 1 } else { 0 };
         if state.awaited_streak >= AWAITED_STREAK_MIN
-            && self.may_send(state.closed_frames, *self.completed_frames.borrow())
+            && self.may_send(state.closed_frames, self.progress.completed_frames())
         {
             self.send(state, frame.finish(), deadline, &mut Some(ack))?;
-            return Ok(Ack::alone(first, receiver).reporting_to(self.after_last_awaited.clone()));
+            return Ok(Ack::alone(first, receiver).reporting_to(self.progress.clone()));
         }
         if self.sender.has_fatal_error() {
             return Err(self.sender.closing_cause(self.writer));
@@ -258,7 +254,7 @@ impl Packer {
         let deadlines = Deadlines::at(deadline.unwrap_or_else(|| runtime::now() + self.give_up_after));
         let (id, first) = state.inherited.unwrap_or((self.writer, Sequence(0)));
         let new_entry = || {
-            let acks = PendingAcks::new(self.room.clone(), self.completed_frames.clone());
+            let acks = PendingAcks::new(self.room.clone(), self.progress.clone());
             WriterEntry::new(Writer::starting_at(id, first, self.sender.chunk_size), acks)
         };
         self.sender.append(self.writer, new_entry, |writer| {
@@ -311,19 +307,18 @@ async fn outcome_of(
     mut outcome: oneshot::Receiver<FrameOutcome>,
 ) -> FrameOutcome {
     if let Some(packer) = packer.upgrade().filter(|packer| packer.linger.is_none()) {
-        let may_send = |completed: &u64| packer.may_send(nth, *completed);
-        if !may_send(&packer.completed_frames.borrow()) {
-            let mut completed = packer.completed_frames.subscribe();
+        let may_send = |completed| packer.may_send(nth, completed);
+        if !may_send(packer.progress.completed_frames()) {
             tokio::select! {
                 biased;
                 outcome = &mut outcome => return acks::or_stopped(outcome),
-                _ = completed.wait_for(may_send) => {}
+                () = packer.progress.wait_for(may_send) => {}
             }
         }
         let state = &mut *packer.state.lock();
         if state.closed_frames == nth {
             if state.open.as_ref().is_some_and(|open| open.first.0 + 1 == state.next_sequence) {
-                packer.after_last_awaited.store(state.next_sequence, Relaxed);
+                packer.progress.after_last_awaited.store(state.next_sequence, Relaxed);
             }
             packer.close(state);
         }

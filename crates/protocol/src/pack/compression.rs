@@ -43,7 +43,9 @@ pub fn may_compress(bytes: &[u8]) -> bool {
             is_seen[usize::from(*byte)] = true;
         }
     }
-    is_seen.iter().filter(|is_seen| **is_seen).count() <= DISTINCT_BYTES_MAX
+    // A sum that can't overflow is compiled to a few vector instructions.
+    let distinct = is_seen.iter().fold(0_u16, |sum, is_seen| sum.wrapping_add(u16::from(*is_seen)));
+    usize::from(distinct) <= DISTINCT_BYTES_MAX
 }
 
 /// Hands the compressed bytes to `keep`, if they are at least a tenth fewer.
