@@ -123,6 +123,11 @@ impl OpenFrame {
         self.is_full
     }
 
+    /// Whether [`finish`](Self::finish) may have much work to do.
+    pub fn may_compress(&self) -> bool {
+        self.framing.compression != Compression::None && self.pack.may_compress()
+    }
+
     /// Adds a record, unless it belongs in the next frame.
     #[inline]
     pub fn try_push(&mut self, record: &NewRecord<'_>) -> bool {

@@ -9,6 +9,7 @@
 //! [`pinned`] is a writer that never changes lease, for Kafka's producers.
 
 mod acks;
+mod closed_pack;
 mod copies;
 mod damaged;
 mod file_sender;

@@ -1,7 +1,9 @@
 //! An appender's open pack, and when it closes: once it is full, once it has lingered, or once somebody waits for it.
 //!
 //! Adding a record to it takes no allocation, clock or other task. All of that is spent once for each frame.
+//! Compressing takes longer than filling, so full packs are compressed by other tasks, and are then sent in order.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,6 +18,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::AppendOptions;
 use super::acks::{self, Ack, AckSender, FrameOutcome, PendingAcks, Progress, SharedOutcome};
+use super::closed_pack::ClosedPack;
 use super::file_sender::FileSender;
 use super::framing::{Frame, Framing, OpenFrame};
 use super::queue::WriterEntry;
@@ -25,6 +28,10 @@ use crate::{AppendError, Error};
 /// A program that has awaited this many records one by one will probably await the next. So that is sent at once, which spares
 /// it a pack and a timer.
 const AWAITED_STREAK_MIN: u64 = 8;
+/// How many of one appender's packs may be left to other tasks. Three threads keep up with one that only fills them.
+const DELEGATED_PACKS_MAX: usize = 3;
+/// With more than this, the appender doesn't wait for those tasks to get their turns.
+const UNSENT_PACKS_MAX: usize = 5;
 
 pub struct Packer {
     pub sender: Arc<FileSender>,
@@ -43,6 +50,8 @@ pub struct Packer {
 #[derive(Default)]
 struct State {
     open: Option<OpenPack>,
+    /// The packs before it that have yet to be sent, in order. The timer runs for as long as there are any.
+    unsent: VecDeque<UnsentPack>,
     next_sequence: u64,
     closed_frames: u64,
     /// How many records in a row have each been awaited before the next was appended.
@@ -65,6 +74,12 @@ struct OpenPack {
     deadline: Option<Instant>,
     ack: AckSender,
     outcome: SharedOutcome,
+}
+
+struct UnsentPack {
+    pack: Arc<ClosedPack>,
+    deadline: Option<Instant>,
+    ack: AckSender,
 }
 
 /// A checked record that has room in the queue.
@@ -113,11 +128,13 @@ impl Packer {
             open.deadline = open.deadline.into_iter().chain(admitted.deadline).min();
             let ack = Ack::in_pack(sequence, open.first, open.outcome.clone());
             if open.frame.is_full() {
-                self.close(state);
+                self.close_full(state);
             }
             ack
         } else {
-            self.close(state);
+            if state.open.is_some() {
+                self.close(state);
+            }
             self.open(state, sequence, admitted)?
         };
         state.next_sequence += 1;
@@ -132,7 +149,7 @@ impl Packer {
             return Err(self.sender.closing_cause(self.writer));
         }
         let (outcome, receiver) = oneshot::channel();
-        self.send(state, frame, None, &mut Some(AckSender { outcome, room }))?;
+        self.send_alone(state, frame, None, AckSender { outcome, room })?;
         let sequence = Sequence(state.next_sequence);
         state.next_sequence += 1;
         Ok(Ack::alone(sequence, receiver))
@@ -140,7 +157,7 @@ impl Packer {
 
     /// Adds the first few of `records` to the open pack, if there is one. Each comes with the room that it needs.
     pub fn fill<'a>(
-        &self,
+        self: &Arc<Self>,
         records: impl Iterator<Item = (NewRecord<'a>, usize)>,
         deadline: Option<Instant>,
     ) -> Option<(usize, Ack)> {
@@ -165,7 +182,7 @@ impl Packer {
         let ack = Ack::in_pack(Sequence(state.next_sequence), open.first, open.outcome.clone());
         state.next_sequence += count as u64;
         if open.frame.is_full() {
-            self.close(state);
+            self.close_full(state);
         }
         Some((count, ack))
     }
@@ -181,7 +198,7 @@ impl Packer {
         let (sender, receiver) = oneshot::channel();
         let ack = AckSender { outcome: sender, room };
         if frame.is_full() {
-            self.send(state, frame.finish(), deadline, &mut Some(ack))?;
+            self.send_alone(state, frame.finish(), deadline, ack)?;
             return Ok(Ack::alone(first, receiver));
         }
         let was_awaited = first.0 > 0 && self.progress.after_last_awaited.load(Relaxed) == first.0;
@@ -189,7 +206,7 @@ impl Packer {
         if state.awaited_streak >= AWAITED_STREAK_MIN
             && self.may_send(state.closed_frames, self.progress.completed_frames())
         {
-            self.send(state, frame.finish(), deadline, &mut Some(ack))?;
+            self.send_alone(state, frame.finish(), deadline, ack)?;
             return Ok(Ack::alone(first, receiver).reporting_to(self.progress.clone()));
         }
         if self.sender.has_fatal_error() {
@@ -234,10 +251,60 @@ impl Packer {
         }
     }
 
+    /// Sends the open pack, and all before it.
     fn close(&self, state: &mut State) {
-        let Some(OpenPack { frame, deadline, ack, .. }) = state.open.take() else { return };
+        self.send_all_but(state, 0);
+        if let Some(OpenPack { frame, deadline, ack, .. }) = state.open.take() {
+            state.closed_frames += 1;
+            self.send_pack(state, frame.finish(), deadline, ack);
+        }
+    }
+
+    /// Leaves the open pack to another task. If those are behind, this thread compresses it.
+    fn close_full(self: &Arc<Self>, state: &mut State) {
+        let Some(OpenPack { frame, deadline, ack, .. }) = state.open.take_if(|it| it.frame.may_compress())
+        else {
+            return self.close(state);
+        };
+        let (pack, packer) = (Arc::new(ClosedPack::new(frame)), self.clone());
+        state.closed_frames += 1;
+        state.unsent.push_back(UnsentPack { pack: pack.clone(), deadline, ack });
+        if state.unsent.len() > DELEGATED_PACKS_MAX {
+            pack.finish();
+        } else {
+            runtime::spawn(async move {
+                pack.finish();
+                packer.send_all_but(&mut packer.state.lock(), usize::MAX);
+            });
+        }
+        self.send_all_but(state, UNSENT_PACKS_MAX);
+    }
+
+    /// Sends the oldest packs until only `count` are left, and then any that need no more compressing.
+    fn send_all_but(&self, state: &mut State, count: usize) {
+        while state.unsent.len() > count || state.unsent.front().is_some_and(|it| it.pack.is_finished()) {
+            let UnsentPack { pack, deadline, ack } = state.unsent.pop_front().expect("there is one");
+            self.send_pack(state, pack.take_frame(), deadline, ack);
+        }
+    }
+
+    fn send_alone(
+        &self,
+        state: &mut State,
+        frame: Frame,
+        deadline: Option<Instant>,
+        ack: AckSender,
+    ) -> Result<(), Error> {
+        self.send_all_but(state, 0);
+        self.send(state, frame, deadline, &mut Some(ack))?;
+        state.closed_frames += 1;
+        Ok(())
+    }
+
+    /// A pack's records have been taken already, so a refusal goes to their acks.
+    fn send_pack(&self, state: &mut State, frame: Frame, deadline: Option<Instant>, ack: AckSender) {
         let mut ack = Some(ack);
-        let Err(cause) = self.send(state, frame.finish(), deadline, &mut ack) else { return };
+        let Err(cause) = self.send(state, frame, deadline, &mut ack) else { return };
         self.room.close();
         let cause = if let Error::AppenderFailed(earlier) = cause { *earlier } else { cause };
         let refusal = state.late_refusal.insert(AppendError::Refused(cause));
@@ -246,7 +313,7 @@ impl Packer {
 
     fn send(
         &self,
-        state: &mut State,
+        state: &State,
         frame: Frame,
         deadline: Option<Instant>,
         ack: &mut Option<AckSender>,
@@ -259,9 +326,7 @@ impl Packer {
         };
         self.sender.append(self.writer, new_entry, |writer| {
             writer.push(frame, deadlines, ack.take().expect("a frame is sent once"));
-        })?;
-        state.closed_frames += 1;
-        Ok(())
+        })
     }
 
     /// One timer serves pack after pack, and ends when it finds none open.
@@ -291,7 +356,7 @@ impl Packer {
         let mut state = self.state.lock();
         state.is_detached = true;
         self.wake_timer.notify_one();
-        if state.open.is_none() {
+        if state.open.is_none() && state.unsent.is_empty() {
             self.sender.detach(self.writer);
         }
     }
@@ -321,6 +386,8 @@ async fn outcome_of(
                 packer.progress.after_last_awaited.store(state.next_sequence, Relaxed);
             }
             packer.close(state);
+        } else {
+            packer.send_all_but(state, (state.closed_frames - nth - 1) as usize);
         }
     }
     acks::or_stopped(outcome.await)

@@ -125,6 +125,11 @@ impl PackBuilder {
         self.payload.len().max(1)
     }
 
+    /// Whether [`finish`](Self::finish) would try to compress it, if it were asked to.
+    pub fn may_compress(&self) -> bool {
+        self.payload.get(1..).is_some_and(compression::may_compress)
+    }
+
     /// Makes room for this many more bytes.
     pub fn reserve(&mut self, bytes: usize) {
         self.payload.reserve_exact(bytes);

@@ -450,3 +450,30 @@ fn a_writer_keeps_its_place_in_a_full_accept_queue_though_that_drops_its_probes(
         });
     }
 }
+
+#[test]
+fn packs_that_other_tasks_compress_keep_their_place_whatever_follows_them() {
+    for (pack_count, ending) in [1, 4, 9].into_iter().flat_map(|packs| (0..4).map(move |it| (packs, it))) {
+        on_fake_cluster(async move |cluster| {
+            cluster.hand_over(&[], &[1]);
+            let options = AppendOptions { linger: Some(Duration::from_secs(3600)), ..Default::default() };
+            let appender = cluster.client.appender_with("/file", options).await.unwrap();
+            let (mut acks, mut frame_count) = (Vec::<Ack>::new(), 0);
+            while frame_count <= pack_count {
+                let ack = appender.append(vec![b'a'; 1000]).await.unwrap();
+                frame_count += usize::from(acks.last().is_none_or(|last| !last.is_packed_with(&ack)));
+                acks.push(ack);
+            }
+            match ending {
+                0 => appender.flush().await.unwrap(),
+                1 => drop(appender),
+                2 => acks.push(appender.append(vec![b'a'; appender.max_record_bytes()]).await.unwrap()),
+                // Only its own pack is held for the linger.
+                _ => drop(acks.pop()),
+            }
+            acks.truncate(acks.len() - usize::from(ending == 2));
+            let offsets = runtime::timeout(Duration::from_secs(1), join_all(acks)).await.unwrap();
+            assert!(offsets.iter().map(|offset| offset.as_ref().unwrap()).is_sorted());
+        });
+    }
+}
