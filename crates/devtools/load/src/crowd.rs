@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use checker::WriterHistory;
 use client::{AppendError, Client, Error, WriterId};
+use futures::future::{AbortHandle, Abortable};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use protocol::FilePath;
-use runtime::Task;
-use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 use crate::outstanding::{Outstanding, Told};
 use crate::read_back::{self, ReadBack};
@@ -140,41 +140,38 @@ impl Crowd {
 
     /// Offers load until the window ends, and then waits for the outcomes.
     pub async fn run(&self, offer: Offer, window: &Arc<Window>) {
-        let (give_up, given_up) = watch::channel(());
         let producers = std::mem::take(&mut *self.producers.lock());
         let tasks = producers.into_iter().zip(self.writers.iter()).map(|(mut producer, writer)| {
             let (pace, in_flight) = self.pace(offer, window);
             let sent_bytes_max = self.sent_bytes_max(offer, writer.rank);
             let watcher = Watcher { writers: self.writers.clone(), window: window.clone(), sent_bytes_max };
-            let mut given_up = given_up.clone();
-            Task::spawn(async move {
+            let (give_up, given_up) = AbortHandle::new_pair();
+            let task = tokio::spawn(async move {
                 let running = async {
                     match pace {
-                        Pace::Closed if in_flight >= PIPELINED_MIN => {
+                        Pace::Closed if in_flight == 1 || in_flight >= PIPELINED_MIN => {
                             producer.run_pipelined(in_flight, &watcher).await
                         }
                         _ => producer.run(pace, in_flight, &watcher).await,
                     }
                 };
-                tokio::select! {
-                    () = running => {}
-                    _ = given_up.changed() => {}
-                }
+                let _ = Abortable::new(running, given_up).await;
                 producer
-            })
+            });
+            (task, give_up)
         });
-        let tasks: Vec<_> = tasks.collect();
+        let (tasks, give_ups): (Vec<_>, Vec<_>) = tasks.collect();
+        let give_up = scopeguard::guard(give_ups, |all| all.iter().for_each(AbortHandle::abort));
         if !matches!(offer, Offer::Stagger { .. }) {
             window.ended().await;
         }
         let over = |limit| runtime::now() > window.until() + limit;
         let quiet = || over(SEND_TIMEOUT) && window.pending() == 0;
-        // A producer that has finished has dropped its receiver, which leaves the one here.
-        while give_up.receiver_count() > 1 && !quiet() && !over(DRAIN_TIMEOUT) {
+        while !tasks.iter().all(JoinHandle::is_finished) && !quiet() && !over(DRAIN_TIMEOUT) {
             runtime::sleep(DRAIN_POLL_INTERVAL).await;
         }
         drop(give_up);
-        let producers = futures::future::join_all(tasks).await;
+        let producers = futures::future::try_join_all(tasks).await.expect("no producer panics");
         *self.producers.lock() = producers;
     }
 

@@ -123,8 +123,6 @@ impl Producer {
             let record = Record { label: self.next, bytes: self.sizes.draw(&mut self.rng), due };
             self.next.sequence += 1;
             match observer.route(&record) {
-                // A lone record is awaited directly, since the set of futures would allocate for it and poll it twice.
-                Route::To(path) if in_flight == 1 => self.sender.deliver(record, path, observer).await,
                 Route::To(path) => flying.push(self.sender.deliver(record, path, observer)),
                 Route::Skip => tokio::task::yield_now().await,
                 Route::Stop => sending = false,
