@@ -32,10 +32,10 @@ fn data(bytes: usize) -> Vec<u8> {
 
 /// Our server and rustls's client, over a pipe that holds `capacity` bytes.
 async fn called_by_rustls(suite: SupportedCipherSuite, capacity: usize) -> (Stream, TlsStream<DuplexStream>) {
-    let authority = Authority::generate().unwrap();
-    let server = Certificate::from_pem(&authority.issue(ROLE, &[]).unwrap()).unwrap().credentials.transport;
+    let pem = Authority::generate().unwrap().issue(ROLE, &[]).unwrap();
+    let server = Certificate::from_pem(&pem).unwrap().credentials.transport;
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(authority.certificate_pem().as_bytes()).unwrap()).unwrap();
+    roots.add(CertificateDer::pem_slice_iter(pem.as_bytes()).last().unwrap().unwrap()).unwrap();
     let provider = CryptoProvider { cipher_suites: vec![suite], ..(*provider()).clone() };
     let builder = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
     let connector =
@@ -109,7 +109,8 @@ async fn a_sending_key_is_replaced_before_its_limit() {
     let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).unwrap();
     let mut server = builder.unwrap().with_no_client_auth().with_single_cert(chain, key).unwrap();
     server.enable_secret_extraction = true;
-    let mut client = client_config_for([Certificate::from_pem(&pem).unwrap().authority]).with_no_client_auth();
+    let mut client =
+        client_config_for([Certificate::from_pem(&pem).unwrap().authority]).with_no_client_auth();
     client.enable_secret_extraction = true;
     let mut end = UnbufferedClientConnection::new(client.into(), name_of(ROLE)).unwrap();
     let (near, far) = duplex(1 << 20);
