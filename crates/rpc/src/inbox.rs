@@ -13,7 +13,7 @@ use tokio::io::AsyncReadExt;
 
 /// Messages up to this long share buffers, so that one read brings in many.
 const SHORT_BYTES_MAX: usize = 16 << 10;
-const SHARED_BUFFER_BYTES: usize = 20 << 10;
+const SHARED_BUFFER_BYTES: usize = SHORT_BYTES_MAX + LONG_READ_AHEAD_BYTES;
 /// A longer message is read straight into a buffer of its own size, with this much room for the start of the next message. So
 /// whoever keeps the payload needn't copy it.
 const LONG_READ_AHEAD_BYTES: usize = 256;
