@@ -32,7 +32,7 @@ Four scripted cases tried most kinds of reader on a seal that proves short, a de
 |---|---|
 | A window of time passed a lost history with no error | [Fixed](bugs/W1065-a-window-passed-a-lost-history.md), and a later run on real processes bore that out |
 | So did a read that resumed from an offset | Fixed there too, and tested only in the simulator |
-| Kafka's producers get no offsets once the start of a concurrent lease is trimmed | [Open](bugs/H1066-no-offsets-after-a-trim.md), with a marked test |
+| Kafka's producers get no offsets once the start of a concurrent lease is trimmed | [Fixed later](bugs/H1066-no-offsets-after-a-trim.md) |
 | In two runs, a reader that the restore overtook stopped with "the file has no frame at offset" | A known issue, with no test. The leader says that when it is asked for the verdict on a frame that has gone |
 | One of 277 runs of a secured `append` ended by `SIGABRT`, after saying that it couldn't reach the cluster | [Traced and fixed](certificates-and-the-audit-log.md#the-abort-at-exit): a thread began its first handshake as the process exited |
 | A late copy of a numbered batch was stored again, after its lease was destroyed and trimmed | It was a known issue on a8b58da3, and such a retry now gets 409 |

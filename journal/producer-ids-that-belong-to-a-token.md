@@ -24,7 +24,16 @@ An open cluster has no tokens, and keeps its random ids. An old random id falls 
 **An id from no known block** is from before level 3, from a lost history, from another cluster, or from a block that a full table has forgotten. Refusing all those would have killed every running producer at the upgrade and at each restore.
 But no token can have been given an id before it was made. So the catalog keeps the entry that made each token, and refuses such an id under any token that is younger. That covers every token that is made to replace another.
 
-**What is left** is a swap between two tokens that are both older than the id. Its requests are those of a stranger that has read the id in a log. If the first to use the id owned it, that stranger could stop the producer, and only the search of other tokens' records could tell more.
+**A swap between two tokens that are both older than the id** at first still stored a retry twice. Its requests are those of a stranger that has read the id in a log, and we didn't want a stranger to be able to stop a producer.
+But that chose a silent duplicate over a loud error, and on Kafka a stranger can stop any producer. So in each file such an id now belongs to the token that has got furthest with it (`kafka_old_ids.rs`). A stranger who comes second is refused. One who comes first makes the producer fail aloud, and a restart gives that an id from a block.
+
+| Option, all reasoned | Why it lost |
+|---|---|
+| Refuse only if the other token's batch has the same checksum | A client may build its retry with new times, and the first try may still be on its way |
+| A claim in the catalog alone | The batches from before the finalizing have no claim |
+| A search alone | It misses a first batch that is on its way. So the catalog also notes a claim, as a producer with no batches |
+
+Only these old ids pay for the search, and only if another token that old covers the file.
 
 ## Renewing a token
 

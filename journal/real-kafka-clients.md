@@ -11,7 +11,7 @@ The clients were Java's 4.4.0, librdkafka 2.16, franz-go 1.22.6, kafka-go 0.4.51
 | The same gateway carried out a waiting DeleteRecords of "everything", which took 24 newer records in a story | Not run | Fixed |
 | After `mv --end-topic`, a Sarama group that was behind skipped 59 old and 60 new records with no error | Not run. A deletion drops the group's offset | Fixed: a member that asks for that offset gets an error |
 | `latest` skipped what was appended while it waited for a seal (W990) | It does so in some runs | Fixed |
-| A running kafka-go member passed 10 unread records of a moved topic | Not run | Left, and stated in the guide |
+| A running kafka-go member passed 10 unread records of a moved topic | It does the same after a deletion | Stated in the promises |
 
 ### A batch that waited at a paused gateway
 
@@ -90,10 +90,10 @@ The faults were then run again in three parts, with every check. The first and t
 | Servers and coordinators are killed in turn, all servers are killed, most coordinators are paused, and `long_outage` | | **Failed, so no record was judged.** Every client went on after the first four, but kafka-python's producers didn't after the last |
 
 In that outage of 130 s, kafka-python's batches expired, and its request for a new producer id timed out, which it takes as fatal. It then failed every send aloud. It had gone on in the first run.
-A gateway answers in order, so that request can wait behind batches for their 30 s. On Kafka the same producer went on after all three brokers had been paused for 160 s, in one run. That fault differs, since our gateways still took connections, but this may be our bug, and it is open.
+A gateway answers in order, so that request can wait behind batches for their 30 s. On Kafka the same producer went on after all three brokers had been paused for 160 s, in one run. That fault differs, since our gateways still took connections, but this was our bug.
 
 An earlier error for `InitProducerId` wouldn't help, since an open cluster's gateway has the id at once. By reading the code, the cause is the batch ahead of it. kafka-python gives a batch the timeout that it also waits for the answer,
-and the gateway answers only when all of that has passed. So the client gives up first, and fails every request on the connection. Answering a second or two sooner should mend that. It hasn't been tried.
+and the gateway answers only when all of that has passed. So the client gives up first, and fails every request on the connection. It now answers 2 s sooner, and the look-up of the topic counts against that time too.
 
 ## What held
 

@@ -40,6 +40,13 @@ class System(abc.ABC):
     def replicas(self, topic: str, leader: str) -> list[int]:
         """The ids of three processes that take a topic's appends, with the one that orders them first. Clients send to `leader`."""
 
+    def move_away(self, topic: str) -> bool:
+        """Ends a topic and keeps its records, if the system can."""
+        return False
+
+    def lose_middle(self, topic: str) -> None:
+        raise SystemExit("only Kafka runs this case; the simulator's stories of hidden losses have Tallyfs's side")
+
     def start(self, *names: str) -> None:
         self.running |= {name: self.launch(name) for name in names}
         for name in self.ports.keys() & names:
@@ -88,6 +95,14 @@ class Kafka(System):
     def widen(self, topic: str) -> None:
         """A partition has only one leader."""
 
+    def lose_middle(self, topic: str) -> None:
+        self.stop(*BROKERS[:3])
+        for folder in self.dir.rglob(f"{topic}-0"):
+            second = sorted(folder.glob("*.log"))[1]
+            for path in folder.glob(f"{second.stem}.*"):
+                path.unlink()
+        self.start(*BROKERS[:3])
+
     def replicas(self, topic: str, leader: str) -> list[int]:
         return [self.running[name].pid for name in sorted(BROKERS[:3], key=lambda name: name != leader)]
 
@@ -119,6 +134,10 @@ class Tallyfs(System):
 
     def run(self, *arguments: str) -> bytes:
         return subprocess.check_output([self.binary, "--cluster", json.loads(self.manifest.read_text())["cluster"], *arguments])
+
+    def move_away(self, topic: str) -> bool:
+        self.run("mv", f"/topics/{topic}", "/moved", "--end-topic")
+        return True
 
     def widen(self, topic: str) -> None:
         self.run("width", f"/topics/{topic}", "--min", "4", "--max", "4")

@@ -330,8 +330,7 @@ impl Catalog {
                     .create_once(creation, &path, |it| it.make_directory(&path).map(|_| Answer::Done));
             }
             Command::CreateTopic(request) => {
-                let create =
-                    |it: &mut Self| it.create_topic(&request.path, request.partitions).map(|()| Answer::Done);
+                let create = |it: &mut Self| it.create_topic(&request).map(|()| Answer::Done);
                 return self.create_once(request.creation, &request.path, create);
             }
             Command::ForgetGroup(request) => {

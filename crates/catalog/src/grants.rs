@@ -96,7 +96,8 @@ impl Catalog {
         if is_concurrent {
             let overlaps = self.current_leases(file).map(|other| other.lease.id.version).collect();
             let lease = ConcurrentLease { version: id.version, chunks: first..limit, overlaps };
-            let record = ConcurrentRecord { lease, granted: self.uptime(), payload_bytes: 0 };
+            let record =
+                ConcurrentRecord { lease, granted: self.uptime(), payload_bytes: 0, trimmed: None.into() };
             self.concurrent.insert(file, record);
             self.advance_frontier(file, limit);
         }

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use protocol::messages::kafka_configs::{
     KafkaConfigs, PRODUCER_EXPIRIES_MS, PRODUCER_EXPIRY_DEFAULT, PRODUCER_EXPIRY_MS, SetKafkaConfigs,
 };
-use protocol::{FileId, Refusal};
+use protocol::{FileId, FilePath, Refusal};
 
 use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
 use super::quotas::{Owner, units_for};
@@ -68,15 +68,39 @@ impl Catalog {
                 "the configs have just been changed by another request; try again".to_owned(),
             ));
         }
-        let units = units_for(configs.bytes());
         if configs.bytes() > present.bytes() {
-            self.check_name_quota(units)?;
+            self.check_name_quota(units_for(configs.bytes()))?;
         }
+        self.put_kafka_configs(node, configs);
+        Ok(())
+    }
+
+    pub(super) fn put_kafka_configs(&mut self, node: FileId, configs: KafkaConfigs) {
         self.forget_kafka_configs(node);
-        self.ledgers.names.resize(self.caller, 0, units);
+        self.ledgers.names.resize(self.caller, 0, units_for(configs.bytes()));
         self.kafka_configs
             .0
             .insert(node, (self.caller, KafkaConfigs { revision: self.head.applied, ..configs }));
+    }
+
+    /// K9: no rule and no trim takes a record of a compacted topic.
+    pub fn is_compacted(&self, node: FileId) -> bool {
+        !self.kafka_configs.0.is_empty() && self.ancestors(node).any(|it| self.is_compacted_topic(it))
+    }
+
+    /// Whether the policy is set on this very node.
+    pub(super) fn is_compacted_topic(&self, node: FileId) -> bool {
+        self.kafka_configs.0.get(&node).is_some_and(|(_, configs)| configs.keeps_every_record())
+    }
+
+    pub(super) fn check_may_trim(&self, path: &FilePath, file: FileId) -> Result<(), Refusal> {
+        self.check_node_at(path, file)?;
+        if self.is_compacted(file) {
+            return Err(Refusal::Invalid(format!(
+                "{path} is in a compacted Kafka topic, where any record may be its key's last; to trim it, first set the \
+                 topic's cleanup.policy to compact,delete"
+            )));
+        }
         Ok(())
     }
 

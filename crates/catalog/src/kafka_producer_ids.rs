@@ -8,7 +8,7 @@ use std::ops::Range;
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::level::Added;
-use protocol::{LogIndex, TokenId};
+use protocol::{FileId, LogIndex, TokenId};
 
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
 use super::quotas::Ledger;
@@ -87,6 +87,15 @@ impl Catalog {
             Some(owner) => Some(owner) == token,
             None => token.and_then(|it| self.tokens.made(it)).is_none_or(may_be_older),
         }
+    }
+
+    /// The other tokens under which a producer with this id may have written to a file. They include those that have ended.
+    pub fn tokens_that_may_share_producer_id(&self, file: FileId, token: TokenId, id: u64) -> Vec<TokenId> {
+        if self.owner_of_producer_id(id).is_some() {
+            return Vec::new();
+        }
+        let others = self.tokens().filter(|it| it.id != token && self.may_use_producer_id(Some(it.id), id));
+        others.filter(|it| self.is_in_scope(file, &it.scope)).map(|it| it.id).collect()
     }
 
     /// `None` if the id is from before level 3, or its block has been forgotten or lost.

@@ -1,11 +1,12 @@
 //! Kafka's topics. They are ordinary files and directories.
 
-use protocol::messages::topics::{AddPartitions, PARTITIONS_MAX};
+use protocol::messages::topics::{AddPartitions, CreateTopic, PARTITIONS_MAX};
 use protocol::messages::width::WidthLimits;
 use protocol::{FileId, FilePath, Refusal};
 
 use super::Catalog;
 use super::path_limits::PathSize;
+use super::quotas::units_for;
 
 impl Catalog {
     /// The node itself if it is a file, and otherwise its files 0, 1, 2 and so on, up to the first that is missing.
@@ -18,13 +19,21 @@ impl Catalog {
         (0..PARTITIONS_MAX).map_while(partition).collect()
     }
 
-    pub(super) fn create_topic(&mut self, path: &FilePath, partitions: u32) -> Result<(), Refusal> {
+    pub(super) fn create_topic(&mut self, request: &CreateTopic) -> Result<(), Refusal> {
+        let &CreateTopic { ref path, partitions, ref configs, .. } = request;
         if self.resolve(path).is_ok() {
             return Err(Refusal::Exists(path.clone()));
         }
         let files =
             if partitions == 1 { vec![path.clone()] } else { self.missing_partitions(path, partitions)? };
+        if !configs.values.is_empty() {
+            configs.check_size().map_err(Refusal::Invalid)?;
+            self.check_name_quota(files.len() as u64 + units_for(configs.bytes()))?;
+        }
         files.iter().try_for_each(|file| self.create(file).map(drop))?;
+        if !configs.values.is_empty() {
+            self.put_kafka_configs(self.resolve(path)?, configs.0.clone());
+        }
         self.set_width(path, Some(WidthLimits { min: 1, max: 1 }))
     }
 

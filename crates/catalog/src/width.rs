@@ -16,6 +16,8 @@ pub(super) struct ConcurrentRecord {
     pub granted: Uptime,
     /// What the rows in its range hold.
     pub payload_bytes: u64,
+    /// The chunk after those that have been trimmed from its start, and how many records they had, if that is known (T4).
+    pub trimmed: protocol::level::Since<3, Option<(ChunkIndex, u64)>>,
 }
 
 /// What follows a lease when it ends. Leases that are handed over together share one: a split is one lease with
@@ -27,7 +29,27 @@ pub struct Succession {
     pub successors: u32,
 }
 
+impl ConcurrentRecord {
+    /// A chunk of the lease, and how many of the lease's records come before it.
+    pub fn counted_from(&self) -> (ChunkIndex, u64) {
+        self.trimmed.unwrap_or((self.lease.chunks.start, 0))
+    }
+}
+
 impl Catalog {
+    /// Counts the records of a chunk that is being trimmed, so that its lease's later records can still be told their numbers.
+    pub(super) fn count_trimmed_records(&mut self, file: FileId, row: &crate::Row) {
+        let Some(record) = self.concurrent_record_at(file, row.index) else { return };
+        let (next, records) = record.counted_from();
+        if self.has(protocol::level::Feature::EndedTopics)
+            && next == row.index
+            && !self.has_given_up_in(file, next..=next)
+        {
+            let trimmed = Some((next + 1, records + u64::from(row.digest().records))).into();
+            self.concurrent.insert(file, ConcurrentRecord { trimmed, ..record.clone() });
+        }
+    }
+
     /// The file's leases that are neither closed, sealed nor skipped, oldest first.
     pub fn current_leases(&self, file: FileId) -> impl Iterator<Item = &Grant> {
         self.leases_of(file).filter(|grant| grant.is_current())

@@ -27,7 +27,7 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     // The cluster, its topics, and reading.
     (ApiKey::Metadata, 0..=9),
     (ApiKey::Fetch, 4..=12),
-    (ApiKey::ListOffsets, 1..=6),
+    (ApiKey::ListOffsets, 1..=7),
     (ApiKey::DescribeCluster, 0..=0),
     (ApiKey::CreateTopics, 2..=6),
     (ApiKey::DeleteTopics, 1..=5),
@@ -36,6 +36,8 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::DescribeConfigs, 1..=4),
     (ApiKey::AlterConfigs, 0..=2),
     (ApiKey::IncrementalAlterConfigs, 0..=1),
+    (ApiKey::DescribeLogDirs, 1..=4),
+    (ApiKey::DescribeAcls, 1..=3),
     // Groups.
     (ApiKey::FindCoordinator, 0..=4),
     (ApiKey::JoinGroup, 0..=9),
@@ -83,6 +85,8 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         ApiKey::DescribeConfigs => call.answer(admin::configs::describe),
         ApiKey::AlterConfigs => call.answer(admin::configs::replace),
         ApiKey::IncrementalAlterConfigs => call.answer(admin::configs::alter),
+        ApiKey::DescribeLogDirs => call.answer(admin::log_dirs::describe),
+        ApiKey::DescribeAcls => call.answer(admin::describe_acls),
         // Groups.
         ApiKey::FindCoordinator => call.answer(groups::find_coordinator),
         ApiKey::JoinGroup => call.answer(groups::join),

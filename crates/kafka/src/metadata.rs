@@ -19,7 +19,7 @@ use crate::registry::{Gateway, Gateways};
 use crate::topics::{LOOK_UPS_MAX, Topic};
 use crate::{Context, errors};
 
-/// librdkafka parses a response into four times its length, which a topic with a short name and one replica overflows in
+/// librdkafka parses a response into four times its length, which a topic with a short name overflows in
 /// version 9. So the response ends with a tagged field of padding, which clients skip.
 const PADDING_BYTES_PER_TOPIC: usize = 32;
 const PADDING_TAG: i32 = 10_000;
@@ -64,7 +64,8 @@ async fn describe(
     let partition = |index| {
         let leader = gateways.for_partition(&name, index, context.peer).id;
         let described = MetadataResponsePartition::default().with_partition_index(index);
-        described.with_leader_id(leader).with_replica_nodes(vec![leader]).with_isr_nodes(vec![leader])
+        let replicas = gateways.replicas_led_by(leader);
+        described.with_leader_id(leader).with_replica_nodes(replicas.clone()).with_isr_nodes(replicas)
     };
     let found = find(context, &name, may_create).await;
     let described = MetadataResponseTopic::default().with_name(Some(name.clone()));
@@ -81,7 +82,7 @@ async fn find(context: &Context, name: &str, may_create: bool) -> Result<Arc<Top
     let topics = &context.session.topics;
     match topics.refreshed(name).await {
         Err(ResponseError::UnknownTopicOrPartition) if may_create => {
-            match topics.create(&topics.path_of(name)?, 1).await {
+            match topics.create(&topics.path_of(name)?, 1, &Default::default()).await {
                 Ok(()) | Err(Error::Exists(_)) => topics.fresh(name).await,
                 // A consumer that may only read waits for a producer to make the topic.
                 Err(Error::Forbidden(_)) => Err(ResponseError::UnknownTopicOrPartition),

@@ -18,6 +18,9 @@ use tokio::sync::watch;
 use crate::StartOptions;
 use crate::reach::Reach;
 
+/// How many disks have each record.
+pub const REPLICAS: i16 = 3;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Gateway {
     pub id: BrokerId,
@@ -232,6 +235,12 @@ impl Gateways {
     /// The gateway that a client is told leads a partition. Any would do, so a busy partition's clients are spread over all.
     pub fn for_partition(&self, topic: &str, index: i32, client: IpAddr) -> &Gateway {
         self.choose(format!("{topic} {index} {client}").as_bytes())
+    }
+
+    /// The brokers that stand for a partition's three disks: its leader and the gateways after that, some twice if there are few.
+    pub fn replicas_led_by(&self, leader: BrokerId) -> Vec<BrokerId> {
+        let ids = self.all.iter().map(|it| it.id).cycle();
+        ids.skip_while(|id| *id != leader).take(REPLICAS as usize).collect()
     }
 
     /// Rendezvous hashing: when a gateway comes or goes, only its own keys move.

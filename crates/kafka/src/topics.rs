@@ -11,6 +11,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature, Level};
+use protocol::messages::kafka_configs::KafkaConfigs;
 use protocol::messages::tokens::GetReadScope;
 use protocol::messages::topics::{
     CreateTopic, EarlierOffsets, OffsetRange, OpenTopic, OpenedTopic, PARTITIONS_MAX,
@@ -20,6 +21,7 @@ use protocol::{FileId, FilePath};
 use runtime::{Instant, Task};
 
 use crate::errors;
+use crate::produce::BatchRules;
 
 /// Kafka's limit.
 const NAME_BYTES_MAX: usize = 249;
@@ -31,6 +33,8 @@ const REFRESH_WAIT: Duration = Duration::from_millis(50);
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many look-ups one request has in flight.
 pub const LOOK_UPS_MAX: usize = 32;
+/// How many of a request's topics are refreshed at once. Each look-up holds about 2 KB.
+const PREFETCHES_MAX: usize = 4096;
 
 pub struct Topic {
     /// Its only partition, or the directory of its partitions.
@@ -38,6 +42,7 @@ pub struct Topic {
     /// The id of what is at that path.
     pub node: FileId,
     pub partitions: Vec<Partition>,
+    pub configs: KafkaConfigs,
 }
 
 impl Topic {
@@ -56,6 +61,7 @@ pub struct Partition {
     pub opened: Opened,
     pub offsets: OffsetRange,
     pub earlier: EarlierOffsets,
+    pub rules: BatchRules,
 }
 
 impl Partition {
@@ -185,6 +191,14 @@ impl Topics {
         self.find(name, CACHE_AGE_MAX, REFRESH_WAIT).await
     }
 
+    /// Begins the look-ups that [`topic`](Self::topic) would, so that a request which names many topics waits for them all at once.
+    pub fn prefetch<'a>(&self, names: impl IntoIterator<Item = &'a TopicName>) {
+        for name in names.into_iter().take(PREFETCHES_MAX).filter(|_| self.level.lock().has(Feature::Numbers))
+        {
+            _ = self.begin(name, CACHE_AGE_MAX);
+        }
+    }
+
     /// The topic as it is now, or as it was last seen if the leader takes over a second.
     pub async fn refreshed(&self, name: &str) -> Found {
         self.find(name, Duration::ZERO, CACHE_AGE_MAX).await
@@ -197,12 +211,9 @@ impl Topics {
     }
 
     async fn find(&self, name: &str, age_max: Duration, wait: Duration) -> Found {
-        let path = self.path_of(name)?;
+        self.path_of(name)?;
         self.require_finalized().await?;
-        let begin =
-            || look_up(self.client.clone(), path).map(|it| it.map_err(|error| errors::for_topic(&error)));
-        let LookUp { began, found, earlier, .. } =
-            self.cache.lock().look_up(name, age_max, || Task::spawn(begin()));
+        let LookUp { began, found, earlier, .. } = self.begin(name, age_max)?;
         let found = match earlier {
             Some(earlier) => match runtime::timeout_at(began + wait, found).await {
                 Ok(Err(ResponseError::NotLeaderOrFollower)) | Err(_) => Ok(earlier),
@@ -213,8 +224,26 @@ impl Topics {
         found.inspect_err(|_| self.forget(name))
     }
 
-    pub async fn create(&self, path: &FilePath, partitions: u32) -> Result<(), Error> {
-        let request = |creation| CreateTopic { added: Added, creation, path: path.clone(), partitions };
+    fn begin(&self, name: &str, age_max: Duration) -> Result<LookUp, ResponseError> {
+        let path = self.path_of(name)?;
+        let begin =
+            || look_up(self.client.clone(), path).map(|it| it.map_err(|error| errors::for_topic(&error)));
+        Ok(self.cache.lock().look_up(name, age_max, || Task::spawn(begin())))
+    }
+
+    pub async fn create(
+        &self,
+        path: &FilePath,
+        partitions: u32,
+        configs: &KafkaConfigs,
+    ) -> Result<(), Error> {
+        let request = |creation| CreateTopic {
+            added: Added,
+            creation,
+            path: path.clone(),
+            partitions,
+            configs: configs.clone().into(),
+        };
         self.client
             .create(path, None, |creation| async move { self.client.change(&request(creation)).await })
             .await
@@ -294,14 +323,21 @@ async fn level_of_cluster(client: &Client, wanted: Feature) -> Result<Level, Err
 }
 
 async fn look_up(client: Client, path: FilePath) -> Result<Arc<Topic>, Error> {
-    let OpenedTopic { node, partitions, earlier } =
+    let OpenedTopic { node, partitions, earlier, configs } =
         client.call(&OpenTopic { added: Added, path: path.clone() }).await?;
+    let rules = BatchRules::of(&configs);
     let partition = |(index, (opened, offsets)): (usize, (Opened, _))| {
         let path = if opened.file == node { path.clone() } else { path.join(&index.to_string())? };
-        Ok(Partition { path, opened, offsets, earlier: earlier.get(index).copied().unwrap_or_default() })
+        Ok(Partition {
+            path,
+            opened,
+            offsets,
+            earlier: earlier.get(index).copied().unwrap_or_default(),
+            rules,
+        })
     };
     let partitions = partitions.into_iter().enumerate().map(partition).collect::<Result<_, Error>>()?;
-    Ok(Arc::new(Topic { path, node, partitions }))
+    Ok(Arc::new(Topic { path, node, partitions, configs: configs.0 }))
 }
 
 impl Cache {

@@ -36,7 +36,7 @@ impl Catalog {
         let mut ends_suspension = false;
         let (top, retention, kind) = match change {
             PreviewDrop::Trim(Trim { path, file, keep }) => {
-                self.check_node_at(path, *file)?;
+                self.check_may_trim(path, *file)?;
                 self.resolve_file(path)?;
                 return Ok(DropTarget { top: *file, keep: Some(*keep), kind: Kind::Trim, ends_suspension });
             }
@@ -67,6 +67,9 @@ impl Catalog {
         std::iter::from_fn(move || {
             loop {
                 let (id, keep) = unvisited.pop()?;
+                if self.is_compacted_topic(id) {
+                    continue;
+                }
                 if let (Some(_), Some(keep)) = (self.file(id), keep) {
                     return Some((id, keep));
                 }

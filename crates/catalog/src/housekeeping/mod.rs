@@ -159,7 +159,7 @@ impl Catalog {
             Housekeeping::SetRebalancedThrough(disk) => self.head.rebalanced_through = disk,
             Housekeeping::BeginTrim(TrimTo { nonce, path, file, start, .. }) => {
                 return self.apply_once(nonce, |it| {
-                    it.check_node_at(&path, file).map(|()| Answer::TrimTo(file, start))
+                    it.check_may_trim(&path, file).map(|()| Answer::TrimTo(file, start))
                 });
             }
             Housekeeping::EndMaintenance { addr, until } => self.end_maintenance(&addr, until)?,

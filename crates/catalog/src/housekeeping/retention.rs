@@ -55,6 +55,15 @@ impl Catalog {
         &self,
         ancestors: impl Iterator<Item = FileId>,
     ) -> Option<(FileId, Retention)> {
+        let mut is_compacted = false;
+        let mut ancestors = ancestors.inspect(|id| is_compacted |= self.is_compacted_topic(*id)).fuse();
+        let rule = self.rule_along(&mut ancestors)?;
+        ancestors.for_each(drop);
+        (!is_compacted).then_some(rule)
+    }
+
+    /// The limits that are set for a node with these ancestors, even if it is in a compacted topic.
+    pub fn rule_along(&self, ancestors: impl Iterator<Item = FileId>) -> Option<(FileId, Retention)> {
         let mut rules = self.deciding_rules(ancestors);
         let (set_on, nearest) = rules.next()?;
         Some((set_on, nearest.beneath(rules.next().map(|(_, rule)| rule).unwrap_or_default())))
@@ -205,6 +214,7 @@ impl Catalog {
                     let unaffected = self.consumers_past_first_chunk(file, &row);
                     self.excuse_trim(unaffected, self.chunk_size().start_of(row.index + 1));
                     self.tally_trimmed_chunk(file, &row);
+                    self.count_trimmed_records(file, &row);
                     self.pins.count_trimmed_bytes(file, row.digest().length);
                     match self.pins.cover(file, row.index) {
                         true => self.hold_row(file, &row),

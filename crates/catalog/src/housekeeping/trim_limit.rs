@@ -32,6 +32,7 @@ impl Catalog {
         chunks_wanted: u32,
     ) -> Option<ChunkIndex> {
         let barrier = match trimmer {
+            Trimmer::Rule | Trimmer::Request if self.is_compacted(file) => return None,
             Trimmer::Rule => self.retention_barrier(file, now)?,
             Trimmer::Request if self.has(Feature::GuardedTrims) => NO_LIMIT,
             Trimmer::Request | Trimmer::Unguarded => return Some(NO_LIMIT),

@@ -119,6 +119,9 @@ impl Catalog {
                 self.width_rules.set(remade, self.width_rules.on(original));
                 self.coding_rules.set(remade, self.coding_rules.on(original));
                 self.byte_rules.set(remade, self.byte_rules.on(original));
+                if self.is_compacted_topic(original) {
+                    self.put_kafka_configs(remade, self.kafka_configs(original));
+                }
             }
         }
         if rules.own_retention.is_some() {

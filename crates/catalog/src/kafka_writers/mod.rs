@@ -223,9 +223,9 @@ impl Catalog {
         self.history_mark() > 0 || amendments.any(|it| !matches!(it.kind, AmendmentKind::Reopened { .. }))
     }
 
-    /// A writer's latest batches in the chunks that have been folded.
-    pub fn folded_batches(&self, file: FileId, writer: WriterId) -> &[StoredBatch] {
-        self.kafka_writers.writers.get(&(file, writer)).map_or(&[], |it| &it.batches)
+    /// A writer's latest batches in the chunks that have been folded. A writer that has only claimed its id has none (K1).
+    pub fn folded_batches(&self, file: FileId, writer: WriterId) -> Option<&[StoredBatch]> {
+        self.kafka_writers.writers.get(&(file, writer)).map(|it| &*it.batches)
     }
 
     /// Whether a chunk may have the only trace of a producer that has yet to expire.

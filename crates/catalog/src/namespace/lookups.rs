@@ -204,6 +204,7 @@ impl Catalog {
             name,
             created: node.created,
             file,
+            is_compacted: self.is_compacted(id).into(),
         }
     }
 

@@ -138,6 +138,7 @@ impl Catalog {
                     created: pin.created,
                     file: Some(self.file_info(id, &pin.file)),
                     usage: None.into(),
+                    is_compacted: false.into(),
                 },
             )
         };

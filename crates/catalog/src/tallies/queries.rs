@@ -247,12 +247,15 @@ impl Catalog {
         if let Some(live) = tally.lease_with_base().filter(|it| it.lease == version) {
             return Ok(Some(NumberOf::Run { ordinals: 0..u64::MAX, first: live.base }));
         }
-        let (mut chunk, mut rest) = (first, ordinal);
+        let record = self.concurrent_record_at(file, first).filter(|it| it.lease.version == version);
+        let (first, before) = record.and_then(|it| *it.trimmed).unwrap_or((first, 0));
+        let Some(mut rest) = ordinal.checked_sub(before) else { return Ok(Some(NumberOf::Unknown)) };
+        let mut chunk = first;
         for counted in view.chunks(first).take_while(|it| it.lease == version) {
             let Some(later) = rest.checked_sub(counted.records.into()) else { break };
             (chunk, rest) = (counted.index + 1, later);
         }
-        // Ordinals count from the lease's first record, which nobody can do past a trim or a void.
+        // Ordinals count from the lease's first record, which nobody can do past a void, or a trim that wasn't counted.
         let is_trimmed = self.chunk_size().start_of(first) < self.readable_file(file)?.start;
         if is_trimmed
             || self.has_given_up_in(file, first..=chunk)

@@ -21,6 +21,7 @@ use protocol::{
 };
 
 use super::Leader;
+use super::kafka_old_ids::Claimant;
 use crate::catalog::{Catalog, Command, Fold, LastBatches, Row};
 
 /// A file is folded once it has this many unfolded chunks, or has had one for `FOLD_DELAY`.
@@ -51,10 +52,11 @@ impl Leader {
     ) -> Result<Option<FoundBatches>, Refusal> {
         let file = lease.file;
         self.read(|catalog| serving(catalog, lease))?;
+        let foreign = || Ok(Some(FoundBatches { is_foreign: true.into(), ..FoundBatches::default() }));
         if let Some(KafkaProducer::Idempotent(id)) = *producer
             && !self.read(|catalog| catalog.may_use_producer_id(token, id))
         {
-            return Ok(Some(FoundBatches { is_foreign: true.into(), ..FoundBatches::default() }));
+            return foreign();
         }
         if !self.read(|catalog| catalog.has_kafka_writers(file)) {
             self.propose(Command::FoldKafkaBatches(Added, Fold { file, ..Fold::default() })).await?;
@@ -77,13 +79,18 @@ impl Leader {
             let reason = "too many Kafka producers have written lately; reuse producers, or lower producer.id.expiration.ms";
             return Err(Refusal::Unavailable(reason.to_owned()));
         }
+        let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
+        if let (Some(KafkaProducer::Idempotent(id)), Some(token)) = (*producer, token)
+            && !self.claim_producer_id(lease, mark, Claimant { id, writer, token, next }).await?
+        {
+            return foreign();
+        }
         self.kafka_producers.lock().handle_session(
             file,
             stored,
             token,
             *producer == Some(KafkaProducer::Gateway),
         );
-        let next = batches.last().map(StoredBatch::next_sequence).unwrap_or_default();
         batches.retain(|batch| from < batch.next_sequence());
         let numbered = self.await_numbers(file, |catalog| catalog.number_batches(file, &batches)).await?;
         Ok(numbered.map(|batches| FoundBatches {
@@ -105,12 +112,9 @@ impl Leader {
     ) -> Result<(Vec<StoredBatch>, bool), Refusal> {
         // One state of the catalog must say both what is folded and what is not.
         let (prefixes, folded, mut may_have_forgotten) = self.read(|catalog| {
-            let lease = serving(catalog, lease)?;
-            let file = lease.id.file;
-            let mut prefixes = self.unfolded_prefixes(catalog, file);
-            prefixes.retain(|prefix| prefix.handle.index < lease.unrecorded);
-            prefixes.extend(committed_prefixes(&lease, mark, catalog.chunk_size()));
-            let folded = catalog.folded_batches(file, writer).to_vec();
+            let file = lease.file;
+            let prefixes = self.unfolded_prefixes_below(catalog, lease, mark)?;
+            let folded = catalog.folded_batches(file, writer).unwrap_or_default().to_vec();
             Ok::<_, Refusal>((prefixes, folded, catalog.has_forgotten_kafka_writers(file)))
         })?;
         let mut batches = Vec::<StoredBatch>::new();
@@ -130,6 +134,20 @@ impl Leader {
         batches.extend(folded);
         keep_latest(&mut batches, FOUND_BATCHES_MAX);
         Ok((batches, may_have_forgotten))
+    }
+
+    /// All that the catalog doesn't list, up to a commit mark of this lease.
+    pub(super) fn unfolded_prefixes_below(
+        &self,
+        catalog: &Catalog,
+        lease: LeaseId,
+        mark: Offset,
+    ) -> Result<Vec<Prefix>, Refusal> {
+        let lease = serving(catalog, lease)?;
+        let mut prefixes = self.unfolded_prefixes(catalog, lease.id.file);
+        prefixes.retain(|prefix| prefix.handle.index < lease.unrecorded);
+        prefixes.extend(committed_prefixes(&lease, mark, catalog.chunk_size()));
+        Ok(prefixes)
     }
 
     fn unfolded_prefixes(&self, catalog: &Catalog, file: FileId) -> Vec<Prefix> {

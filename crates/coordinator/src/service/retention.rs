@@ -90,8 +90,10 @@ pub async fn get_retention(
 }
 
 fn retention_at(catalog: &Catalog, path: &FilePath) -> Result<Option<RetentionInfo>, Refusal> {
-    Ok(catalog.retention_of(catalog.resolve(path)?).map(|(node, retention)| RetentionInfo {
+    let found = catalog.resolve(path)?;
+    Ok(catalog.rule_along(catalog.ancestors(found)).map(|(node, retention)| RetentionInfo {
         retention,
+        is_compacted: catalog.is_compacted(found).into(),
         is_suspended: catalog.is_retention_suspended(node).into(),
         set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
     }))

@@ -177,8 +177,9 @@ impl Leader {
         OpenTopic { path, .. }: OpenTopic,
     ) -> Result<OpenedTopic, Refusal> {
         loop {
-            let (node, files) = self.read(|catalog| {
-                catalog.resolve(&path).map(|node| (node, catalog.offsets_of_topic(&path, node)))
+            let (node, files, configs) = self.read(|catalog| {
+                let topic = |node| (node, catalog.offsets_of_topic(&path, node), catalog.kafka_configs(node));
+                catalog.resolve(&path).map(topic)
             })?;
             match files {
                 None => _ = self.propose(Command::AssignOffsets(Added, path.clone())).await?,
@@ -186,7 +187,8 @@ impl Leader {
                 Some(files) => {
                     let partitions = files.iter().map(|&(file, offsets, _)| (self.opened(file), offsets));
                     let earlier = Vec::from_iter(files.iter().map(|(_, _, earlier)| *earlier)).into();
-                    return Ok(OpenedTopic { node, partitions: partitions.collect(), earlier });
+                    let partitions = partitions.collect();
+                    return Ok(OpenedTopic { node, partitions, earlier, configs: configs.into() });
                 }
             }
         }
@@ -198,6 +200,7 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
         let nonce = request.creation.nonce;
+        request.configs.check_size().map_err(Refusal::Invalid)?;
         // Every producer of a new topic asks for it, and only the first needs a log entry.
         let under_way = self.creations.get((token, request.path.clone()));
         let _turn = under_way.write().await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use client::Client;
+use futures::StreamExt;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
@@ -18,11 +19,11 @@ use protocol::messages::housekeeping::RetentionLimit::{self, Age, Bytes};
 use protocol::messages::housekeeping::{GetRetention, Retention, RetentionInfo, SetRetention};
 use protocol::messages::kafka_configs::PRODUCER_EXPIRY_MS;
 
-use super::stored_configs::{StoredChanges, storage_configs, stored_at};
+use super::stored_configs::{DEFAULTS, StoredChanges, stored_configs};
 use super::{Failure, broker_configs, outcome};
 use crate::Context;
 use crate::session::Session;
-use crate::topics::Topic;
+use crate::topics::{LOOK_UPS_MAX, Topic};
 
 // Kafka's numbers for the types of resources, for where a config comes from, and for the ways to alter one.
 const TOPIC: i8 = 2;
@@ -36,17 +37,9 @@ const DELETE: i8 = 1;
 const RETENTION_MS: &str = "retention.ms";
 const RETENTION_BYTES: &str = "retention.bytes";
 const UNLIMITED: &str = "-1";
-const NO_LIMIT_MS: &str = "9223372036854775807";
-/// What every topic has unless another value is stored.
-const DEFAULT_COMPRESSION: (&str, &str) = ("compression.type", "producer");
 
-/// The configs that every topic has. The first value is the one that is shown, and ours keeps the promise of each. Tools
-/// compare `min.insync.replicas` with the metadata, which names one gateway for a partition.
+/// The configs that every topic has. The first value is the one that is shown, and ours keeps the promise of each.
 const FIXED: &[(&str, &[&str])] = &[
-    ("cleanup.policy", &["delete"]),
-    ("message.timestamp.after.max.ms", &[NO_LIMIT_MS]),
-    ("message.timestamp.before.max.ms", &[NO_LIMIT_MS]),
-    ("message.timestamp.difference.max.ms", &[NO_LIMIT_MS]),
     ("message.timestamp.type", &["CreateTime"]),
     ("min.insync.replicas", &["1", "2", "3"]),
     ("remote.storage.enable", &["false"]),
@@ -66,7 +59,7 @@ enum Change {
 pub(super) struct Changes {
     age_ms: Change,
     bytes: Change,
-    stored: StoredChanges,
+    pub stored: StoredChanges,
 }
 
 impl Change {
@@ -105,11 +98,13 @@ impl Changes {
             match name {
                 RETENTION_MS => changes.age_ms = Change::parse(name, value)?,
                 RETENTION_BYTES => changes.bytes = Change::parse(name, value)?,
-                _ => match storage_configs().find(|(known, _)| *known == name) {
+                _ => match stored_configs().find(|(known, _)| *known == name) {
                     Some((name, kind)) => {
-                        value.map_or(Ok(()), |value| kind.check(name, value))?;
-                        let value = value.filter(|value| (name, *value) != DEFAULT_COMPRESSION);
-                        changes.stored.0.insert(name, value.map(str::to_owned));
+                        let value = value.map(|value| kind.parse(name, value)).transpose()?;
+                        changes
+                            .stored
+                            .0
+                            .insert(name, value.filter(|value| !DEFAULTS.contains(&(name, value))));
                     }
                     None => value.map_or(Ok(()), |value| check_fixed(name, value))?,
                 },
@@ -127,18 +122,26 @@ impl Changes {
         [self.age_ms, self.bytes] == [Change::Keep; 2]
     }
 
-    pub(super) async fn apply(self, session: &Session, topic: &Topic) -> Result<(), Failure> {
-        if !self.keeps_retention() {
-            self.apply_retention(&session.client, topic).await?;
+    /// The policy and the limits change in two steps, and between them the topic keeps no less than before or after.
+    async fn apply(self, session: &Session, topic: &Topic) -> Result<(), Failure> {
+        let store = self.stored.apply(session, &topic.path, topic.node);
+        let limit = self.apply_retention(&session.client, topic);
+        if self.stored.applied(topic.configs.clone())?.keeps_every_record() {
+            store.await?;
+            return limit.await;
         }
-        self.stored.apply(session, &topic.path, topic.node).await
+        limit.await?;
+        store.await
     }
 
-    async fn apply_retention(
+    pub(super) async fn apply_retention(
         &self,
         client: &Client,
         Topic { path, node, .. }: &Topic,
     ) -> Result<(), Failure> {
+        if self.keeps_retention() {
+            return Ok(());
+        }
         let seen = client.revision(Some(path)).await?;
         let nearest = client.call(&GetRetention { path: path.clone() }).await?;
         let own = nearest.as_ref().filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
@@ -198,18 +201,17 @@ fn check_fixed(name: &str, value: &str) -> Result<(), Failure> {
 }
 
 pub async fn describe(context: Context, request: DescribeConfigsRequest) -> DescribeConfigsResponse {
-    let mut response = DescribeConfigsResponse::default();
-    for resource in request.resources {
+    let session = &context.session;
+    let describe = |resource: DescribeConfigsResource| async move {
         let mut result = DescribeConfigsResult::default();
-        let found = configs_of(&context.session, &resource).await;
+        let found = configs_of(session, &resource).await;
         (result.error_code, result.error_message) = outcome(found.map(|configs| result.configs = configs));
         let keys = resource.configuration_keys.unwrap_or_default();
         result.configs.retain(|config| keys.is_empty() || keys.contains(&config.name));
-        response.results.push(
-            result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
-        );
-    }
-    response
+        result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name)
+    };
+    let results = futures::stream::iter(request.resources).map(describe).buffered(LOOK_UPS_MAX);
+    DescribeConfigsResponse::default().with_results(results.collect().await)
 }
 
 async fn configs_of(
@@ -237,9 +239,9 @@ async fn configs_of(
         let value = limit.map_or(UNLIMITED.to_owned(), |limit| limit.to_string());
         fixed(name, &value).with_read_only(false).with_config_source(source)
     });
-    let stored = stored_at(session, &topic.path).await?.values;
-    let (name, value) = DEFAULT_COMPRESSION;
-    let compression = (!stored.contains_key(name)).then(|| fixed(name, value).with_read_only(false));
+    let stored = &topic.configs.values;
+    let defaults = DEFAULTS.iter().filter(|(name, _)| !stored.contains_key(*name));
+    let defaults = defaults.map(|(name, value)| fixed(name, value).with_read_only(false));
     let stored = stored
         .iter()
         .map(|(name, value)| fixed(name, value).with_read_only(false).with_config_source(FROM_TOPIC));
@@ -247,7 +249,7 @@ async fn configs_of(
         .iter()
         .map(|(name, values)| fixed(name, values[0]))
         .chain(limits)
-        .chain(compression)
+        .chain(defaults)
         .chain(stored)
         .collect())
 }
@@ -266,7 +268,7 @@ pub async fn replace(context: Context, request: AlterConfigsRequest) -> AlterCon
         let named = resource.configs.iter().map(|it| (&*it.name, it.value.as_deref()));
         let settable = match resource.resource_type {
             BROKER => vec![PRODUCER_EXPIRY_MS],
-            _ => storage_configs().map(|(name, _)| name).chain([RETENTION_MS, RETENTION_BYTES]).collect(),
+            _ => stored_configs().map(|(name, _)| name).chain([RETENTION_MS, RETENTION_BYTES]).collect(),
         };
         let configs = Vec::from_iter(settable.into_iter().map(|name| (name, None)).chain(named));
         let mut result = alter_configs_response::AlterConfigsResourceResponse::default();
@@ -319,6 +321,7 @@ async fn change(
     let changes = Changes::parse(configs.iter().copied())?;
     changes.stored.check(session).await?;
     let topic = session.topics.fresh(name).await?;
+    changes.stored.applied(topic.configs.clone())?;
     if validate_only { Ok(()) } else { changes.apply(session, &topic).await }
 }
 

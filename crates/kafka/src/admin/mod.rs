@@ -2,14 +2,16 @@
 
 mod broker_configs;
 pub mod configs;
+pub mod log_dirs;
 pub mod records;
 mod stored_configs;
 pub mod topics;
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::{DescribeAclsRequest, DescribeAclsResponse};
 use kafka_protocol::protocol::StrBytes;
 
-use crate::errors;
+use crate::{Context, errors};
 
 /// Why one item of a request has failed, for the calls whose responses have room for words.
 #[derive(Debug, PartialEq)]
@@ -52,4 +54,13 @@ impl From<client::Error> for Failure {
 /// An item's error code and message.
 fn outcome(result: Result<(), Failure>) -> (i16, Option<StrBytes>) {
     result.err().map_or((0, None), |Failure { error, message }| (error.code(), message.map(StrBytes::from)))
+}
+
+/// Kafka answers so if it has no authorizer, and tools then carry on. An empty list would say that nobody has any rights.
+pub async fn describe_acls(_: Context, _: DescribeAclsRequest) -> DescribeAclsResponse {
+    DescribeAclsResponse::default()
+        .with_error_code(ResponseError::SecurityDisabled.code())
+        .with_error_message(Some(
+            "Tallyfs has no ACLs, since its tokens carry the rights; see `tallyfs token list`".into(),
+        ))
 }

@@ -47,6 +47,9 @@ async fn delete_from(
     // A trim names a path, and a partition's path changes when its topic grows.
     topics.forget(name);
     let partition = topics.partition_at(name, asked.partition_index, asked.offset).await?;
+    if topics.topic(name).await?.configs.keeps_every_record() {
+        return Err(ResponseError::PolicyViolation);
+    }
     let end =
         client.end_number_of(partition.opened.clone()).await.map_err(|error| errors::for_topic(&error))?;
     let below = match asked.offset {

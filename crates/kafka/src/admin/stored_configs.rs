@@ -1,18 +1,23 @@
-//! The configs that the catalog keeps as text. A topic's only tune Kafka's own storage, so they are echoed and do nothing.
+//! The configs that the catalog keeps as text. Most of a topic's only tune Kafka's own storage, so they are echoed and do nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kafka_protocol::ResponseError;
 use protocol::level::{Added, Feature, not_finalized};
-use protocol::messages::kafka_configs::{GetKafkaConfigs, KafkaConfigs, SetKafkaConfigs};
+use protocol::messages::kafka_configs::{
+    CLEANUP_POLICY, COMPACT, GetKafkaConfigs, KafkaConfigs, SetKafkaConfigs,
+};
 use protocol::{FileId, FilePath};
 
 use super::Failure;
+use crate::produce::rules::{MESSAGE_BYTES, TIME_AFTER_MS, TIME_BEFORE_MS, TIME_DIFFERENCE_MS};
 use crate::session::Session;
 
 #[derive(Clone, Copy)]
 pub(super) enum Kind {
     Number,
+    Limit,
+    Policy,
     Ratio,
     OneOf(&'static [&'static str]),
     Text,
@@ -20,7 +25,28 @@ pub(super) enum Kind {
 
 const BOOLEAN: Kind = Kind::OneOf(&["true", "false"]);
 
-/// Those for compaction and for tiered storage do nothing in Kafka either, without the configs that we refuse.
+pub(super) const NO_LIMIT_MS: &str = "9223372036854775807";
+const COMPACTION_LAG_MS: &str = "max.compaction.lag.ms";
+
+/// These do as on Kafka, though no `max.message.bytes` raises our own limit.
+const HONOURED: &[(&str, Kind)] = &[
+    (CLEANUP_POLICY, Kind::Policy),
+    (MESSAGE_BYTES, Kind::Limit),
+    (TIME_AFTER_MS, Kind::Limit),
+    (TIME_BEFORE_MS, Kind::Limit),
+    (TIME_DIFFERENCE_MS, Kind::Limit),
+];
+
+/// What a topic has unless another value is stored.
+pub(super) const DEFAULTS: &[(&str, &str)] = &[
+    (CLEANUP_POLICY, "delete"),
+    ("compression.type", "producer"),
+    (TIME_AFTER_MS, NO_LIMIT_MS),
+    (TIME_BEFORE_MS, NO_LIMIT_MS),
+    (TIME_DIFFERENCE_MS, NO_LIMIT_MS),
+];
+
+/// Kafka doesn't promise to compact at any time, and those for tiered storage do nothing without a config that we refuse.
 const OF_STORAGE: &[(&str, Kind)] = &[
     ("compression.gzip.level", Kind::Number),
     ("compression.lz4.level", Kind::Number),
@@ -35,7 +61,7 @@ const OF_STORAGE: &[(&str, Kind)] = &[
     ("leader.replication.throttled.replicas", Kind::Text),
     ("local.retention.bytes", Kind::Number),
     ("local.retention.ms", Kind::Number),
-    ("max.compaction.lag.ms", Kind::Number),
+    (COMPACTION_LAG_MS, Kind::Number),
     ("message.downconversion.enable", BOOLEAN),
     ("message.format.version", Kind::Text),
     ("min.cleanable.dirty.ratio", Kind::Ratio),
@@ -49,19 +75,30 @@ const OF_STORAGE: &[(&str, Kind)] = &[
     ("segment.ms", Kind::Number),
 ];
 
-pub(super) fn storage_configs() -> impl Iterator<Item = (&'static str, Kind)> {
-    OF_STORAGE.iter().copied()
+pub(super) fn stored_configs() -> impl Iterator<Item = (&'static str, Kind)> {
+    HONOURED.iter().chain(OF_STORAGE).copied()
 }
 
 impl Kind {
-    pub(super) fn check(self, name: &str, value: &str) -> Result<(), Failure> {
+    /// The value as it is stored.
+    pub(super) fn parse(self, name: &str, value: &str) -> Result<String, Failure> {
         let expected = match self {
+            Self::Policy => {
+                let words = BTreeSet::from_iter(value.split(',').map(str::trim));
+                if words.iter().all(|word| [COMPACT, "delete"].contains(word)) {
+                    return Ok(Vec::from_iter(words).join(","));
+                }
+                "delete, compact or both".to_owned()
+            }
+            Self::Limit if !value.parse::<i64>().is_ok_and(|it| it >= 0) => {
+                "a whole number from 0".to_owned()
+            }
             Self::Number if value.parse::<i64>().is_err() => "a whole number".to_owned(),
             Self::Ratio if !value.parse().is_ok_and(|it| (0.0..=1.0).contains(&it)) => {
                 "a number from 0 to 1".to_owned()
             }
             Self::OneOf(values) if !values.contains(&value) => values.join(" or "),
-            _ => return Ok(()),
+            _ => return Ok(value.to_owned()),
         };
         Err(Failure::new(ResponseError::InvalidConfig, format!("{name} is {expected}")))
     }
@@ -104,12 +141,19 @@ impl StoredChanges {
         Ok(())
     }
 
-    fn applied(&self, mut configs: KafkaConfigs) -> Result<KafkaConfigs, Failure> {
+    pub(super) fn applied(&self, mut configs: KafkaConfigs) -> Result<KafkaConfigs, Failure> {
         for (&name, value) in &self.0 {
             match value {
                 Some(value) => configs.values.insert(name.to_owned(), value.clone()),
                 None => configs.values.remove(name),
             };
+        }
+        let is_compacted = configs.values.get(CLEANUP_POLICY).is_some_and(|it| it.contains(COMPACT));
+        if is_compacted && configs.values.get(COMPACTION_LAG_MS).is_some_and(|it| it != NO_LIMIT_MS) {
+            let reason = format!(
+                "{COMPACTION_LAG_MS} is unsupported in Tallyfs, where a compacted topic keeps every record; leave it out"
+            );
+            return Err(Failure::new(ResponseError::InvalidConfig, reason));
         }
         configs.check_size().map_err(|reason| Failure::new(ResponseError::InvalidConfig, reason))?;
         Ok(configs)

@@ -18,11 +18,11 @@ use protocol::messages::topics::{AddPartitions, PARTITIONS_MAX};
 use super::configs::{Changes, FROM_TOPIC};
 use super::{Failure, outcome};
 use crate::Context;
+use crate::registry::REPLICAS;
 use crate::session::Session;
 
 /// What a client sends for a number that it leaves to the broker.
 const DEFAULT: i32 = -1;
-const REPLICAS: i16 = 3;
 
 pub async fn create(context: Context, request: CreateTopicsRequest) -> CreateTopicsResponse {
     let mut response = CreateTopicsResponse::default();
@@ -66,9 +66,9 @@ async fn create_one(session: &Session, topic: &CreatableTopic, validate_only: bo
             .await?
             .map_or(Ok(()), |_| Err(client::Error::Exists(path).into()));
     }
-    topics.create(&path, partitions).await?;
+    topics.create(&path, partitions, &changes.stored.applied(Default::default())?).await?;
     let created = topics.fresh(&topic.name).await?;
-    if changes.is_empty() { Ok(()) } else { changes.apply(session, &created).await }
+    changes.apply_retention(client, &created).await
 }
 
 fn check_partitions(count: i32, has_assignments: bool) -> Result<u32, Failure> {

@@ -92,6 +92,7 @@ async fn fetch(context: Context, request: FetchRequest) -> Response {
 async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted, ResponseError>> {
     let mut all = Vec::new();
     let mut files = FxHashSet::default();
+    context.session.topics.prefetch(request.topics.iter().map(|it| &it.topic));
     for topic in &request.topics {
         for asked in &topic.partitions {
             all.push(locate(context, &topic.topic, asked).await.and_then(|wanted| {

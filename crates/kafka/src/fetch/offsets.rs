@@ -1,11 +1,12 @@
-//! ListOffsets: a partition's start, its end, and its first record at or after a time.
+//! ListOffsets: a partition's start, its end, its first record at or after a time, and its record with the highest time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use client::{Error, ReadOptions, Start, StoredFrame};
-use futures::StreamExt;
+use client::{Client, Error, ReadOptions, Reader, Start, StoredFrame};
+use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
@@ -26,6 +27,7 @@ use crate::{Context, errors};
 
 const LATEST: i64 = -1;
 pub const EARLIEST: i64 = -2;
+const HIGHEST_TIME: i64 = -3;
 /// How far a record's time may be ahead of its stamp, with no lead logged. A primary's clock is within 2 s of the leader's (T10).
 const CLOCK_SLACK: Duration = FREE_LEAD.saturating_add(Duration::from_secs(2));
 /// A partition of up to this size is searched from its start, which is right whatever times its records have.
@@ -105,11 +107,14 @@ async fn find(
     let found = match time_ms {
         LATEST => Ok(untimed(end_of(context, &partition).await?)),
         EARLIEST => Ok(untimed(start_of(context, &partition).await?)),
-        ..0 => return Err(ResponseError::UnsupportedVersion),
+        _ if time_ms < HIGHEST_TIME => return Err(ResponseError::UnsupportedVersion),
         _ => {
             let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
             let _memory = context.broker.feed_memory.reserve(context.account(), read_ahead_bytes).await;
-            let searching = Box::pin(search(&context.session, &partition, time_ms));
+            let searching = match time_ms {
+                HIGHEST_TIME => search_highest(&context.session, &partition).boxed(),
+                _ => search(&context.session, &partition, time_ms).boxed(),
+            };
             runtime::timeout(SEARCH_TIMEOUT, searching).await.or(Err(ResponseError::RequestTimedOut))?
         }
     };
@@ -120,12 +125,60 @@ async fn find(
 /// Fails if a lost record, which has no time, may be the answer. The start of its leap won't do instead: older records can
 /// follow that, and a job that ended there would lack them.
 async fn search(session: &Session, partition: &Partition, time_ms: i64) -> Result<Found, Error> {
-    let (client, Partition { path, opened, offsets, .. }) = (&session.client, partition);
-    let time = Duration::from_millis(time_ms as u64);
-    let by_stamp = first_stamped_near(session, partition, time).await?;
-    let from = by_stamp.min(first_that_may_lead_to(session, partition, time).await?);
+    let (from, by_stamp) = start_of_search(session, partition, time_ms).await?;
     let found = search_stored(session, partition, time_ms, from, by_stamp).await?;
     let passed = from..found.map_or(RecordNumber(u64::MAX), |(number, _)| number);
+    unless_lost_among(&session.client, partition, passed, time_ms, found).await
+}
+
+/// The first record that has the highest time. That is no lower than the last record's, which limits the search.
+async fn search_highest(session: &Session, partition: &Partition) -> Result<Found, Error> {
+    let client = &session.client;
+    let start = log_start(client, &partition.opened).await?;
+    let end = live_end_among(client, partition, start..client.end_number_of(partition.opened.clone()).await?)
+        .await?;
+    let last = RecordNumber(end.0.saturating_sub(1)).max(start);
+    let last_ms = highest_time_from(client, partition, last).await?.unwrap_or(0);
+    let (from, _) = start_of_search(session, partition, last_ms).await?;
+    let first = first_to_read(client, partition, from).await?;
+    let highest_ms = highest_time_from(client, partition, first).await?;
+    let found = search(session, partition, highest_ms.unwrap_or(0)).await?;
+    unless_lost_among(client, partition, from.max(start)..RecordNumber(u64::MAX), HIGHEST_TIME, found).await
+}
+
+async fn highest_time_from(
+    client: &Client,
+    partition: &Partition,
+    from: RecordNumber,
+) -> Result<Option<i64>, Error> {
+    let mut reader = lenient_reader(client, partition, from).await?;
+    let mut highest = None;
+    while let Some(frames) = reader.next_frames().await? {
+        let times = frames.iter().map(|frame| times_of(frame).map_or(stamp_ms(frame), |it| it.max_ms));
+        highest = times.filter(|it| *it >= 0).max().max(highest);
+    }
+    Ok(highest)
+}
+
+/// The first record that may have this time or a later one, and the first whose stamp allows that.
+async fn start_of_search(
+    session: &Session,
+    partition: &Partition,
+    time_ms: i64,
+) -> Result<(RecordNumber, RecordNumber), Error> {
+    let time = Duration::from_millis(time_ms as u64);
+    let by_stamp = first_stamped_near(session, partition, time).await?;
+    Ok((by_stamp.min(first_that_may_lead_to(session, partition, time).await?), by_stamp))
+}
+
+/// Passes on what a search has found, unless it has passed a loss.
+async fn unless_lost_among(
+    client: &Client,
+    Partition { path, opened, offsets, .. }: &Partition,
+    passed: Range<RecordNumber>,
+    time_ms: i64,
+    found: Found,
+) -> Result<Found, Error> {
     let Some(Leap { numbers, cause }) =
         first_leap_among(client, opened, passed, LeapCause::stops_readers).await?
     else {
@@ -172,27 +225,44 @@ async fn first_that_may_lead_to(
     Ok(first)
 }
 
-/// Only the cluster's stamps are indexed, so this reads on from the first record whose stamp allows that time.
-async fn search_stored(
-    Session { client, unpackers, .. }: &Session,
+/// Where to read from, if the index says that no record before `from` is wanted.
+async fn first_to_read(
+    client: &Client,
     Partition { path, opened, .. }: &Partition,
-    time_ms: i64,
     from: RecordNumber,
-    by_stamp: RecordNumber,
-) -> Result<Found, Error> {
+) -> Result<RecordNumber, Error> {
     let start = log_start(client, opened).await?;
     // The path is a directory if the topic has just grown. A search from the start is right at any size.
     let is_small =
         client.stat(path.as_str()).await?.file.is_none_or(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);
+    Ok(if is_small { start } else { start.max(from) })
+}
+
+async fn lenient_reader(
+    client: &Client,
+    Partition { path, opened, .. }: &Partition,
+    from: RecordNumber,
+) -> Result<Reader, Error> {
     let options = ReadOptions {
-        from: Start::Number(if is_small { start } else { start.max(from) }),
+        from: Start::Number(from),
         allow_gaps: true,
         on_gap: client::OnGap::new(|_| ()),
         skip_trimmed_below: RecordNumber(u64::MAX),
         meets_every_leap: true,
         ..ReadOptions::default()
     };
-    let mut reader = client.reader_of(opened.clone(), path.as_str(), options).await?;
+    client.reader_of(opened.clone(), path.as_str(), options).await
+}
+
+/// Only the cluster's stamps are indexed, so this reads on from the first record whose stamp allows that time.
+async fn search_stored(
+    Session { client, unpackers, .. }: &Session,
+    partition: &Partition,
+    time_ms: i64,
+    from: RecordNumber,
+    by_stamp: RecordNumber,
+) -> Result<Found, Error> {
+    let mut reader = lenient_reader(client, partition, first_to_read(client, partition, from).await?).await?;
     while let Some(frames) = reader.next_frames().await? {
         for frame in frames {
             let unpacked_bytes = decompressed_bytes_max(&frame);
@@ -208,8 +278,13 @@ async fn search_stored(
     Ok(None)
 }
 
+/// The times that its producer gave, if it did.
+fn times_of(frame: &StoredFrame) -> Option<pack::Times> {
+    frame.pack.and_then(|_| pack::split_payload(&frame.payload)?.0)
+}
+
 fn first_since(frame: &StoredFrame, since_ms: i64) -> Found {
-    let Some(times) = frame.pack.and_then(|_| pack::split_payload(&frame.payload)?.0) else {
+    let Some(times) = times_of(frame) else {
         return Some((frame.number, stamp_ms(frame))).filter(|(_, time_ms)| *time_ms >= since_ms);
     };
     let unpacked =

@@ -6,6 +6,7 @@
 mod batch;
 mod failures;
 mod producer;
+pub mod rules;
 mod sequences;
 
 use std::collections::btree_map::Entry;
@@ -32,6 +33,7 @@ pub use self::batch::Batch;
 use self::batch::ProducerId;
 pub use self::failures::Failures;
 use self::producer::{Producer, Submission};
+pub use self::rules::BatchRules;
 use crate::api::{Call, Hangup, Reply};
 use crate::session::Session;
 use crate::topics::Binding;
@@ -42,6 +44,8 @@ const PRODUCERS_MAX: usize = 200_000;
 /// A request's own timeout is kept within these. A shorter one would leave batches in doubt at every failover.
 const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 const TIMEOUT_MAX: Duration = Duration::from_secs(60);
+/// Clients wait for the answer only as long as the timeout that they send, and then fail every request on the connection.
+const ANSWER_MARGIN: Duration = Duration::from_secs(2);
 
 /// The offset of a stored batch's first record, unless that is no longer known.
 type Outcome = Result<Option<u64>, Failure>;
@@ -166,7 +170,8 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
     let request: ProduceRequest = call.decode()?;
     let (context, memory) = (call.context.clone(), call.take_memory());
     let timeout = Duration::from_millis(request.timeout_ms.try_into().unwrap_or(0));
-    let deadline = runtime::now() + timeout.clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+    let deadline = runtime::now() + timeout.saturating_sub(ANSWER_MARGIN).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+    context.session.topics.prefetch(request.topic_data.iter().map(|it| &it.name));
     let mut topics = Vec::with_capacity(request.topic_data.len());
     let mut files = BTreeSet::new();
     let wants_response = request.acks != 0;
@@ -178,7 +183,10 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         for partition in &topic.partition_data {
             let submitting = async {
                 check_request(&request)?;
-                let found = context.session.topics.partition(&topic.name, partition.index).await?;
+                let finding = context.session.topics.partition(&topic.name, partition.index);
+                let found = runtime::timeout_at(deadline, finding)
+                    .await
+                    .or(Err(ResponseError::NotLeaderOrFollower))??;
                 let binding = found.binding(&name, partition.index);
                 let file = found.opened;
                 if !files.insert(file.file) {
@@ -187,8 +195,14 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                         "the request names this partition twice",
                     ));
                 }
-                let batch =
-                    parse(&context, &file, &binding, partition.records.clone().unwrap_or_default()).await?;
+                let batch = parse(
+                    &context,
+                    &file,
+                    &binding,
+                    found.rules,
+                    partition.records.clone().unwrap_or_default(),
+                )
+                .await?;
                 // K3: nothing would show that such a batch had been retried elsewhere, and followed by later ones.
                 if context.may_have_been_overtaken && batch.producer.is_none() && wants_response {
                     has_stale_batch = true;
@@ -234,6 +248,7 @@ async fn parse(
     context: &Context,
     &Opened { file, chunk_size, .. }: &Opened,
     binding: &Binding,
+    rules: BatchRules,
     bytes: Bytes,
 ) -> Result<Batch, Failure> {
     let unpacked_bytes = Batch::unpacked_bytes_max(&bytes);
@@ -241,7 +256,12 @@ async fn parse(
         let checked = context.session.check_may_append(file).await.map_err(|error| errors::for_topic(&error));
         context.session.topics.unless_moved(binding, checked).await?;
     }
-    context.session.unpackers.run(unpacked_bytes, move || Batch::parse(&bytes, chunk_size)).await
+    let now = runtime::wall_time();
+    let parse = move || {
+        let batch = Batch::parse(&bytes, chunk_size)?;
+        rules.check(&batch, bytes.len(), now).map(|()| batch)
+    };
+    context.session.unpackers.run(unpacked_bytes, parse).await
 }
 
 fn check_request(request: &ProduceRequest) -> Result<(), Failure> {

@@ -372,6 +372,8 @@ pub struct RetentionInfo {
     /// The rule on `set_on`, or the one that it inherits a limit from, is from before a loss of history, and has been neither
     /// resumed nor set again (S19).
     pub is_suspended: crate::level::Hint<2, bool>,
+    /// The path is in a compacted topic, where the rule does nothing (K9).
+    pub is_compacted: crate::level::Hint<3, bool>,
 }
 
 impl RetentionInfo {

@@ -17,12 +17,16 @@ requests! {
 /// The most that the names and values of one topic's configs take.
 pub const CONFIG_BYTES_MAX: usize = 2 << 10;
 
-/// The root's config for how long an idle producer is remembered (K4). It is the only config that the catalog acts on.
+/// The root's config for how long an idle producer is remembered (K4).
 pub const PRODUCER_EXPIRY_MS: &str = "producer.id.expiration.ms";
 /// It is Kafka's default too.
 pub const PRODUCER_EXPIRY_DEFAULT: Duration = Duration::from_secs(24 * 60 * 60);
 /// By default, clients stop retrying a batch within five minutes. The upper bound is Kafka's.
 pub const PRODUCER_EXPIRIES_MS: RangeInclusive<u64> = 15 * 60 * 1000..=i32::MAX as u64;
+
+/// A topic whose policy is [`COMPACT`] alone keeps every record, since any may be its key's last (K9).
+pub const CLEANUP_POLICY: &str = "cleanup.policy";
+pub const COMPACT: &str = "compact";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetKafkaConfigs {
@@ -48,6 +52,10 @@ pub struct SetKafkaConfigs {
 }
 
 impl KafkaConfigs {
+    pub fn keeps_every_record(&self) -> bool {
+        self.values.get(CLEANUP_POLICY).is_some_and(|policy| policy == COMPACT)
+    }
+
     /// Each counts as its line would in a properties file.
     pub fn bytes(&self) -> usize {
         self.values.iter().map(|(name, value)| name.len() + value.len() + 2).sum()

@@ -82,6 +82,8 @@ pub struct Entry {
     pub file: Option<FileInfo>,
     /// The space that it takes, with all that is beneath it. `None` until the cluster's upgrade is finalized, and in a snapshot.
     pub usage: crate::level::Hint<1, Option<super::quotas::Usage>>,
+    /// It is a Kafka topic with `cleanup.policy=compact`, or is in one, and so keeps every record.
+    pub is_compacted: crate::level::Hint<3, bool>,
 }
 
 /// A file's size and state. The counts include duplicates, and an open lease's data only as far as its last

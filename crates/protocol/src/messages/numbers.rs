@@ -215,6 +215,6 @@ pub struct AwaitNumberOf {
 pub enum NumberOf {
     /// The lease's acknowledged records with these ordinals have consecutive numbers. For a base, that is all of them.
     Run { ordinals: Range<u64>, first: RecordNumber },
-    /// Some of the lease has been trimmed or lost since.
+    /// The record has been trimmed since, or some of its lease is gone and wasn't counted.
     Unknown,
 }

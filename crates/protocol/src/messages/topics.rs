@@ -7,13 +7,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::consumers::ConsumerName;
+use super::kafka_configs::KafkaConfigs;
 use super::namespace::{Creation, Opened};
 use crate::level::{Added, Hint, Since};
 use crate::{Addr, ClusterId, FileId, FilePath, LogIndex, Nonce, RecordNumber, Rights};
 
 requests! {
-    270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 32 << 10;
-    271: CreateTopic => (), |it| Path(Rights::APPEND, &it.path), once creation;
+    270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 36 << 10;
+    271: CreateTopic => (), |it| Path(it.rights_needed(), &it.path), once creation;
     272: AddPartitions => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
     273: RegisterGateway => GatewayList, |_| Gateway, repeatable "the leader forgets it within seconds";
     274: IsNewToGroup => bool, |it| Path(Rights::READ, &it.topic), reads 0;
@@ -39,6 +40,8 @@ pub struct OpenedTopic {
     pub partitions: Vec<(Opened, OffsetRange)>,
     /// One for each partition.
     pub earlier: Hint<3, Vec<EarlierOffsets>>,
+    /// Some of them say which batches the topic takes.
+    pub configs: Hint<3, KafkaConfigs>,
 }
 
 /// The offsets that Kafka's clients see for one file's records. Earlier files of the same name had lower ones (K5).
@@ -113,6 +116,14 @@ pub struct CreateTopic {
     pub creation: Creation,
     pub path: FilePath,
     pub partitions: u32,
+    /// They come with the topic, so that no rule on a directory ever applies to a compacted one (K9).
+    pub configs: Since<3, KafkaConfigs>,
+}
+
+impl CreateTopic {
+    fn rights_needed(&self) -> Rights {
+        if self.configs.values.is_empty() { Rights::APPEND } else { Rights::ADMIN }
+    }
 }
 
 /// Gives a topic more partitions, in one step. If it is a file, that becomes partition 0 of a directory with its name.

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use protocol::FilePath;
 use protocol::messages::housekeeping::{
     self, GetRetention, PreviewDrop, RetentionInfo, RetentionLimit, SetRetention,
@@ -11,6 +11,8 @@ use crate::consent::{Consent, show_drop, show_retention};
 use crate::exit::after_change;
 use crate::output::{self, show};
 use crate::{Global, units};
+
+const COMPACTED: &str = "a compacted Kafka topic, to which no rule applies";
 
 /// Show or set how much of a file is kept. A directory's rule applies to each file beneath it that has none nearer
 ///
@@ -40,6 +42,10 @@ impl Retention {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
         let is_change = self.age.is_some() || self.size.is_some() || self.forever || self.clear;
+        if (self.age.is_some() || self.size.is_some()) && *client.stat(self.path.as_str()).await?.is_compacted
+        {
+            bail!("{} is in {COMPACTED}; first set its cleanup.policy to compact,delete", self.path);
+        }
         if is_change {
             let retention = (!self.clear).then_some(housekeeping::Retention::new(self.age, self.size));
             let seen = client.revision(Some(&self.path)).await?;
@@ -54,6 +60,8 @@ impl Retention {
         }
         let info = client.call(&GetRetention { path: self.path.clone() }).await;
         let info = if is_change { after_change("the rule was changed", info)? } else { info? };
+        let is_compacted = info.as_ref().is_some_and(|it| *it.is_compacted);
+        let info = info.filter(|_| !is_compacted);
         let housekeeping::Retention { age, bytes, inherits } =
             info.as_ref().map(|it| it.retention).unwrap_or_default();
         let set_on = info.map(|RetentionInfo { set_on, .. }| set_on);
@@ -67,6 +75,7 @@ impl Retention {
         let inherited =
             set_on.filter(|set_on| *set_on != self.path).map(|set_on| format!(", as set on {set_on}"));
         let follows = match *inherits {
+            None if is_compacted => &format!(", since it is in {COMPACTED}"),
             None => "",
             Some(RetentionLimit::Age) => "; its limit on age follows the directories above",
             Some(RetentionLimit::Bytes) => "; its limit on size follows the directories above",

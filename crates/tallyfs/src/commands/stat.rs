@@ -47,6 +47,10 @@ impl Stat {
                 ("stored", show_total(*usage.awaits_seal, show_bytes(usage.size.stored_bytes))),
             ]);
         }
+        if *entry.is_compacted {
+            let words = "compact; every record is kept, so no space is freed, and restoring from it takes longer as it grows";
+            info.push(("cleanup", words.to_owned()));
+        }
         output::info(info)
     }
 }
@@ -90,6 +94,7 @@ pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
     described["path"] = json!(path);
     described["name"] = json!(entry.name);
     described["type"] = json!(kind(entry));
+    described["compacted"] = json!(*entry.is_compacted);
     described["created"] = json!(show_time(entry.created));
     described
 }

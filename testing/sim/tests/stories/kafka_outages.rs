@@ -3,7 +3,7 @@
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{ListOffsetsRequest, MetadataRequest, MetadataResponse};
+use kafka_protocol::messages::{ListOffsetsRequest, MetadataRequest, MetadataResponse, TopicName};
 use runtime::sleep;
 use tallyfs_sim::{KafkaClaim, Stop};
 
@@ -177,5 +177,40 @@ fn a_busy_producer_that_is_not_idempotent_keeps_its_connection_through_a_time_wi
                 _ => sleep(SECOND).await,
             }
         }
+    });
+}
+
+#[test]
+fn a_batch_is_answered_before_its_client_gives_up_on_the_connection() {
+    for is_known in [true, false] {
+        tell(async move |cluster, _, [mut gateway, _]| {
+            if is_known {
+                gateway.produce_each("a").await;
+            }
+            cluster.clients[1].stop(Stop::Crash);
+            sleep(5 * SECOND).await;
+            cluster.servers.iter().chain(&cluster.coordinators).for_each(|it| it.machine.pause());
+            let answer = runtime::timeout(29 * SECOND, gateway.produce(batch("b"))).await;
+            cluster.servers.iter().chain(&cluster.coordinators).for_each(|it| it.machine.resume());
+            assert_eq!(answer.ok(), Some(Err(if is_known { RequestTimedOut } else { NotLeaderOrFollower })));
+        });
+    }
+}
+
+#[test]
+fn a_request_waits_for_a_paused_leader_once_however_many_topics_it_names() {
+    tell(async |cluster, client, [Gateway(mut gateway), _]| {
+        let mut request = gateway.produce_request(letters(KafkaClaim::NONE, "a"));
+        let template = request.topic_data.remove(0);
+        for nth in 0..12 {
+            write_each(&client, &format!("/queues/t{nth}"), "").await;
+            request.topic_data.push(template.clone().with_name(TopicName(format!("t{nth}").into())));
+        }
+        gateway.call(&request).await.unwrap();
+        sleep(2 * SECOND).await;
+        cluster.coordinators.iter().for_each(|it| it.machine.pause());
+        let response = runtime::timeout(SECOND / 4, gateway.call(&request)).await.unwrap().unwrap();
+        cluster.coordinators.iter().for_each(|it| it.machine.resume());
+        assert!(response.responses.iter().all(|it| it.partition_responses[0].error_code == 0));
     });
 }

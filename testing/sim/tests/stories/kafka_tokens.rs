@@ -126,17 +126,38 @@ fn no_producer_id_is_given_twice_by_two_gateways_or_by_two_leaders() {
 }
 
 #[test]
-fn another_token_that_uses_an_id_from_no_block_neither_stops_nor_reorders_its_producer() {
-    for epoch in [0, 9] {
-        tell_with_old_tokens(async move |cluster, client, [own, foreign]| {
-            let mut producer = log_in(cluster, 0, own).await;
-            let mut rival = log_in(cluster, 1, foreign).await;
-            for (nth, text) in (0..).zip(["a", "b", "c"]) {
-                rival.produce(foreign_batch(7, epoch, nth)).await.unwrap();
-                assert_eq!(producer.produce(batch(text)).await, at(2 * nth as u64 + 1));
-                sleep(150 * SECOND).await;
+fn an_id_from_no_block_stays_with_its_first_token_and_no_other_stops_it_or_stores_its_retry() {
+    tell_with_old_tokens(async move |cluster, client, [own, foreign]| {
+        let mut producer = log_in(cluster, 0, own).await;
+        let mut rival = log_in(cluster, 1, foreign).await;
+        for (nth, text) in (0..).zip(["a", "b", "c"]) {
+            assert_eq!(producer.produce(batch(text)).await, at(nth as u64));
+            let others = [foreign_batch(7, 0, nth + 1), foreign_batch(7, 9, 0)];
+            for batch in [batch(text), restamped(&batch(text))].into_iter().chain(others) {
+                assert_eq!(rival.produce(batch).await, Err(ClusterAuthorizationFailed));
             }
-            expect_stored(&client, "XaXbXc").await;
+            sleep(150 * SECOND).await;
+        }
+        client.change(&RevokeToken { id: own.id }).await.unwrap();
+        assert_eq!(rival.produce(batch("c")).await, Err(ClusterAuthorizationFailed));
+        expect_stored(&client, "abc").await;
+    });
+}
+
+#[test]
+fn a_first_batch_from_no_block_that_is_on_its_way_is_not_stored_under_two_tokens() {
+    for delay_ms in (0..1200).step_by(100) {
+        tell_with_old_tokens(async move |cluster, client, [old, new]| {
+            write_each(&client, PATH, "x").await;
+            let mut before = log_in(cluster, 0, old).await;
+            let mut after = log_in(cluster, 1, new).await;
+            cluster.world.network().set_delay(&cluster.clients[0].machine, SECOND / 20);
+            before.send(batch("a")).await;
+            sleep(delay_ms * SECOND / 1000).await;
+            let produced = [after.produce(batch("a")).await, before.0.receive_produced().await.unwrap()];
+            assert!(produced.contains(&Err(ClusterAuthorizationFailed)), "{delay_ms} ms: {produced:?}");
+            let stored = if produced.contains(&at(1)) { "xa" } else { "x" };
+            assert_eq!(read(&client).await.0, stored, "{delay_ms} ms");
         });
     }
 }

@@ -75,7 +75,7 @@ fn a_files_quota_and_coding_rule_cover_later_partitions_and_its_consumers_and_sn
 fn a_topics_retention_covers_later_partitions_and_deleting_it_takes_no_other_file() {
     tell(async |_, client, [mut gateway, _]| {
         let hour = ["retention.ms", "3600000"];
-        assert_eq!(gateway.create("new", 1, ["cleanup.policy", "compact"]).await, Err(InvalidConfig));
+        assert_eq!(gateway.create("new", 1, ["cleanup.policy", "shred"]).await, Err(InvalidConfig));
         assert_eq!(gateway.create("new", 257, hour).await, Err(InvalidPartitions));
         assert_eq!(gateway.create("..", 1, hour).await, Err(InvalidTopicException));
         assert_eq!(gateway.create("new", 1, hour).await, Ok(()));

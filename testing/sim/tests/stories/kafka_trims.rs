@@ -90,7 +90,6 @@ fn no_record_of_a_retry_whose_batch_has_been_trimmed_gets_a_false_offset() {
 }
 
 #[test]
-#[should_panic(expected = "a new record was acknowledged with no offset")] // Known bug H1066
 fn a_producer_gets_offsets_after_the_start_of_its_concurrent_lease_has_been_trimmed() {
     tell(async |_, client, [mut gateway, _]| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();

@@ -24,6 +24,7 @@ mod guides;
 mod hidden_losses;
 mod hung_disks;
 mod kafka_calls;
+mod kafka_compaction;
 mod kafka_doubtful_records;
 mod kafka_ended_topics;
 mod kafka_group_moves;
