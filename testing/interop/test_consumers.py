@@ -331,3 +331,13 @@ def test_workers_that_are_killed_200_times_miss_nothing_while_a_wide_files_serve
 
 def open_primaries(cluster, path):
     return [chunk["primary"] for chunk in json.loads(cluster.run("locate", path, "--json"))["chunks"] if chunk["open"]]
+
+
+def test_a_pools_batch_is_cut_short_where_the_files_records_have_grown():
+    with Cluster.start(chunk_size="64MiB") as cluster:
+        fill(cluster, "/grown", 50_000)
+        cluster.run("append", "/grown", input=(b"x" * 999_999 + b"\n") * 170)
+        ended = consume(cluster, "/grown", "--shared", "--batch", "100000", "--", "wc", "-l", "-c")
+        lines, sizes = zip(*(map(int, line.split()) for line in ended.stdout.splitlines()), strict=True)
+        assert ended.returncode == 0 and sum(lines) == 50_170
+        assert max(sizes) < 82 << 20

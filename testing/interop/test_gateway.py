@@ -630,3 +630,17 @@ def test_the_documented_curl_lines_work(doomed, page):
         if shown is not None:
             vague = lambda text: re.sub(r'"writer":"\w+"|(?<="time":")[^"]+|(?<="epoch":)\d+', "", text).split()
             assert vague(ended.stdout) == vague(shown), command
+
+
+def test_a_large_count_of_last_records_is_exact_and_takes_no_memory():
+    def peak_mib(gateway):
+        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{gateway.process.pid}/status").read_text())[1]) >> 10
+
+    with Cluster.start(chunk_size="64MiB") as cluster, cluster.another_gateway() as gateway:
+        lines = [b"%d\n" % nth for nth in range(2_000_000)]
+        cluster.run("append", "/clicks", input=b"".join(lines))
+        for count in [4096, 4097]:
+            assert gateway.get(f"/clicks?last={count}").read() == b"".join(lines[-count:])
+        before = peak_mib(gateway)
+        assert gateway.get("/clicks?last=1999999").readline() == lines[1]
+        assert peak_mib(gateway) - before < 40

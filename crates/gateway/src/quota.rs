@@ -1,14 +1,12 @@
-//! A limit for the whole gateway, of which each token gets a fair share.
+//! A limit for the whole gateway, as a [`MemoryBudget`] whose refusals are HTTP's.
 //!
-//! A token may hold no more than is still free, which is the dynamic threshold that switches use for their buffers.
-//! So one token gets half at most, two get a third each, and a newcomer always finds some left. Nothing waits for a
-//! quota: requests that each held some would wait for each other.
+//! A token may hold no more than is still free. So one token gets half at most, two get a third each, and a newcomer always finds
+//! some left. Nothing waits for a quota: requests that each held some would wait for each other.
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use protocol::Fingerprint;
-use rustc_hash::FxHashMap;
+use protocol::{Fingerprint, Principal, TokenId};
+use rpc::{MemoryBudget, Reservation};
 
 use crate::failure::Failure;
 
@@ -17,18 +15,22 @@ use crate::failure::Failure;
 /// the whole.
 pub type Owner = Option<Fingerprint>;
 
-#[derive(Debug)]
+/// An id that no other token can take for itself.
+pub fn id_of(owner: Fingerprint) -> TokenId {
+    TokenId(u64::from_le_bytes(*owner.as_bytes().first_chunk().expect("it has 32 bytes")))
+}
+
 pub struct Quota {
     total: usize,
     /// What is counted and which flag limits it, for a refusal to name.
     unit: &'static str,
-    usage: Mutex<Usage>,
+    budget: Arc<MemoryBudget>,
 }
 
-#[derive(Debug, Default)]
-struct Usage {
-    total: usize,
-    by_owner: FxHashMap<Owner, usize>,
+impl std::fmt::Debug for Quota {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {}", self.total, self.unit)
+    }
 }
 
 /// A part of a quota, which goes back when this is dropped.
@@ -36,6 +38,7 @@ pub struct Claim {
     quota: Arc<Quota>,
     owner: Owner,
     amount: usize,
+    reservation: Option<Reservation>,
 }
 
 /// One owner's share of the gateway's memory, as its readers see it.
@@ -53,55 +56,39 @@ impl client::ReaderMemory for ReaderShare {
 
 impl Quota {
     pub fn new(total: usize, unit: &'static str) -> Arc<Self> {
-        Arc::new(Self { total, unit, usage: Mutex::default() })
+        Arc::new(Self { total, unit, budget: MemoryBudget::new(total) })
     }
 
     pub fn claim(self: &Arc<Self>, owner: Owner, amount: usize) -> Result<Claim, Failure> {
-        let mut claim = Claim { quota: self.clone(), owner, amount: 0 };
+        let mut claim = Claim { quota: self.clone(), owner, amount: 0, reservation: None };
         claim.grow(amount)?;
         Ok(claim)
     }
 
     pub fn used(&self) -> usize {
-        self.usage.lock().total
+        self.budget.held()
     }
-}
-
-/// Whether an owner that holds `held` may take `more`, when `free` is left.
-fn fits(owner: Owner, held: usize, more: usize, free: usize) -> bool {
-    more + owner.map_or(0, |_| held) <= free
 }
 
 impl Claim {
     pub fn grow(&mut self, more: usize) -> Result<(), Failure> {
-        let Quota { total, unit, usage } = &*self.quota;
+        let Quota { total, unit, budget } = &*self.quota;
         if more == 0 {
             return Ok(());
         }
         // This would fail even if the gateway were otherwise idle, so trying again is no use.
-        if !fits(self.owner, self.amount, more, total - self.amount) {
+        if more + self.owner.map_or(0, |_| self.amount) > total - self.amount {
             let reason = format!("this request needs more than its share of {total} {unit}; split it up");
             return Err(Failure::too_large(reason));
         }
-        let mut usage = usage.lock();
-        let (held, free) = (usage.by_owner.get(&self.owner).copied().unwrap_or(0), total - usage.total);
-        if !fits(self.owner, held, more, free) {
-            let who = if more > free { "the gateway is at its" } else { "this token has its share of the" };
-            return Err(Failure::busy(format!("{who} limit of {total} {unit}; try again")));
-        }
-        usage.by_owner.insert(self.owner, held + more);
-        usage.total += more;
+        let step =
+            budget.try_reserve_step(self.owner.map(id_of).map(Principal::Token), more).map_err(|free| {
+                let who =
+                    if more > free { "the gateway is at its" } else { "this token has its share of the" };
+                Failure::busy(format!("{who} limit of {total} {unit}; try again"))
+            })?;
+        self.reservation = Some(self.reservation.take().into_iter().fold(step, Reservation::merge));
         self.amount += more;
         Ok(())
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        let mut usage = self.quota.usage.lock();
-        usage.total -= self.amount;
-        if let Some(held) = usage.by_owner.remove(&self.owner).filter(|held| *held > self.amount) {
-            usage.by_owner.insert(self.owner, held - self.amount);
-        }
     }
 }

@@ -1,6 +1,5 @@
 //! The client that a request is served with, and the appenders that requests share.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +17,7 @@ use tls::Certificate;
 use tokio::sync::Semaphore;
 
 use crate::failure::Failure;
-use crate::quota::{Claim, Owner, Quota, ReaderShare};
+use crate::quota::{Claim, Owner, Quota, ReaderShare, id_of};
 use crate::request::Deadline;
 use crate::server::ConnectionPermit;
 use crate::writers::WriterCache;
@@ -168,8 +167,7 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
         let deadline = Deadline::after(shared.config.timeout);
         let session = deadline.run("checking the token", shared.sessions.for_request(&parts.headers)).await?;
         // A gateway without credentials takes tokens of any authority, so a forged one can have another's id.
-        let hashed = |owner| TokenId(BuildHasherDefault::<DefaultHasher>::default().hash_one(owner));
-        let id = if shared.certificate.is_some() { session.token } else { session.owner.map(hashed) };
+        let id = if shared.certificate.is_some() { session.token } else { session.owner.map(id_of) };
         parts.extensions.get::<ConnectionPermit>().expect("the server adds it").authenticated(id)?;
         let request_claim = shared.requests.claim(session.owner, 1)?;
         Ok(Self { session, deadline, request_claim })

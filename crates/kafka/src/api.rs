@@ -119,9 +119,17 @@ pub struct Encoded {
 
 impl Encoded {
     pub fn new(pieces: Vec<Bytes>, context: &Context) -> Self {
+        Self::sharing(pieces, 0, context)
+    }
+
+    /// Some of the pieces, which have `shared_bytes` between them, count against the memory already.
+    fn sharing(pieces: Vec<Bytes>, shared_bytes: usize, context: &Context) -> Self {
         let bytes = pieces.iter().map(Bytes::len).sum();
         context.broker.meter.count_response(bytes);
-        Self { _memory: context.broker.memory.overdraw(context.account(), bytes), pieces }
+        Self {
+            _memory: context.broker.fetch_memory.overdraw(context.account(), bytes - shared_bytes),
+            pieces,
+        }
     }
 }
 
@@ -199,21 +207,22 @@ impl Call {
     ) -> Reply {
         self.reply_in_pieces(|id, version| async move {
             let frame = response.await?.map(|it| wire::encode(id, &it, version)).transpose()?;
-            Ok(frame.map(|frame| vec![frame.into()]))
+            Ok(frame.map(|frame| (vec![frame.into()], 0)))
         })
     }
 
-    /// The same for a handler that makes its own frame, given the correlation id and the version.
+    /// The same for a handler that makes its own frame, given the correlation id and the version. It also gives the
+    /// bytes of the pieces that count against the memory already.
     pub fn reply_in_pieces<F>(self, respond: impl FnOnce(i32, i16) -> F) -> Reply
     where
-        F: Future<Output = Result<Option<Vec<Bytes>>, Hangup>> + Send + 'static,
+        F: Future<Output = Result<Option<(Vec<Bytes>, usize)>, Hangup>> + Send + 'static,
     {
         let Self { context, correlation_id, memory, .. } = self;
         let pieces = respond(correlation_id, context.version);
         Box::pin(async move {
             let pieces = pieces.await?;
             drop(memory);
-            Ok(pieces.map(|pieces| Encoded::new(pieces, &context)))
+            Ok(pieces.map(|(pieces, shared_bytes)| Encoded::sharing(pieces, shared_bytes, &context)))
         })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use bytes::{BufMut, Bytes};
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::StrBytes;
 use protocol::messages::topics::RegisterGateway;
-use rpc::{ConnectionPermit, HANDSHAKE_TIMEOUT, Reservation};
+use rpc::{ConnectionPermit, HANDSHAKE_TIMEOUT, MemoryBudget, Reservation, StallTimer};
 use runtime::Instant;
 use runtime::net::{ReadHalf, Stream, WriteHalf};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -25,6 +26,9 @@ const IN_FLIGHT_MAX: u32 = 256;
 /// behind records. It is also the limit for a client that has yet to show a token.
 const SMALL_REQUEST_BYTES: usize = 16 << 10;
 const PIECES_PER_WRITE: usize = 128;
+/// A client that moves next to nothing of a larger request or reply for this long is hung up on, if others need the memory.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A reply that is owed, and its place among the connection's requests in flight.
 type Owed = (Reply, OwnedSemaphorePermit);
@@ -37,6 +41,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
         }
     }
     let transfer_timeout = broker.config.transfer_timeout;
+    let reply_memory = broker.fetch_memory.budget.clone();
     let session = broker.sessions.anonymous();
     let requests = Requests {
         reader: BufReader::new(stream.reader),
@@ -60,8 +65,10 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
         },
     };
     let (owe, owed) = mpsc::unbounded_channel();
-    let both =
-        futures::future::try_join(requests.read_all(owe), write_all(stream.writer, owed, transfer_timeout));
+    let both = futures::future::try_join(
+        requests.read_all(owe),
+        write_all(stream.writer, owed, transfer_timeout, &reply_memory),
+    );
     if let Err(reason) = both.await {
         tracing::debug!(%peer, %reason, "a Kafka client's connection has ended");
     }
@@ -123,7 +130,7 @@ impl Requests {
         } else {
             memory.reserve(self.context.account(), bytes).await
         };
-        let frame = within(config.transfer_timeout, read_exactly(&mut self.reader, bytes)).await?;
+        let frame = within(config.transfer_timeout, read_exactly(&mut self.reader, bytes, memory)).await?;
         Ok((frame, reservation))
     }
 
@@ -144,10 +151,44 @@ impl Requests {
     }
 }
 
-async fn read_exactly(reader: &mut BufReader<ReadHalf>, bytes: usize) -> io::Result<Bytes> {
+/// A request or a reply on its way, whose memory a client that is frozen mustn't keep from others.
+struct Transfer<'a> {
+    memory: Option<&'a MemoryBudget>,
+    moved_bytes: usize,
+    timer: StallTimer,
+}
+
+impl<'a> Transfer<'a> {
+    fn new(bytes: usize, memory: &'a MemoryBudget) -> Self {
+        Self {
+            memory: (bytes > SMALL_REQUEST_BYTES).then_some(memory),
+            moved_bytes: 0,
+            timer: StallTimer::new(0),
+        }
+    }
+
+    /// Awaits one read or write, which gives the bytes that it has moved.
+    async fn step(&mut self, moving: impl Future<Output = io::Result<usize>>) -> io::Result<usize> {
+        let Some(memory) = self.memory else { return moving.await };
+        let mut moving = pin!(moving);
+        while self.timer.stalled_for(self.moved_bytes) < STALL_TIMEOUT || !memory.is_contended() {
+            if let Ok(moved) = runtime::timeout(STALL_CHECK_INTERVAL, &mut moving).await {
+                return moved.inspect(|bytes| self.moved_bytes += bytes);
+            }
+        }
+        Err(io::Error::other("it stalled while others needed its memory"))
+    }
+}
+
+async fn read_exactly(
+    reader: &mut BufReader<ReadHalf>,
+    bytes: usize,
+    memory: &MemoryBudget,
+) -> io::Result<Bytes> {
+    let mut transfer = Transfer::new(bytes, memory);
     let mut frame = Vec::with_capacity(bytes).limit(bytes);
     while frame.has_remaining_mut() {
-        if reader.read_buf(&mut frame).await? == 0 {
+        if transfer.step(reader.read_buf(&mut frame)).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
@@ -158,21 +199,24 @@ async fn write_all(
     mut writer: WriteHalf,
     mut owed: mpsc::UnboundedReceiver<Owed>,
     timeout: Duration,
+    memory: &MemoryBudget,
 ) -> Result<(), Hangup> {
     while let Some((reply, _place)) = owed.recv().await {
         if let Some(encoded) = reply.await? {
-            within(timeout, write_pieces(&mut writer, &encoded.pieces)).await?;
+            within(timeout, write_pieces(&mut writer, &encoded.pieces, memory)).await?;
+            drop(encoded);
             within(timeout, writer.flush()).await?;
         }
     }
     within(timeout, writer.shutdown()).await
 }
 
-async fn write_pieces(writer: &mut WriteHalf, pieces: &[Bytes]) -> io::Result<()> {
+async fn write_pieces(writer: &mut WriteHalf, pieces: &[Bytes], memory: &MemoryBudget) -> io::Result<()> {
+    let mut transfer = Transfer::new(pieces.iter().map(Bytes::len).sum(), memory);
     let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)));
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
-        match writer.write_vectored(&rest[..rest.len().min(PIECES_PER_WRITE)]).await? {
+        match transfer.step(writer.write_vectored(&rest[..rest.len().min(PIECES_PER_WRITE)])).await? {
             0 => return Err(io::ErrorKind::WriteZero.into()),
             written => IoSlice::advance_slices(&mut rest, written),
         }

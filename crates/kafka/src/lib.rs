@@ -78,7 +78,7 @@ impl Default for Config {
             connections: rpc::Limits { clients: 8192, ..rpc::Limits::default() },
             idle_timeout: Duration::from_secs(600),
             transfer_timeout: Duration::from_secs(60),
-            client: client::Config { reads_ahead: 4, ..client::Config::default() },
+            client: client::Config { reads_ahead: 2, ..client::Config::default() },
             credentials_for: tls::for_token,
         }
     }
@@ -93,9 +93,9 @@ pub struct Broker {
     groups: groups::Groups,
     claims: groups::Claims,
     producers: produce::Producers,
-    /// Half of the memory is for requests and replies, and half for what fetches read ahead.
+    /// Half of the memory is for requests, and half for replies and what is read for them. So no consumer holds a producer up.
     memory: Arc<MemoryBudget>,
-    feed_memory: Arc<MemoryBudget>,
+    fetch_memory: Arc<fetch::FetchMemory>,
     meter: stats::Meter,
     leaving: watch::Sender<bool>,
 }

@@ -43,7 +43,7 @@ impl Port {
             claims: Default::default(),
             producers: Default::default(),
             memory: MemoryBudget::new(options.config.memory_bytes / 2),
-            feed_memory: MemoryBudget::new(options.config.memory_bytes / 2),
+            fetch_memory: crate::fetch::FetchMemory::new(options.config.memory_bytes / 2),
             meter: Default::default(),
             leaving: watch::Sender::new(false),
             certificate: options.certificate,

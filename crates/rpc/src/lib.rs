@@ -40,7 +40,7 @@ pub use fair_queue::{FairQueue, Turn};
 pub use handshake::{HANDSHAKE_TIMEOUT, Identity};
 pub use keepalive::{GRACE, Keepalive};
 pub use limiter::{ConnectionLimiter, ConnectionPermit, Limits};
-pub use memory_budget::{Account, MemoryBudget, Reservation};
+pub use memory_budget::{Account, MemoryBudget, Reservation, StallTimer};
 pub use outbox::Payload;
 pub use peer::{HttpConnection, Peer};
 pub use pool::Pool;

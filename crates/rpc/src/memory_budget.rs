@@ -104,6 +104,43 @@ impl MemoryBudget {
         })
     }
 
+    /// For work that grows in steps, and so must never wait. It is granted if what the principal would then hold is no more than
+    /// is free. Callers that can't be told apart have no principal, and no share but the whole. A refusal says how much is free.
+    pub fn try_reserve_step(
+        self: &Arc<Self>,
+        principal: Option<Principal>,
+        bytes: usize,
+    ) -> Result<Reservation, usize> {
+        let mut usage = self.0.lock();
+        let free = usage.capacity.saturating_sub(usage.held);
+        if bytes + principal.map_or(0, |it| usage.held_by(it)) > free {
+            return Err(free);
+        }
+        let anybody = Principal::Address(std::net::Ipv4Addr::UNSPECIFIED.into());
+        let account = Account { principal: principal.unwrap_or(anybody), file: None };
+        usage.charge(account, bytes);
+        Ok(Reservation { budget: self.clone(), account, bytes, ticket: None })
+    }
+
+    pub fn held(&self) -> usize {
+        self.0.lock().held
+    }
+
+    pub fn has_room_for(&self, account: Account) -> bool {
+        self.0.lock().has_room_for(account)
+    }
+
+    pub fn is_overdrawn(&self) -> bool {
+        let usage = self.0.lock();
+        usage.held >= usage.capacity
+    }
+
+    /// Whether memory that is given back would help somebody at once.
+    pub fn is_contended(&self) -> bool {
+        let usage = self.0.lock();
+        usage.held >= usage.capacity || !usage.waiting.is_empty()
+    }
+
     /// Reserves a part of something whose rest will be [waited for](Self::reserve). Parts are given only within a quarter
     /// of the budget, so that holders of parts can't keep each other waiting for ever.
     pub(crate) fn try_reserve_part(self: &Arc<Self>, account: Account, bytes: usize) -> Option<Reservation> {
@@ -213,7 +250,8 @@ fn subtract<K: Hash + Eq>(held: &mut FxHashMap<K, usize>, key: K, bytes: usize) 
 }
 
 impl Reservation {
-    pub(crate) fn merge(mut self, mut other: Self) -> Self {
+    #[must_use]
+    pub fn merge(mut self, mut other: Self) -> Self {
         assert!(self.account == other.account, "only one account's reservations are merged");
         self.bytes += std::mem::take(&mut other.bytes);
         self
@@ -230,7 +268,7 @@ impl Drop for Reservation {
 }
 
 /// Times a transfer that is waiting on its peer. A trickle is no progress: it takes [`ALLOWANCE_BYTES`] to count.
-pub(crate) struct StallTimer {
+pub struct StallTimer {
     bytes: usize,
     since: Instant,
 }

@@ -66,6 +66,7 @@ impl Cluster {
             }),
             config: kafka::Config {
                 client: self.settings.client.clone(),
+                memory_bytes: self.settings.kafka_memory_bytes,
                 credentials_for: |token| security::credentials(None, Some(token.key)),
                 ..kafka::Config::default()
             },

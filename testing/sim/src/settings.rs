@@ -41,6 +41,7 @@ pub struct Settings {
     pub has_kafka: bool,
     /// Kafka's groups consume, an administrator adds partitions and deletes records, and more faults hit the gateways.
     pub has_kafka_groups: bool,
+    pub kafka_memory_bytes: usize,
     /// The most bytes in a record, and the most records in a burst.
     pub record_bytes: usize,
     pub burst_records: usize,
@@ -90,6 +91,7 @@ impl Settings {
             consumers_per_client: 0,
             has_kafka: false,
             has_kafka_groups: false,
+            kafka_memory_bytes: kafka::Config::default().memory_bytes,
             record_bytes: 1,
             burst_records: 1,
             burst_interval: Duration::ZERO,
@@ -116,6 +118,7 @@ impl Settings {
             racks: random.between(1..=4),
             clients: random.between(1..=3),
             files: *random.pick(&[1, 1, 2, 3]),
+            kafka_memory_bytes: chunk_bytes as usize * if chunk_bytes.is_multiple_of(3) { 16 } else { 4096 },
             network: Conditions {
                 latency: Duration::from_micros(20)..=randomizer.time_us(100, 10_000),
                 window_bytes: random.spread(2 << 10..=1 << 20),

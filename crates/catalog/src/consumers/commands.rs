@@ -265,6 +265,16 @@ impl Catalog {
     ) -> Result<Option<Range<RecordNumber>>, Refusal> {
         let ConsumerHandle { file, id, epoch } = request.consumer;
         let pool = self.pool(request.consumer)?;
+        if let Some((end, rest)) = request.shorten_to.zip(request.claim_of_rest()) {
+            // With no room for another claim, the range stays whole, since nothing else would finish it.
+            let has_room = self.check_room_for_claim((file, id)).is_ok();
+            return self.update_consumer((file, id), |it| {
+                if has_room {
+                    it.place.shorten(request.claim, end, rest);
+                }
+                it.place.range_of(request.claim)
+            });
+        }
         let end = self
             .number_after(file, pool.next(), self.range_length(request)?)
             .min(self.claimable_below(request));

@@ -174,6 +174,17 @@ impl ConsumerPlace {
         Ok(self.range_of(nonce))
     }
 
+    /// Has a claim's range stop at `end`, if that is within it, and leaves the rest under the claim `rest` (T12).
+    pub fn shorten(&mut self, nonce: Nonce, end: RecordNumber, rest: Nonce) {
+        let has_end = |it: &RangeClaim| it.nonce == nonce && it.numbers.start < end && end < it.numbers.end;
+        let Some(nth) = self.claims.iter().position(has_end).filter(|_| self.range_of(rest).is_none()) else {
+            return;
+        };
+        self.takeovers.iter_mut().filter(|it| has_end(it)).for_each(|it| it.numbers.end = end);
+        let whole_end = std::mem::replace(&mut self.claims[nth].numbers.end, end);
+        self.claims.insert(nth + 1, RangeClaim { numbers: end..whole_end, nonce: rest });
+    }
+
     /// Commits a claim's range (T12). Of all the claims that a range has had, this succeeds for at most one.
     ///
     /// A finished range was finished by its last claim, so a repeat of that claim's commit succeeds, for as long as the catalog

@@ -66,12 +66,38 @@ impl Claim {
                 bytes: options.batch_bytes,
                 until,
                 wait,
+                shorten_to: None.into(),
             })
             .await?;
         if let Claimed::Range(numbers) = claimed.clone() {
             self.held = Some(HeldRange { numbers, confirmed: asked, _counted: live_claims.clone() });
         }
         Ok(claimed)
+    }
+
+    /// Asks for its range to stop at `end`. If this is cancelled, the range is unknown until it has been called again.
+    pub async fn shorten(&mut self, end: RecordNumber) -> Result<(), Error> {
+        let RenewClaim { added, consumer, claim, .. } = self.renewal;
+        let shorten_to = Some(end).into();
+        let request = ClaimRange {
+            added,
+            consumer,
+            claim,
+            records_max: 0,
+            bytes: 0,
+            until: None,
+            wait: false,
+            shorten_to,
+        };
+        match (self.client.call(&request).await?, &mut self.held) {
+            (Claimed::Range(numbers), Some(held)) => held.numbers = numbers,
+            _ => {
+                return Err(Error::Unavailable(
+                    "the batch went to another worker while it was being read".to_owned(),
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Whether its range has gone to another worker since the call that was filling it was cancelled.

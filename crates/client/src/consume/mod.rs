@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use protocol::level::Feature;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
 use protocol::{Offset, RecordNumber};
 use runtime::Instant;
@@ -39,7 +40,8 @@ pub struct ConsumeOptions {
     pub shared: bool,
     /// The most records in a batch, up to a million. The default is 500.
     pub batch_records: u32,
-    /// A batch also ends once it holds this much, which a pool estimates from the file's average record. The default is 64 MiB.
+    /// A batch also ends once it holds this much. The default is 64 MiB. A pool estimates it from the file's average record, and cuts
+    /// a batch short that proves a quarter larger than both this and the default.
     pub batch_bytes: u32,
     /// At the end of the file, wait for more records. A follower also retries any transient failure without limit.
     pub follow: bool,
@@ -94,7 +96,7 @@ pub struct Consumer {
     fence_checked: Instant,
     /// The file's start, as of the last trim that it passed among partly trimmed numbers.
     passed_start: protocol::Offset,
-    /// No more of a pool's batch than this is held in memory.
+    /// What a pool's batch has beyond this is left to be read as its [`rest`](Batch::rest).
     held_bytes_max: usize,
 }
 
@@ -186,7 +188,7 @@ impl Consumer {
             let _renewing = self.claim.as_ref().map(Claim::start_renewing);
             let has_more = match self.options.shared {
                 true => self.fill_claimed_range().await.map(|()| true)?,
-                false => self.fill(None).await?,
+                false => self.fill(None, usize::MAX).await?,
             };
             let until = self.reader.as_ref().and_then(Reader::next_number).unwrap_or(self.from);
             let numbers =
@@ -272,7 +274,7 @@ impl Consumer {
     }
 
     /// Returns false at the reader's end.
-    async fn fill(&mut self, stop: Option<RecordNumber>) -> Result<bool, Error> {
+    async fn fill(&mut self, stop: Option<RecordNumber>, bytes_max: usize) -> Result<bool, Error> {
         let reader = match &mut self.reader {
             Some(reader) => reader,
             None => {
@@ -282,19 +284,38 @@ impl Consumer {
         };
         let limits = Some(&self.options).filter(|_| stop.is_none());
         self.filling
-            .fill(reader, limits, self.held_bytes_max, self.named.client.config())
+            .fill(reader, limits, self.held_bytes_max.min(bytes_max), self.named.client.config())
             .await
             .map_err(|error| self.named.explain(error))
     }
 
     /// A worker that can't read its range gives it back, since another may be able to.
     async fn fill_claimed_range(&mut self) -> Result<(), Error> {
-        let stop = self.claim.as_ref().and_then(Claim::numbers).map(|numbers| numbers.end);
-        let filled = self.fill(stop).await;
+        let filled = self.fill_or_shorten().await;
         if filled.is_err() {
             self.release_claim().await;
         }
-        filled.map(drop)
+        filled
+    }
+
+    /// T12: every worker cuts a range at the same record, and before it gives the batch out, so a batch keeps its bounds.
+    async fn fill_or_shorten(&mut self) -> Result<(), Error> {
+        let end = |it: &Self| it.claim.as_ref().and_then(Claim::numbers).map(|numbers| numbers.end);
+        let bytes_max = self.options.batch_bytes.max(ConsumeOptions::default().batch_bytes) as usize / 4 * 5;
+        let has_more = self.fill(end(self), bytes_max).await?;
+        let reached = self.reader.as_ref().and_then(Reader::next_number);
+        if !has_more || self.is_partly_filled() || reached >= end(self) {
+            return Ok(());
+        }
+        if let (Some(claim), Some(reached)) = (&mut self.claim, reached)
+            && self.named.client.known_level().has(Feature::Verdicts)
+        {
+            claim.shorten(reached).await?;
+        }
+        if reached < end(self) {
+            self.fill(end(self), usize::MAX).await?;
+        }
+        Ok(())
     }
 
     /// Returns false if there is no range to be had.

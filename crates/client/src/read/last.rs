@@ -7,6 +7,7 @@ use protocol::{Offset, Version};
 
 use super::ReadOptions;
 use super::file_scan::FileScanner;
+use super::frame::Frame;
 use super::gaps::Gaps;
 use super::judged::JudgedReader;
 use super::merge::Order;
@@ -14,6 +15,9 @@ use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
 use crate::Error;
+
+/// No more places than this are held, since a compressed chunk can have tens of millions of records.
+const PLACES_MAX: u64 = 4096;
 
 /// A file's last records. Nothing that a reader is given can change, so one that begins at `start` gets just these.
 #[derive(Default)]
@@ -51,35 +55,66 @@ impl SourceFile {
             && let Some((from, lease)) = self.chunk_before(passed.end_below(until)).await?
         {
             let to = end.clone().intersection(Position::before(until));
-            let places = match self.last_places(count, from, to).await {
+            let last = match self.last_in_chunk(count, from, to).await {
                 Err(Error::Trimmed { .. }) => break,
-                places => places?,
+                last => last?,
             };
-            if let Some(first) = places.front() {
-                found.start = *first;
+            if let Some((first, records)) = last {
+                found.start = first;
+                count -= records;
                 found.leases.push((from, lease));
                 found.leases.dedup_by_key(|(_, lease)| *lease);
             }
-            count -= places.len() as u64;
             until = from;
         }
         Ok(LastRecords { is_whole_file: count > 0, ..found })
     }
 
-    /// The places of up to `count` of the last records in the chunk at `from`. A doubtful one counts, since the read gives it or stops.
-    async fn last_places(&self, count: u64, from: Offset, to: Position) -> Result<VecDeque<Place>, Error> {
+    /// Where up to `count` of the last records in the chunk at `from` begin, and how many they are.
+    async fn last_in_chunk(
+        &self,
+        count: u64,
+        from: Offset,
+        to: Position,
+    ) -> Result<Option<(Place, u64)>, Error> {
+        let (mut first, mut total, mut places) = (None, 0, VecDeque::new());
+        let kept = if count <= PLACES_MAX { count } else { 0 };
+        self.visit_frames(from, to.clone(), |frame| {
+            first = first.or(Some(frame.place_of(0)).filter(|_| frame.len() > 0));
+            total += u64::from(frame.len());
+            let unwanted = u64::from(frame.len()).saturating_sub(kept) as u32;
+            places.extend((unwanted..frame.len()).map(|nth| frame.place_of(nth)));
+            places.drain(..(places.len() as u64).saturating_sub(kept) as usize);
+        })
+        .await?;
+        if total <= count {
+            return Ok(first.map(|first| (first, total)));
+        }
+        let (mut start, mut before) = (places.front().copied(), total - count);
+        if start.is_none() {
+            self.visit_frames(from, to, |frame| match before.checked_sub(frame.len().into()) {
+                Some(rest) => before = rest,
+                None => start = start.or(Some(frame.place_of(before as u32))),
+            })
+            .await?;
+        }
+        Ok(start.map(|start| (start, count)))
+    }
+
+    /// A doubtful frame is among them, since the read gives it or stops.
+    async fn visit_frames(
+        &self,
+        from: Offset,
+        to: Position,
+        mut visit: impl FnMut(&Frame),
+    ) -> Result<(), Error> {
         let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
         let mut reader = JudgedReader::new(self, scan, &ReadOptions::default(), None);
         reader.is_counting = true;
-        let mut places = VecDeque::new();
         while let Some(batch) = reader.next().await? {
-            for frame in batch.deliveries.iter().map(|it| &it.frame) {
-                let unwanted = u64::from(frame.len()).saturating_sub(count) as u32;
-                places.extend((unwanted..frame.len()).map(|nth| frame.place_of(nth)));
-                places.drain(..(places.len() as u64).saturating_sub(count) as usize);
-            }
+            batch.deliveries.iter().for_each(|it| visit(&it.frame));
         }
-        Ok(places)
+        Ok(())
     }
 
     /// Fails unless every record below `start` is older than every record from there on, which are in these `leases`.

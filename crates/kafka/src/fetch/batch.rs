@@ -1,6 +1,7 @@
 //! Turning stored frames into Kafka's record batches. Nothing is ever compressed here.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use client::StoredFrame;
@@ -9,6 +10,7 @@ use protocol::RecordNumber;
 use protocol::frame::{Codec, Pack};
 use protocol::messages::topics::OffsetRange;
 use protocol::pack::{self, BadPack, Compression, NewRecord, PackBuilder, Times};
+use rpc::Reservation;
 
 use crate::Context;
 
@@ -24,12 +26,27 @@ const LOG_APPEND_TIME: u16 = 1 << 3;
 pub const NO_TIME: i64 = -1;
 /// Records that have a frame each share a batch until it has this size.
 const SHARED_BATCH_BYTES: usize = 64 << 10;
+/// About what a batch takes in memory besides its records.
+const BOOKKEEPING_BYTES: usize = 256;
 
+#[derive(Clone)]
 pub struct Batch {
     header: [u8; HEADER_BYTES],
     records: Bytes,
     /// The number after its last record's.
     pub end: RecordNumber,
+}
+
+/// Records that count against the gateway's memory until the last reply that has them has been sent.
+struct Charged {
+    records: Bytes,
+    _memory: Arc<Reservation>,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.records
+    }
 }
 
 /// What a batch's header says.
@@ -66,6 +83,18 @@ impl Batch {
     /// A batch of no records, as compaction leaves on Kafka. It moves a consumer on to `end`.
     pub fn empty_before(end: RecordNumber) -> Self {
         Self::new(Outline::stamped(end, 1..1, NO_TIME), Bytes::new())
+    }
+
+    pub fn charge_all(mut batches: Vec<Self>, charge: impl FnOnce(usize) -> Reservation) -> Vec<Self> {
+        if !batches.is_empty() {
+            let memory =
+                Arc::new(charge(batches.iter().map(|it| it.records.len() + BOOKKEEPING_BYTES).sum()));
+            for Self { records, .. } in &mut batches {
+                *records =
+                    Bytes::from_owner(Charged { records: std::mem::take(records), _memory: memory.clone() });
+            }
+        }
+        batches
     }
 
     pub fn bytes(&self) -> usize {
@@ -111,6 +140,10 @@ impl Recipient {
         Self { from, version: context.version, distrusts_writers: context.session.token.is_some() }
     }
 
+    pub fn takes_zstd(self) -> bool {
+        self.version >= ZSTD_VERSION
+    }
+
     /// The most that converting a frame decompresses.
     pub fn unpacked_bytes_max(self, frame: &StoredFrame) -> usize {
         let is_unpacked =
@@ -127,7 +160,7 @@ impl Recipient {
         let drops_the_rest = *number == self.from && u64::from(wanted.start) <= number.0;
         let may_send_all = (wanted.start == 0 || drops_the_rest) && wanted.end == pack.records;
         // Several clients lack zstd whatever their version says, so a consumer gets only a codec that a Kafka producer chose.
-        may_send_all && (pack.codec != Codec::Zstd || (pack.is_kafka && self.version >= ZSTD_VERSION))
+        may_send_all && (pack.codec != Codec::Zstd || (pack.is_kafka && self.takes_zstd()))
     }
 
     /// Takes frames until they or their batches fill `room`, or up to a pack that can't be decoded. Only the first may unpack to

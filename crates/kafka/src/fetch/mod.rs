@@ -1,15 +1,23 @@
 //! Fetch. A connection keeps a [`Feed`] for each partition that it reads, and a fetch waits on those.
+//!
+//! A feed takes its batches from a [`window`], which consumers that have caught up share. [`turns`] says which backlogs are read, and
+//! [`memory`] what is dropped to make room.
 
 mod batch;
 pub mod earlier;
+mod ends;
 mod feed;
+mod filling;
 mod live_end;
 pub mod log_start;
 mod losses;
+mod memory;
 pub mod offsets;
 mod places;
 mod response;
 mod stops;
+mod turns;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,11 +34,13 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use self::batch::Batch;
 use self::feed::{Feed, Status, Taken};
+use self::filling::TurnQueue;
+pub use self::memory::FetchMemory;
 pub use self::places::FeedPlaces;
 use self::response::{Fetched, Response};
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
-use crate::topics::Partition;
+use crate::topics::{Binding, Partition};
 
 /// A feed that no fetch has asked for in this long is closed. Java's client leaves a partition out while it has records of it.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,16 +48,23 @@ const UNUSED_TIMEOUT: Duration = Duration::from_secs(30);
 /// from its own disk before it answered.
 const READ_WAIT: Duration = Duration::from_secs(2);
 const RESPONSE_BYTES_MAX: usize = 16 << 20;
+/// Small batches are copied into a reply, so it has about this much at most while the memory is overdrawn.
+const SHORT_RESPONSE_BYTES_MAX: usize = 64 << 10;
+/// While backlogs are waiting for turns, a reply of under `FULL_REPLY_BYTES` waits this long for more of them.
+const BACKLOG_WAIT: Duration = Duration::from_millis(20);
+const FULL_REPLY_BYTES: usize = 1 << 20;
 
 /// One connection's feeds.
 #[derive(Default)]
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
+    turn_queue: TurnQueue,
 }
 
 struct Kept {
     feed: Feed,
+    binding: Binding,
     used: Instant,
     _place: OwnedSemaphorePermit,
 }
@@ -55,6 +72,7 @@ struct Kept {
 /// What a fetch asks of one partition.
 struct Wanted {
     partition: Partition,
+    binding: Binding,
     from: RecordNumber,
 }
 
@@ -71,8 +89,7 @@ async fn fetch(context: Context, request: FetchRequest) -> Response {
     let began = runtime::now();
     let wanted = resolve(&context, &request).await;
     loop {
-        let statuses = wanted.iter().map(|wanted| context.feeds.status(&context, wanted.as_ref().ok()?));
-        let deadline = began + longest_wait(statuses, &request);
+        let deadline = began + longest_wait(&context.feeds.advance(&context, &wanted), &request);
         if runtime::now() >= deadline {
             break;
         }
@@ -82,8 +99,6 @@ async fn fetch(context: Context, request: FetchRequest) -> Response {
             _ = runtime::timeout_at(deadline, context.feeds.changed.notified()) => {}
         }
     }
-    // A client that has yet to take its earlier responses waits here.
-    drop(context.broker.memory.reserve(context.account(), 1).await);
     let response = respond(&context, request, wanted);
     context.feeds.by_file.lock().retain(|_, kept| began - kept.used < UNUSED_TIMEOUT);
     response
@@ -109,20 +124,20 @@ async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted
 async fn locate(context: &Context, topic: &str, asked: &FetchPartition) -> Result<Wanted, ResponseError> {
     let offset = asked.fetch_offset;
     let partition = context.session.topics.partition_at(topic, asked.partition, offset).await?;
+    let binding = partition.binding(topic, asked.partition);
     let from = match partition.offsets.number_at(offset) {
         Some(number) => number,
         None if offset >= 0 => {
             let start = earlier::place_of(context, &partition, offset, ResponseError::InvalidRecord).await;
-            context.session.topics.unless_moved(&partition.binding(topic, asked.partition), start).await?
+            context.session.topics.unless_moved(&binding, start).await?
         }
         None => return Err(ResponseError::OffsetOutOfRange),
     };
-    Ok(Wanted { partition, from })
+    Ok(Wanted { partition, binding, from })
 }
 
 /// How long after its arrival a fetch is answered, unless its feeds change. `None` stands for a partition with an error.
-fn longest_wait(statuses: impl Iterator<Item = Option<Status>>, request: &FetchRequest) -> Duration {
-    let statuses: Vec<_> = statuses.collect();
+fn longest_wait(statuses: &[Option<Status>], request: &FetchRequest) -> Duration {
     let feeds = || statuses.iter().flatten();
     let ready_bytes: usize = feeds().map(|status| status.ready_bytes).sum();
     let is_blocked = feeds().any(|status| status.is_blocked);
@@ -130,11 +145,17 @@ fn longest_wait(statuses: impl Iterator<Item = Option<Status>>, request: &FetchR
     let is_due = is_blocked || has_error || ready_bytes >= size(request.min_bytes);
     let wait = if is_due { Duration::ZERO } else { Duration::from_millis(size(request.max_wait_ms) as u64) };
     let is_reading = ready_bytes == 0 && !is_blocked && feeds().any(|status| !status.is_at_end);
-    if is_reading || feeds().any(|status| status.is_opening) { wait.max(READ_WAIT) } else { wait }
+    if is_reading || feeds().any(|status| status.is_opening) {
+        return wait.max(READ_WAIT);
+    }
+    let has_backlogs = ready_bytes < FULL_REPLY_BYTES && feeds().any(|status| status.needs_turn);
+    if has_backlogs { wait.max(BACKLOG_WAIT) } else { wait }
 }
 
 fn respond(context: &Context, request: FetchRequest, wanted: Vec<Result<Wanted, ResponseError>>) -> Response {
-    let room = size(request.max_bytes).min(RESPONSE_BYTES_MAX);
+    let is_short = context.broker.fetch_memory.budget.is_overdrawn();
+    let room =
+        size(request.max_bytes).min(if is_short { SHORT_RESPONSE_BYTES_MAX } else { RESPONSE_BYTES_MAX });
     let mut wanted = wanted.into_iter();
     let mut bytes = 0;
     let mut response = Response::default();
@@ -159,26 +180,40 @@ fn size(given: i32) -> usize {
 }
 
 impl Feeds {
-    /// Opens the feed, unless it is open at that offset. `None` if too many are open.
-    fn status(&self, context: &Context, Wanted { partition, from, .. }: &Wanted) -> Option<Status> {
+    /// Opens the feeds that aren't open at the wanted offsets, and has backlogs read. `None` stands for a partition with an error.
+    fn advance(&self, context: &Context, wanted: &[Result<Wanted, ResponseError>]) -> Vec<Option<Status>> {
         let mut by_file = self.by_file.lock();
-        let file = partition.opened.file;
-        let position = by_file.get(&file).map(|kept| kept.feed.position());
-        if position != Some(Some(*from)) {
-            let evicted = by_file.remove(&file).map(|kept| kept.feed).filter(|_| position == Some(None));
-            let (client, place) = context.session.feed_places.take()?;
-            let feed = Feed::open(context, client, partition.clone(), *from, evicted);
-            by_file.insert(file, Kept { feed, used: Instant::BOOT, _place: place });
+        let now = runtime::now();
+        let status = |wanted: &Result<Wanted, _>| {
+            let Wanted { partition, binding, from } = wanted.as_ref().ok()?;
+            let file = partition.opened.file;
+            if by_file.get(&file).is_none_or(|kept| kept.feed.position != *from || kept.binding != *binding) {
+                by_file.remove(&file);
+                let (client, place) = context.session.feed_places.take()?;
+                let feed = Feed::open(context, client, partition.clone(), binding.clone(), *from);
+                by_file.insert(file, Kept { feed, binding: binding.clone(), used: now, _place: place });
+            }
+            let kept = by_file.get_mut(&file)?;
+            kept.used = now;
+            Some(kept.feed.status())
+        };
+        let statuses = Vec::from_iter(wanted.iter().map(status));
+        if statuses.iter().flatten().any(|status| status.needs_turn) {
+            let of_file = |(wanted, status): (&Result<Wanted, _>, &Option<Status>)| {
+                Some((wanted.as_ref().ok()?.partition.opened.file, (*status)?))
+            };
+            let asked = BTreeMap::from_iter(wanted.iter().zip(&statuses).filter_map(of_file));
+            let feeds =
+                by_file.iter_mut().filter_map(|(file, kept)| Some((&mut kept.feed, *asked.get(file)?)));
+            turns::share_turns(&mut Vec::from_iter(feeds), RESPONSE_BYTES_MAX, &self.turn_queue);
         }
-        let kept = by_file.get_mut(&file)?;
-        kept.used = runtime::now();
-        Some(kept.feed.status())
+        statuses
     }
 
     fn take(&self, wanted: &Wanted, room: usize, at_least_one: bool) -> Result<Taken, ResponseError> {
         let mut by_file = self.by_file.lock();
         let file = wanted.partition.opened.file;
-        let feed = &by_file.get(&file).ok_or(ResponseError::PolicyViolation)?.feed;
+        let feed = &mut by_file.get_mut(&file).ok_or(ResponseError::PolicyViolation)?.feed;
         let taken = feed.take(room, at_least_one);
         taken.inspect_err(|_| drop(by_file.remove(&file)))?.ok_or(ResponseError::NotLeaderOrFollower)
     }

@@ -110,7 +110,7 @@ async fn find(
         _ if time_ms < HIGHEST_TIME => return Err(ResponseError::UnsupportedVersion),
         _ => {
             let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
-            let _memory = context.broker.feed_memory.reserve(context.account(), read_ahead_bytes).await;
+            let _memory = context.broker.fetch_memory.reserve(context.account(), read_ahead_bytes).await;
             let searching = match time_ms {
                 HIGHEST_TIME => search_highest(&context.session, &partition).boxed(),
                 _ => search(&context.session, &partition, time_ms).boxed(),

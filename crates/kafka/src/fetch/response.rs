@@ -45,9 +45,9 @@ pub struct Response {
 }
 
 impl Response {
-    /// The pieces of its frame, for any version from 4 to 12.
-    pub fn encode(self, correlation_id: i32, version: i16) -> Vec<Bytes> {
-        let mut out = Encoder { version, pieces: vec![Bytes::new()], tail: BytesMut::new() };
+    /// The pieces of its frame, for any version from 4 to 12, and the bytes of those that it shares with a window.
+    pub fn encode(self, correlation_id: i32, version: i16) -> (Vec<Bytes>, usize) {
+        let mut out = Encoder { version, pieces: vec![Bytes::new()], tail: BytesMut::new(), shared_bytes: 0 };
         out.tail.put_i32(correlation_id);
         out.end_structure();
         out.tail.put_i32(0); // The throttle time.
@@ -67,7 +67,7 @@ impl Response {
         out.pieces.push(out.tail.freeze());
         let bytes: usize = out.pieces.iter().map(Bytes::len).sum();
         out.pieces[0] = Bytes::copy_from_slice(&(bytes as u32).to_be_bytes());
-        out.pieces
+        (out.pieces, out.shared_bytes)
     }
 }
 
@@ -76,6 +76,7 @@ struct Encoder {
     pieces: Vec<Bytes>,
     /// What follows `pieces`.
     tail: BytesMut,
+    shared_bytes: usize,
 }
 
 impl Encoder {
@@ -98,6 +99,7 @@ impl Encoder {
             if records.len() < COPY_BELOW_BYTES {
                 self.tail.put_slice(&records);
             } else {
+                self.shared_bytes += records.len();
                 self.pieces.extend([Bytes::copy_from_slice(&self.tail), records]);
                 self.tail.clear();
             }
@@ -171,7 +173,7 @@ mod tests {
             let fetched =
                 Fetched { batches: batches(), offsets, log_start: Some(1002), high_watermark: Some(1009) };
             let topics = vec![(name.clone(), vec![(0, Ok(fetched)), (3, Err(error))])];
-            let ours = Response { error: None, topics }.encode(7, version).concat();
+            let ours = Response { error: None, topics }.encode(7, version).0.concat();
             assert_eq!(ours, crate::wire::encode(7, &expected, version).unwrap(), "version {version}");
         }
     }

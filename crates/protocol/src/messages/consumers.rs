@@ -179,6 +179,15 @@ pub struct ClaimRange {
     pub until: Option<RecordNumber>,
     /// Whether to wait, for up to a long poll, until there is a range to ask for.
     pub wait: bool,
+    /// The claim's range has proved too large, and is to end here. The rest goes to the next worker that asks.
+    pub shorten_to: crate::level::Since<3, Option<RecordNumber>>,
+}
+
+impl ClaimRange {
+    /// The claim that the rest of a shortened range is left under, which no worker has.
+    pub fn claim_of_rest(&self) -> Option<Nonce> {
+        self.shorten_to.map(|end| Nonce(!self.claim.0 ^ end.0))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

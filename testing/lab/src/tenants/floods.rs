@@ -463,6 +463,7 @@ async fn open_consumer(sender: &Sender, name: &str, is_shared: bool) -> Option<C
 async fn claim(sender: &Sender) -> Option<ClaimRange> {
     let consumer = open_consumer(sender, "pool", true).await?;
     let request = ClaimRange {
+        shorten_to: None.into(),
         added: Default::default(),
         consumer,
         claim: nonce(),

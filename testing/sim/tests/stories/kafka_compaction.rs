@@ -6,6 +6,7 @@ use kafka_protocol::messages::IncrementalAlterConfigsRequest;
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use protocol::messages::housekeeping::{PreviewDrop, Retention, SetRetention, Undelete};
 use runtime::sleep;
+use tallyfs_sim::QueueFile;
 
 use crate::hidden_losses::story::{PATH, SECOND};
 use crate::kafka_calls::outcome;
@@ -31,7 +32,7 @@ async fn fill(client: &Client, path: &str) {
 }
 
 async fn first_number_later(client: &Client, path: &str) -> u64 {
-    sleep(300 * SECOND).await;
+    sleep(40 * SECOND).await;
     client.numbers(path).await.unwrap().start.0
 }
 
@@ -47,7 +48,7 @@ async fn alter(Gateway(gateway): &mut Gateway, name: &'static str, configs: &[[&
 
 #[test]
 fn no_rule_takes_a_record_of_a_compacted_topic_until_its_policy_has_delete() {
-    tell(async |_, client, [mut gateway, _]| {
+    tell(async |cluster, client, [mut gateway, _]| {
         assert_eq!(gateway.create("state", 1, [POLICY, "compact"]).await, Ok(()));
         fill(&client, "/queues/state").await;
         sleep(5 * SECOND).await;
@@ -67,6 +68,7 @@ fn no_rule_takes_a_record_of_a_compacted_topic_until_its_policy_has_delete() {
         assert_eq!(first_number_later(&client, "/queues/state/0").await, 0);
         assert!(*client.stat("/queues/state/0").await.unwrap().is_compacted);
 
+        cluster.release(&QueueFile { id: node, path: "/queues/state/0".into() }, protocol::Offset(u64::MAX));
         alter(&mut gateway, "state", &[[POLICY, "delete, compact"]]).await;
         assert!(first_number_later(&client, "/queues/state/0").await > 0);
     });

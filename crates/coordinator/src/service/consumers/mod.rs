@@ -103,7 +103,9 @@ impl Leader {
             Some(Prospect::Range) => {
                 let end = self.read(|catalog| catalog.claimable_below(&request));
                 self.check_reached(request.consumer.file, end).await?;
+                let shortened = request.shorten_to.map(|_| request.consumer.file);
                 let numbers = self.propose_step(ConsumerStep::Claim(request, None), caller).await?;
+                shortened.inspect(|file| self.number_waiters.watchers.notify(*file));
                 numbers.map_or(Claimed::Nothing, Claimed::Range)
             }
         })

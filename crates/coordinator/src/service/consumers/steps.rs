@@ -137,6 +137,9 @@ impl Leader {
                 let is_wanted = is_wanted && !deadlines.was_released(request.claim);
                 let deadline = if is_wanted { runtime::now() + CLAIM_TIMEOUT } else { runtime::now() };
                 deadlines.set(request.consumer.id, request.claim, deadline);
+                if let Some(rest) = request.claim_of_rest() {
+                    deadlines.set(request.consumer.id, rest, runtime::now());
+                }
             }
         }
     }
@@ -147,6 +150,7 @@ impl Leader {
         let mut lapsed_by_pool = BTreeMap::new();
         for waiter in waiters {
             if let ConsumerStep::Claim(request, lapsed) = &mut waiter.step
+                && request.shorten_to.is_none()
                 && let Ok(pool) = catalog.pool(request.consumer)
             {
                 let id = request.consumer.id;

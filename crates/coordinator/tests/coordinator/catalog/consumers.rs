@@ -74,6 +74,7 @@ impl Log {
         lapsed: Option<u64>,
     ) -> Result<Option<Range<u64>>, Refusal> {
         let request = ClaimRange {
+            shorten_to: None.into(),
             added: Added,
             consumer,
             claim: Nonce(claim),
