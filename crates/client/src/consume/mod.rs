@@ -291,7 +291,7 @@ impl Consumer {
 
     /// A worker that can't read its range gives it back, since another may be able to.
     async fn fill_claimed_range(&mut self) -> Result<(), Error> {
-        let filled = self.fill_or_shorten().await;
+        let filled = Box::pin(self.fill_or_shorten()).await;
         if filled.is_err() {
             self.release_claim().await;
         }
