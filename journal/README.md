@@ -46,6 +46,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [A model of one order for every file](one-order-model.md): twelve rules for positions and watermarks, which were never built, and what broke in them.
 - [Numbering records](numbering-records.md): the catalog counts what primaries already report, and leaps where it can't know.
 - [The Kafka port](kafka-port.md): no gateway owns a partition, fetches keep their reads open, and a replaced topic.
+- [Sharing the Kafka port's memory](sharing-the-kafka-ports-memory.md): one window for the consumers that have caught up, and read-ahead that is dropped on demand.
+- [Compacted topics, and what else Kafka's ecosystem needed](compacted-topics.md): a policy that keeps everything, and each mismatch with Kafka.
 - [Topics that end, and groups that stay](topics-that-end.md): the refusal to move a topic, the stop at old offsets, claims on groups, and the runs beside Kafka.
 - [Producer ids that belong to a token](producer-ids-that-belong-to-a-token.md): no search of other tokens or moved files, `token renew`, and a full table that forgets nobody.
 - [Times that are ahead](times-that-are-ahead.md): writers log their lead over the cluster's clock, and searches begin that much earlier.

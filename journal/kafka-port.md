@@ -9,7 +9,7 @@ The hash includes the client's address, so the producers of one busy partition s
 
 ## A fetch keeps its read open
 
-Opening a reader for each fetch would cost a look-up at the leader and a search of a chunk each time. So each connection keeps a follower for each partition, with up to 2 MiB ready. A follower that has caught up reserves no memory.
+Opening a reader for each fetch would cost a look-up at the leader and a search of a chunk each time. So each connection keeps a follower for each partition, with up to 2 MiB ready. A follower that has caught up reserves no memory. [Shared windows](sharing-the-kafka-ports-memory.md) have since replaced those followers.
 Kafka's own batches go back as they were stored. Duplicates and leaps leave holes in the numbers, and a transaction marker leads a consumer past one, so that its lag reaches zero.
 
 ## A replaced topic gave a wrong answer

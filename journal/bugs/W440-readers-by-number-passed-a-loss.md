@@ -58,6 +58,6 @@ A read by number now answers for a loss if it has the last record before it, and
 We had rejected this because it stops a reader that goes on by bare numbers again. But that stop is true, and `--allow-gaps` passes it. A cursor, and the number that `Leapt` gives, aren't stopped again.
 Stopping at the loss itself lost: no number is free there, so the way on would have skipped a good record.
 
-A consumer isn't checked, since it comes to every leap from its place, but moving it to such a number fails. **A Kafka client that seeks there by itself is still not told.** Its fetch is the same as that of a group which was told, moved on and reconnected, and Kafka can't allow gaps, so a stop would force that group to skip good records.
+A consumer isn't checked, since it comes to every leap from its place, but moving it to such a number fails. **A Kafka client that seeks there by itself is still not told.** Its fetch is the same as that of a group which was told, moved on and reconnected, and Kafka can't allow gaps, so a stop would force that group to skip good records. [Kafka tells it nothing either](../compacted-topics.md#what-no-request-can-tell).
 
 The tests are `a_read_from_a_number_between_a_leap_and_its_loss_is_told` and `a_read_by_number_that_crosses_a_seal_which_has_proved_short…`.
