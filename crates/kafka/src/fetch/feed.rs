@@ -136,9 +136,8 @@ impl Feed {
             Some(view) => {
                 ends.handle_view(view);
                 let has_failed = matches!(view.phase, Phase::Failed(_));
-                if view.ready_bytes > 0 && (is_own || !has_failed)
-                    || !(view.phase == Phase::Ended || has_failed && !is_own)
-                {
+                let is_spent = view.phase == Phase::Ended && view.ready_bytes == 0;
+                if !is_spent && (is_own || !has_failed) {
                     return Some(view);
                 }
                 self.reads_alone |= has_failed;

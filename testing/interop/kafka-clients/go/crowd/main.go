@@ -155,7 +155,9 @@ func main() {
 	time.Sleep(5 * time.Second)
 	lock.Lock()
 	slices.Sort(lags)
-	at := func(share float64) time.Duration { return lags[int(share*float64(len(lags)-1))].Round(100 * time.Microsecond) }
+	at := func(share float64) time.Duration {
+		return lags[int(share*float64(len(lags)-1))].Round(100 * time.Microsecond)
+	}
 	fmt.Printf("%d of %d deliveries; from the send, p50 %v, p90 %v, p99 %v, max %v; %d of %d stragglers had records\n",
 		len(lags), owed.Load(), at(0.5), at(0.9), at(0.99), at(1), served.Load(), *slow+*behind)
 }
