@@ -118,7 +118,7 @@ impl Settings {
             racks: random.between(1..=4),
             clients: random.between(1..=3),
             files: *random.pick(&[1, 1, 2, 3]),
-            kafka_memory_bytes: chunk_bytes as usize * if chunk_bytes.is_multiple_of(3) { 16 } else { 4096 },
+            kafka_memory_bytes: chunk_bytes * if chunk_bytes.is_multiple_of(3) { 16 } else { 4096 },
             network: Conditions {
                 latency: Duration::from_micros(20)..=randomizer.time_us(100, 10_000),
                 window_bytes: random.spread(2 << 10..=1 << 20),
