@@ -102,7 +102,7 @@ class Cluster:
     def __init__(self, manifest):
         self.addrs, self.http, self.nodes = manifest["cluster"], manifest["http"], manifest["nodes"]
         self.gateway = Gateway(manifest["gateway"].partition("://")[2])
-        self.kafka = manifest.get("kafka")
+        self.kafka, self.s3 = manifest.get("kafka"), manifest.get("s3")
 
     @classmethod
     @contextlib.contextmanager

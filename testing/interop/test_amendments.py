@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow
 import pytest
 import tallyfs
-from harness import BINARY, TIMEOUT, eventually, running, tool
+from harness import BINARY, TIMEOUT, Gateway, eventually, running, tool
 from operating import Operator
 
 PATH = "/queue"
@@ -90,6 +90,9 @@ def test_consumers_are_told_of_a_late_disks_records_and_the_alarms_command_copie
         eventually("the alarm ends", lambda: operator.attempt("status").returncode == 0)
 
         consumers.expect_a_loss(offsets[0], caplog)
+        s3 = Gateway(operator.cluster.s3.removeprefix("http://"))
+        lost, left = (s3.request("GET", f"/now/{key}") for key in re.findall("<Key>(queue\\.\\d.*?)</Key>", s3.request("GET", "/now").text))
+        assert (lost.status, left.text) == (400, "z\n") and f"between offsets {offsets[0]} and" in lost.text
         assert pyarrow.table(fs.scan(PATH, allow_gaps=True))["data"].to_pylist() == [b"a", b"z"]
         assert f"passed offsets {offsets[0]} to " in capfd.readouterr().err
         assert [it.data for batch in fs.consumer("job", PATH, allow_gaps=True) for it in batch] == [b"a", b"z"]

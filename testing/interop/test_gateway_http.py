@@ -77,5 +77,5 @@ def test_a_directory_is_listed_whole_if_it_is_named_with_a_slash(cluster, path):
     assert file == {"name": "file", "type": "file", "records": 0, "bytes": 0}
     assert listing(f"{path}/{names[0]}") == []
     assert {"name": "tests", "type": "directory"} in listing("")
-    assert [cluster.gateway.get(path + rest).status for rest in ["", "/file/", "/missing/"]] == [409, 409, 404]
+    assert [cluster.gateway.get(path + rest).status for rest in ["?at=0", "/file/", "/missing/"]] == [409, 409, 404]
     assert cluster.gateway.request("GET", "/v1/files/", headers={"Origin": "null"}).status == 403

@@ -42,7 +42,7 @@ def plan(reader, start=None):
 
 
 def batch(reader, start, end):
-    return keys(reader.fs, [part.value for part in reader.partitions(start or reader.initialOffset(), end)])
+    return keys(reader.fs, [split for part in reader.partitions(start or reader.initialOffset(), end) for split in part.value])
 
 
 def test_a_job_has_a_file_that_is_rotated_while_it_is_planned(fs, path):

@@ -75,7 +75,7 @@ def test_the_guides_commands_run_and_mistakes_get_clear_errors(cluster, fs):
         (create, "already has a snapshot named nightly"),
         (["cat", "/snapshot-guide/clicks", "--snapshot", "weekly"], "no snapshot named weekly"),
         (["cat", "/snapshot-guide/other", "--snapshot", "nightly"], "no such file"),
-        (["cat", "/snapshot-guide", "--snapshot", "nightly"], "is a directory"),
+        (["cat", "/snapshot-guide", "--at", "0", "--snapshot", "nightly"], "is a directory"),
         (["tail", "-f", "/snapshot-guide/clicks", "--snapshot", "nightly"], "can't be followed"),
         (["snapshot", "rm", "/snapshot-guide/clicks", "nightly"], "has no snapshot named nightly"),
     ]:

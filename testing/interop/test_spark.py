@@ -82,6 +82,10 @@ def check_columns_and_bounds(fs, load):
     assert keys(load("/all", snapshot="early", schema="key binary").collect()) == list(range(3000))
     assert keys(load("/all/a", from_number=990, to_number=2010).collect()) == list(range(990, 2010))
     assert load("/all/empty").count() == 0
+    for number in range(40):
+        fill(fs, f"/small/{number}", [number])
+    small = load("/small/*[1-9]")
+    assert (keys(small.collect()), small.rdd.getNumPartitions()) == ([it for it in range(40) if it % 10], 2)
 
 
 def check_times(fs, load):

@@ -1,4 +1,4 @@
-//! Finding the frame for an ordinal or a time in one replica (T8, T10).
+//! Finding the frame for an ordinal, a time or a byte of an S3 object in one replica (T8, T10).
 //!
 //! A search goes from header to header, from the nearest entry of the replica's summary. It checks no payload, since that is
 //! for whoever reads the records.
@@ -48,8 +48,9 @@ struct Search {
 }
 
 impl Search {
-    fn new(request: FindFrame, Entry { position, ordinal, .. }: Entry) -> Self {
-        let next = FoundFrame { position, ordinal, ..FoundFrame::default() };
+    fn new(request: FindFrame, Entry { position, ordinal, rendered_bytes, .. }: Entry) -> Self {
+        let next =
+            FoundFrame { position, ordinal, rendered_bytes: rendered_bytes.into(), ..FoundFrame::default() };
         Self { request, next, after_stamped: next, has_passed_void: false, entries: Vec::new() }
     }
 
@@ -61,7 +62,7 @@ impl Search {
                 return Ok(Some(self.found(TimeOfDay::of(&header))));
             }
             // Only the pad tells a reader who starts here that the chunk has ended.
-            if header.kind == Kind::Pad && matches!(self.request.target, Target::Ordinal(_)) {
+            if header.kind == Kind::Pad && !matches!(self.request.target, Target::Time(_)) {
                 break;
             }
             self.pass(&header);
@@ -82,6 +83,9 @@ impl Search {
             Target::Ordinal(ordinal) => {
                 header.kind == Kind::Void || ordinal < self.next.ordinal + header.records()
             }
+            Target::RenderedByte(_, byte) => {
+                header.kind == Kind::Void || byte < *self.next.rendered_bytes + header.rendered_bytes()
+            }
             Target::Time(time) => TimeOfDay::of(header) >= Some(time),
         }
     }
@@ -89,10 +93,16 @@ impl Search {
     fn pass(&mut self, header: &Header) {
         self.has_passed_void |= header.kind == Kind::Void;
         if !self.has_passed_void {
-            self.entries.extend(Entry::of(header, self.next.position, self.next.ordinal));
+            self.entries.extend(Entry::of(
+                header,
+                self.next.position,
+                self.next.ordinal,
+                *self.next.rendered_bytes,
+            ));
         }
         self.next.position += header.frame_bytes() as u32;
         self.next.ordinal += header.records();
+        *self.next.rendered_bytes += header.rendered_bytes();
         if header.stamp_us != 0 {
             self.after_stamped = self.next;
         }
@@ -100,7 +110,7 @@ impl Search {
 
     fn found(&self, stamp: Option<TimeOfDay>) -> FoundFrame {
         match self.request.target {
-            Target::Ordinal(_) => FoundFrame { stamp, ..self.next },
+            Target::Ordinal(_) | Target::RenderedByte(..) => FoundFrame { stamp, ..self.next },
             Target::Time(_) => FoundFrame { stamp, ..self.after_stamped },
         }
     }
@@ -168,7 +178,8 @@ mod tests {
         for (summaries, nth) in
             [&appended, &scanned].into_iter().flat_map(|it| (0..40).map(move |nth| (it, nth)))
         {
-            for target in [Target::Ordinal(nth), Target::Time(TimeOfDay(u64::from(nth + 1) * 1000))] {
+            let byte = Target::RenderedByte(Added, u64::from(nth * (FRAME_BYTES + 1 - HEADER_BYTES as u32)));
+            for target in [Target::Ordinal(nth), byte, Target::Time(TimeOfDay(u64::from(nth + 1) * 1000))] {
                 let (frame, ordinal, reads) = find(&bytes, summaries, 30, target).unwrap();
                 assert!(
                     frame == nth.min(30) && ordinal == frame && reads <= 4,

@@ -13,7 +13,7 @@ use protocol::{ChunkDigest, Handle, TimeOfDay, Version};
 /// A summary has an entry for the frame that reaches each multiple of this.
 pub(crate) const ENTRY_INTERVAL_BYTES: u32 = 256 << 10;
 
-/// With chunks of 64 MiB, this many summaries take 4 MiB, and cover 64 GiB.
+/// With chunks of 64 MiB, this many summaries take 6 MiB, and cover 64 GiB.
 const SUMMARIES_MAX: usize = 1024;
 
 /// A seal may put voids in a chunk, which changes its ordinals, so each version has a summary of its own.
@@ -25,17 +25,20 @@ pub(crate) struct Entry {
     pub position: u32,
     /// How many of the chunk's records come before it.
     pub ordinal: u32,
+    /// What those take in an S3 object.
+    pub rendered_bytes: u64,
     /// Its stamp, which no earlier frame's is above. It is zero if the frame has none, or only a rounded one.
     stamp: TimeOfDay,
 }
 
 impl Entry {
     /// `None` unless a summary should have this frame.
-    pub fn of(header: &Header, position: u32, ordinal: u32) -> Option<Self> {
+    pub fn of(header: &Header, position: u32, ordinal: u32, rendered_bytes: u64) -> Option<Self> {
         let stamp = TimeOfDay(if matches!(header.kind, Kind::Resent { .. }) { 0 } else { header.stamp_us });
         has_entry(position, position + header.frame_bytes() as u32).then_some(Self {
             position,
             ordinal,
+            rendered_bytes,
             stamp,
         })
     }
@@ -43,6 +46,7 @@ impl Entry {
     fn is_at_or_before(&self, target: Target) -> bool {
         match target {
             Target::Ordinal(ordinal) => self.ordinal <= ordinal,
+            Target::RenderedByte(_, byte) => self.rendered_bytes <= byte,
             Target::Time(time) => TimeOfDay(0) < self.stamp && self.stamp < time,
         }
     }
@@ -80,13 +84,17 @@ impl Summaries {
         for mut rest in frames.iter().map(|piece| &piece[..]) {
             while !rest.is_empty() {
                 let header = Header::decode(rest).expect("a batch's pieces are whole, verified frames");
-                entries.extend(Entry::of(&header, next.position, next.ordinal));
+                entries.extend(Entry::of(&header, next.position, next.ordinal, next.rendered_bytes));
                 next.position += header.frame_bytes() as u32;
                 next.ordinal += header.records();
+                next.rendered_bytes += header.rendered_bytes();
                 rest = &rest[header.frame_bytes()..];
             }
         }
-        entries.iter_mut().for_each(|entry| entry.ordinal += digest.records - next.ordinal);
+        for entry in &mut entries {
+            entry.ordinal += digest.records - next.ordinal;
+            entry.rendered_bytes += digest.rendered_bytes().saturating_sub(next.rendered_bytes);
+        }
         self.add((handle, handle.lease.version), entries);
     }
 

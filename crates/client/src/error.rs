@@ -77,6 +77,20 @@ pub enum Error {
          gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     WindowTrimmed,
+    /// A directory's cursor is older than the moves that the cluster remembers.
+    #[error(
+        "the cluster no longer knows which files have left the directory since the cursor was saved; to go on without any \
+         that it never saw, read once with gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
+    )]
+    ForgottenMoves,
+    /// The error of one file of a directory or a pattern. [`cause`](Self::cause) looks through it.
+    #[error("{path}: {cause}")]
+    InFile {
+        /// The path that the file had when it was found.
+        path: String,
+        /// What a read of that file alone would have failed with.
+        cause: Box<Error>,
+    },
     /// A numbered read has come to numbers that were given up, and records may have been lost there or numbered again (T5).
     /// See [`ReadOptions::allow_gaps`](crate::ReadOptions::allow_gaps).
     #[error(
@@ -309,7 +323,7 @@ pub enum ErrorKind {
 impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
-        match self {
+        match self.cause() {
             Self::Full
             | Self::OverQuota(_)
             | Self::Unavailable(_)
@@ -320,6 +334,15 @@ impl Error {
             Self::Unknown(_) | Self::Untraceable(_) | Self::CommitterForgotten => ErrorKind::Unknown,
             _ => ErrorKind::Failed,
         }
+    }
+
+    /// The error itself, or what is [in](Self::InFile) it.
+    pub fn cause(&self) -> &Self {
+        if let Self::InFile { cause, .. } = self { cause } else { self }
+    }
+
+    pub(crate) fn in_file(self, path: &str) -> Self {
+        Self::InFile { path: path.to_owned(), cause: Box::new(self) }
     }
 
     /// Whether the same request could succeed later.

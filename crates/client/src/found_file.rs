@@ -3,10 +3,13 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::level::Added;
 use protocol::messages::layout::Locate;
-use protocol::messages::namespace::{Departure, DeparturePage, ListDepartures, ListFiles, Opened};
+use protocol::messages::namespace::{
+    Departure, DeparturePage, GetChunkSize, ListDepartures, ListFiles, Opened,
+};
 use protocol::{ChunkIndex, ChunkSize, FileId, FilePath};
 use serde::{Deserialize, Serialize};
 
+use crate::file_set::Selection;
 use crate::{Client, Error};
 
 /// How many of a directory's files are asked about at once.
@@ -21,8 +24,19 @@ pub struct FoundFile {
     pub opened: Opened,
 }
 
+/// A file as a listing gives it.
+#[derive(Clone, Debug)]
+pub struct Listed {
+    /// A rename doesn't change it.
+    pub id: FileId,
+    /// The path that it had then.
+    pub path: FilePath,
+    /// The cluster's.
+    pub chunk_size: ChunkSize,
+}
+
 impl Client {
-    /// The path itself if it is a file's, and otherwise the paths of all the files beneath it, in order.
+    /// The path itself if it is a file's, and otherwise the paths of all the files beneath it or that it matches, in order.
     pub async fn files_at(&self, path: &str) -> Result<Vec<String>, Error> {
         Ok(self.find_files(path).await?.into_iter().map(|file| file.path).collect())
     }
@@ -32,29 +46,26 @@ impl Client {
         Ok(FoundFile { path: path.to_owned(), opened: self.open(path, false).await? })
     }
 
-    /// The file at `path`, or all the files beneath it in order of path. A file that stays beneath it is found once, however
+    /// The file at `path`, or all that it selects as a directory or a pattern, in order of path. A file that stays beneath it is found once, however
     /// it is renamed meanwhile.
     #[doc(hidden)]
     pub async fn find_files(&self, path: &str) -> Result<Vec<FoundFile>, Error> {
-        match self.find_file(path).await {
-            Err(Error::IsADirectory(_)) => {}
-            found => return Ok(vec![found?]),
-        }
-        let listed = match &self.snapshot {
-            Some(name) => self.list_pins(path, name).await?,
-            None => self.list_tree(path).await?,
+        let selection = match self.find_file(path).await {
+            Ok(found) => return Ok(vec![found]),
+            Err(error) => Selection::instead_of(path, error)?,
         };
-        let opening = stream::iter(listed).map(|(id, path, chunk_size)| async move {
-            match self.open_for_reading(id, chunk_size).await {
-                // A live directory may lose a file at any time, but a snapshot is whole or gone.
-                Err(Error::Removed) if self.snapshot.is_none() => Ok(None),
-                opened => opened.map(|opened| Some(FoundFile { path: path.to_string(), opened })),
-            }
-        });
+        let opening =
+            stream::iter(selection.list(self).await?).map(|Listed { id, path, chunk_size }| async move {
+                match self.open_for_reading(id, chunk_size).await {
+                    // A live directory may lose a file at any time, but a snapshot is whole or gone.
+                    Err(Error::Removed) if self.snapshot.is_none() => Ok(None),
+                    opened => opened.map(|opened| Some(FoundFile { path: path.to_string(), opened })),
+                }
+            });
         let found: Vec<_> = opening.buffered(FILES_AT_ONCE).try_collect().await?;
         if found.contains(&None) {
             // If the directory itself has gone, the files that were opened before that are no answer.
-            self.stat(path).await?;
+            self.stat(selection.root.as_str()).await?;
         }
         Ok(found.into_iter().flatten().collect())
     }
@@ -72,11 +83,9 @@ impl Client {
         })
     }
 
-    /// The cluster's chunk size, for a caller that may read `path` and has found no file there.
     #[doc(hidden)]
-    pub async fn chunk_size_at(&self, path: &str) -> Result<ChunkSize, Error> {
-        let node = self.stat(path).await?.id;
-        Ok(self.call(&ListFiles { path: path.parse()?, node, from: FileId(u64::MAX) }).await?.chunk_size)
+    pub async fn chunk_size(&self) -> Result<ChunkSize, Error> {
+        self.call(&GetChunkSize(Added)).await
     }
 
     /// All the files that have left `path` by the moves from `first_move` on. Ask after listing the path, or a file that leaves
@@ -96,23 +105,42 @@ impl Client {
         }
     }
 
-    async fn list_tree(&self, path: &str) -> Result<Vec<(FileId, FilePath, ChunkSize)>, Error> {
+    /// In order of path.
+    pub(crate) async fn list_beneath(&self, path: &str) -> Result<Vec<Listed>, Error> {
+        match &self.snapshot {
+            Some(name) => self.list_pins(path, name).await,
+            None => self.list_tree(path, usize::MAX).await,
+        }
+    }
+
+    /// The same, whatever the snapshot. It is refused if there are more than `files_max`.
+    #[doc(hidden)]
+    pub async fn list_tree(&self, path: &str, files_max: usize) -> Result<Vec<Listed>, Error> {
         let mut request = ListFiles { path: path.parse()?, node: self.stat(path).await?.id, from: FileId(0) };
         let mut files = Vec::new();
         loop {
             let page = self.call(&request).await?;
-            files.extend(page.files.into_iter().map(|(id, path)| (id, path, page.chunk_size)));
+            files.extend(page.files.into_iter().map(|(id, path)| Listed {
+                id,
+                path,
+                chunk_size: page.chunk_size,
+            }));
+            if files.len() > files_max {
+                return Err(Error::Invalid(format!(
+                    "{path} has over {files_max} files beneath it; list a directory in it"
+                )));
+            }
             let Some(next) = page.next else { break };
             request.from = next;
         }
-        files.sort_by(|(_, a, _), (_, b, _)| a.names().cmp(b.names()));
+        files.sort_by(|a, b| a.path.names().cmp(b.path.names()));
         Ok(files)
     }
 
-    async fn list_pins(&self, path: &str, name: &str) -> Result<Vec<(FileId, FilePath, ChunkSize)>, Error> {
+    async fn list_pins(&self, path: &str, name: &str) -> Result<Vec<Listed>, Error> {
         let pins = self.list_snapshot_files(path, name).await?;
         let Some((first, _)) = pins.first() else { return Ok(Vec::new()) };
         let chunk_size = self.open(first.as_str(), false).await?.chunk_size;
-        Ok(pins.into_iter().map(|(path, entry)| (entry.id, path, chunk_size)).collect())
+        Ok(pins.into_iter().map(|(path, entry)| Listed { id: entry.id, path, chunk_size }).collect())
     }
 }

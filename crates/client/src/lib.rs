@@ -86,6 +86,7 @@ mod client;
 mod config;
 mod consume;
 mod error;
+mod file_set;
 mod found_file;
 mod lines;
 mod locations;
@@ -104,7 +105,7 @@ pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;
 pub use config::Config;
-pub use consume::{Batch, BatchReceipt, BatchRest, ConsumeOptions, Consumer};
+pub use consume::{Batch, BatchReceipt, BatchRest, ConsumeOptions, Consumer, FilesConsumer};
 pub use error::{AppendError, Error, ErrorKind};
 #[doc(hidden)]
 pub use found_file::FoundFile;
@@ -123,7 +124,10 @@ pub use rpc::Credentials;
 // For the Kafka port, which passes packs on as they are stored.
 #[doc(hidden)]
 pub use read::StoredFrame;
+// For the S3 port.
 pub use read::{
-    Cursor, Gap, Headers, OnGap, ReadOptions, Reader, ReaderMemory, Record, RecordKind, SealWatch, Split,
-    Start, Stop,
+    Cursor, FilesCursor, FilesReader, Gap, Headers, OnGap, ReadOptions, Reader, ReaderMemory, Record,
+    RecordKind, SealWatch, Split, Start, Stop,
 };
+#[doc(hidden)]
+pub use {found_file::Listed, read::objects};

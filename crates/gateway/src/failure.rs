@@ -43,11 +43,19 @@ impl Failure {
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
     }
+
+    /// The error that ends a reply whose headers have gone.
+    pub async fn cut_reply(self) -> std::io::Error {
+        tracing::info!(reason = self.message, "cut a read short");
+        // Hyper sends what it has buffered only when the body waits, and drops it at an error.
+        tokio::task::yield_now().await;
+        std::io::Error::other(self.message)
+    }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        let status = match error {
+        let status = match *error.cause() {
             Error::AmbiguousOffset { offset } => {
                 return Self::bad(format_args!(
                     "the file was wide at offset {offset}: records at lower offsets may be newer than those there, so \
@@ -74,6 +82,7 @@ impl From<Error> for Failure {
             | Error::Undecodable { .. }
             | Error::NumberTrimmed { .. }
             | Error::WindowTrimmed
+            | Error::ForgottenMoves
             | Error::Leapt { .. }
             | Error::Missed { .. }
             | Error::Lost { .. } => StatusCode::GONE,

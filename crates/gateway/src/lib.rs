@@ -19,6 +19,7 @@ mod quota;
 mod read;
 mod reply_encoding;
 mod request;
+mod s3;
 mod server;
 mod session;
 mod shipper;
@@ -50,6 +51,8 @@ use crate::session::Sessions;
 #[derive(Clone, Debug)]
 pub struct StartOptions {
     pub listen: Addr,
+    /// Where to serve files as S3 objects. That port shares every limit with the other.
+    pub s3: Option<Addr>,
     pub coordinators: Vec<Addr>,
     /// With one, it speaks only HTTPS, and every request needs a token.
     pub certificate: Option<Certificate>,
@@ -156,7 +159,7 @@ fn routes(shared: Arc<Shared>) -> Router {
     if is_encrypted { routes.layer(map_response(failure::ask_for_token)) } else { routes }
 }
 
-/// Only a slash asks for a listing, so that a consumer that names a directory by mistake doesn't take its entries for records.
+/// Only a slash asks for a listing, so that no reader of a directory takes its entries for records.
 async fn read_or_list(State(shared): State<Arc<Shared>>, request: Request) -> Response {
     if request.uri().path().ends_with('/') {
         Handler::call(list::handle, request, shared).await

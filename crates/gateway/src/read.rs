@@ -1,9 +1,8 @@
-//! `GET /v1/files/PATH`.
+//! `GET /v1/files/PATH`, for a file, a directory or a pattern.
 //!
 //! The reply is chunked, and gets its closing chunk only at the true end of what was asked for. After any
 //! failure the connection is cut instead, which every HTTP client reports as an error.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +10,12 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
-use client::{Error, Offset, ReadOptions, Reader, Record, RecordNumber, SealWatch, Start, Stop};
+use client::{
+    Error, FilesCursor, FilesReader, Offset, ReadOptions, Record, RecordNumber, SealWatch, Start, Stop,
+};
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, stream};
+use protocol::FilePath;
 use runtime::{Instant, Task};
 use serde::Deserialize;
 
@@ -63,7 +66,10 @@ pub struct Options {
 }
 
 impl Options {
-    fn into_read_options(self, give_up_after: Duration) -> Result<ReadOptions, Failure> {
+    fn into_read_options(
+        self,
+        give_up_after: Duration,
+    ) -> Result<(ReadOptions, Option<FilesCursor>), Failure> {
         let Self {
             at: _,
             snapshot: _,
@@ -98,12 +104,12 @@ impl Options {
                 "this 'order' needs 'follow=true'; any other read is in order of offset or of number",
             ));
         }
-        let from = match (from, last, cursor) {
-            (None, None, None) => Start::Beginning,
+        let cursor = cursor.map(|text| text.parse::<FilesCursor>()).transpose()?;
+        let from = match (from, last, &cursor) {
+            (None, None, _) => Start::Beginning,
             (Some(offset), None, None) if seek => Start::Seek(offset),
             (Some(offset), None, None) => Start::Offset(offset),
             (None, Some(count), None) => Start::Last(count),
-            (None, None, Some(cursor)) => Start::Cursor(cursor.parse()?),
             _ => return Err(Failure::bad("give only one of 'from', 'last' and 'cursor'")),
         };
         let to = match (to, to_cursor) {
@@ -113,14 +119,15 @@ impl Options {
             (None, Some(cursor)) => Some(Stop::Cursor(cursor.parse()?)),
             _ => return Err(Failure::bad("give only one of 'to' and 'to_cursor'")),
         };
-        if (from_number.is_some() && from != Start::Beginning) || (to_number.is_some() && to.is_some()) {
+        let has_start = |from: &Start| *from != Start::Beginning || cursor.is_some();
+        if (from_number.is_some() && has_start(&from)) || (to_number.is_some() && to.is_some()) {
             return Err(Failure::bad(
                 "give no other start with 'from_number', and no other end with 'to_number'",
             ));
         }
         let from = from_number.map_or(from, Start::Number);
         let to = to_number.map(Stop::Number).or(to);
-        if (since.is_some() && from != Start::Beginning) || (until.is_some() && to.is_some()) {
+        if (since.is_some() && has_start(&from)) || (until.is_some() && to.is_some()) {
             return Err(Failure::bad("give no other start with 'since', and no other end with 'until'"));
         }
         let time = |text: Option<String>| text.as_deref().map(client::parse_time).transpose();
@@ -130,7 +137,7 @@ impl Options {
             return Err(Failure::bad("'cursors' needs 'format=json'"));
         }
         let offset_order = order == Some(Order::Offset);
-        Ok(ReadOptions {
+        let options = ReadOptions {
             from,
             to,
             follow,
@@ -140,7 +147,8 @@ impl Options {
             allow_repeats,
             allow_gaps,
             ..ReadOptions::default()
-        })
+        };
+        Ok((options, cursor))
     }
 }
 
@@ -178,11 +186,12 @@ pub async fn handle(
         return Err(Failure::bad("'at' gives one record, and takes no other parameter but 'format'"));
     }
     let (on_gap, gaps) = PassedGaps::channel(path.clone());
-    let options = ReadOptions { on_gap, ..options.into_read_options(shared.config.timeout)? };
+    let (options, cursor) = options.into_read_options(shared.config.timeout)?;
+    let options = ReadOptions { on_gap, ..options };
     // A space is harmless only before a line of JSON, so a tail that has an end doesn't get one.
     let sends_keepalives = follow && format == Format::Json && (cursors || options.to.is_none());
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
-    let path = path.as_str();
+    let (target, path) = (path.clone(), path.as_str());
     let headers = format.headers();
     if let Some(offset) = at {
         let mut body = Vec::new();
@@ -191,9 +200,9 @@ pub async fn handle(
         return Ok((headers, Bytes::from_owner(ChargedBody { body, _claim })).into_response());
     }
     let opening = async {
-        let (reader, warning) =
-            tokio::join!(client.reader(path, options.clone()), client.order_warning_for(path, &options));
-        reader.map(|reader| (reader, warning.map(|warning| [("tallyfs-warning", warning)])))
+        let warning = OptionFuture::from(cursor.is_none().then(|| client.order_warning_for(path, &options)));
+        let (reader, warning) = tokio::join!(client.read_files(path, options.clone(), cursor), warning);
+        reader.map(|reader| (reader, warning.flatten().map(|warning| [("tallyfs-warning", warning)])))
     };
     let (reader, warning) = deadline.run("finding where to start", opening).await?;
 
@@ -201,6 +210,7 @@ pub async fn handle(
     let seal_watch = reader.seal_watch();
     let mut pieces = Pieces {
         shared,
+        path: target,
         reader,
         seal_watch,
         gaps,
@@ -226,12 +236,7 @@ pub async fn handle(
         Encoding::accepted_by(&request_headers).filter(|_| first.as_deref().is_none_or(is_worth_compressing));
     let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next_or_keepalive().await {
         Ok(piece) => Ok(piece.map(|piece| (piece, pieces))),
-        Err(Failure { message, .. }) => {
-            tracing::info!(reason = message, "cut a read short");
-            // Hyper sends what it has buffered only when the body waits, and drops it at an error.
-            tokio::task::yield_now().await;
-            Err(io::Error::other(message))
-        }
+        Err(failure) => Err(failure.cut_reply().await),
     });
     let pieces = stream::iter(first.map(Ok)).chain(rest);
     let body = match encoding {
@@ -269,7 +274,8 @@ pub fn check_can_show_failure(version: Version) -> Result<(), Failure> {
 
 struct Pieces {
     shared: Arc<Shared>,
-    reader: Reader,
+    path: FilePath,
+    reader: FilesReader,
     seal_watch: SealWatch,
     gaps: PassedGaps,
     /// A task, since the token must be watched while the client isn't reading, too.
@@ -309,7 +315,7 @@ impl Pieces {
                         return if fails_at_gaps { Err(Error::from(gap).into()) } else { Ok(Some(json_line(&gap))) };
                     }
                     record = self.reader.next() => match record {
-                        Err(skipped @ Error::Undecodable { .. }) => {
+                        Err(skipped) if matches!(skipped.cause(), Error::Undecodable { .. }) => {
                             if let Some(line) = self.report(skipped) {
                                 return Ok(Some(line.into_bytes()));
                             }
@@ -322,7 +328,7 @@ impl Pieces {
                     () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
                     wait = self.seal_watch.next_wait(), if self.follow => {
                         let cursor = self.reader.cursor();
-                        tracing::warn!(file = %cursor.file(), reason = %wait, "a tail is waiting for a seal");
+                        tracing::warn!(path = %self.path, reason = %wait, "a tail is waiting for a seal");
                         if self.cursors {
                             let waiting = serde_json::Value::from(wait.to_string());
                             return Ok(Some(format!("{{\"cursor\":\"{cursor}\",\"waiting\":{waiting}}}\n").into_bytes()));
@@ -338,11 +344,11 @@ impl Pieces {
         if first.is_none() && piece.is_empty() {
             return self.unreported.take().map_or(Ok(None), |(skipped, _)| Err(skipped.into()));
         }
-        first.inspect(|first| self.format.write(first, &mut piece));
+        first.inspect(|first| self.format.write_in(self.reader.path(), first, &mut piece));
         while piece.len() < PIECE_BYTES
             && let Some(record) = self.reader.next_ready()
         {
-            self.format.write(&record, &mut piece);
+            self.format.write_in(self.reader.path(), &record, &mut piece);
         }
         if self.cursors {
             piece.extend(self.cursor_line().into_bytes());
@@ -365,7 +371,7 @@ impl Pieces {
     /// Reports a pack that can't be decoded, in a line of the reply if that is JSON.
     fn report(&mut self, skipped: Error) -> Option<String> {
         let cursor = self.reader.cursor();
-        tracing::warn!(file = %cursor.file(), reason = %skipped, "a read skipped a pack");
+        tracing::warn!(path = %self.path, reason = %skipped, "a read skipped a pack");
         let reason = serde_json::Value::from(skipped.to_string());
         match self.format {
             Format::Json if self.cursors => {
@@ -402,14 +408,19 @@ impl Format {
         }
     }
 
-    pub fn write(self, record @ Record { data, .. }: &Record, out: &mut Vec<u8>) {
+    pub fn write(self, record: &Record, out: &mut Vec<u8>) {
+        self.write_in(None, record, out);
+    }
+
+    /// `path` is that of the record's file among several.
+    fn write_in(self, path: Option<&str>, record @ Record { data, .. }: &Record, out: &mut Vec<u8>) {
         match self {
             Self::Raw => out.extend_from_slice(data),
             Self::Lines => {
                 out.extend_from_slice(data);
                 out.push(b'\n');
             }
-            Self::Json => record.write_json(false, out),
+            Self::Json => record.write_json_in(path, false, out),
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
+use futures::future::OptionFuture;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -14,7 +15,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use protocol::TokenId;
+use protocol::{Addr, TokenId};
 use rpc::{ConnectionLimiter, Principal, Scheduler};
 use runtime::Task;
 use runtime::net::Stream;
@@ -38,18 +39,23 @@ pub struct Gateway {
     shared: Arc<Shared>,
     /// Each open connection has a receiver.
     connections: Arc<watch::Sender<()>>,
-    accepting: Task,
+    accepting: Vec<Task>,
 }
 
 impl Gateway {
-    /// Returns once the port is bound. The cluster needn't be up: until it is, requests get 503.
+    /// Returns once its ports are bound. The cluster needn't be up: until it is, requests get 503.
     pub async fn start(options: StartOptions) -> io::Result<Self> {
-        let listener = TcpListener::bind(&*options.listen).await?;
-        rustix::net::listen(&listener, BACKLOG)?;
-        let addr = listener.local_addr()?;
+        let s3 = OptionFuture::from(options.s3.as_ref().map(listen)).await.transpose()?;
+        let listener = listen(&options.listen).await?;
+        let (addr, limiter) = (listener.local_addr()?, ConnectionLimiter::new(options.config.connections));
         let connections = Arc::new(watch::Sender::new(()));
         let shared = Arc::new(Shared::new(options));
-        let accepting = Task::spawn(accept(listener, shared.clone(), connections.clone()));
+        let ports = s3.map(|it| (it, crate::s3::routes(shared.clone()))).into_iter();
+        let ports = ports.chain([(listener, crate::routes(shared.clone()))]);
+        let serve = |(listener, routes)| {
+            accept(listener, routes, limiter.clone(), shared.clone(), connections.clone())
+        };
+        let accepting = ports.map(serve).map(Task::spawn).collect();
         Ok(Self { addr, shared, connections, accepting })
     }
 
@@ -85,9 +91,20 @@ impl ConnectionPermit {
     }
 }
 
-async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<watch::Sender<()>>) {
-    let (routes, limiter) =
-        (crate::routes(shared.clone()), ConnectionLimiter::new(shared.config.connections));
+async fn listen(addr: &Addr) -> io::Result<TcpListener> {
+    let named = |error: io::Error| io::Error::new(error.kind(), format!("can't listen on {addr}: {error}"));
+    let listener = TcpListener::bind(&**addr).await.map_err(named)?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
+}
+
+async fn accept(
+    listener: TcpListener,
+    routes: Router,
+    limiter: Arc<ConnectionLimiter>,
+    shared: Arc<Shared>,
+    connections: Arc<watch::Sender<()>>,
+) {
     let scheduler = Scheduler::for_unauthenticated();
     loop {
         match listener.accept().await {

@@ -139,6 +139,11 @@ impl ChunkDigest {
         unpacked.saturating_sub(frames * HEADER_BYTES as u64)
     }
 
+    /// The size of its records in an S3 object, duplicates and all.
+    pub fn rendered_bytes(&self) -> u64 {
+        crate::frame::rendered_bytes(self.records.into(), self.payload_bytes())
+    }
+
     /// Its size as retention and trims count it: what is stored, but never more than was appended. So a rule keeps at least
     /// the bytes that it names, however its records are framed.
     pub fn retained_bytes(&self) -> u64 {

@@ -204,6 +204,11 @@ pub enum BadFrame {
     Payload,
 }
 
+/// The size of some records in an S3 object, where each takes a newline and as many bytes as were appended.
+pub fn rendered_bytes(records: u64, appended_bytes: u64) -> u64 {
+    records + appended_bytes
+}
+
 impl Header {
     pub const PAD: Self = Self {
         kind: Kind::Pad,
@@ -243,6 +248,10 @@ impl Header {
     /// The size of those records as they were appended.
     pub fn appended_bytes(&self) -> u32 {
         self.pack.map_or_else(|| self.records() * self.payload_bytes, |pack| pack.appended_bytes)
+    }
+
+    pub fn rendered_bytes(&self) -> u64 {
+        rendered_bytes(self.records().into(), self.appended_bytes().into())
     }
 
     /// The sequence number after that of the frame's last record.

@@ -306,6 +306,10 @@ pub enum Feature {
     #[error("judging duplicates once")]
     Verdicts,
 
+    /// A holder can find the frame for a byte of an S3 object.
+    #[error("reading files as S3 objects")]
+    Objects,
+
     /// Only a lease with a window stores resends, and a later writer asks the leader.
     #[error("windows for resends")]
     ResendWindows,
@@ -422,6 +426,7 @@ impl Feature {
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
             Self::Verdicts
+            | Self::Objects
             | Self::ResendWindows
             | Self::FinalSeals
             | Self::LossRanges

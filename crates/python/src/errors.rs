@@ -27,12 +27,14 @@ mod class {
 
 pub fn raise(error: Error) -> PyErr {
     let message = error.to_string();
-    match error {
+    match error.cause() {
         Error::BadPath(_) | Error::EmptyRecord | Error::RecordTooLarge { .. } | Error::Invalid(_) => {
             class::Invalid::new_err(message)
         }
         Error::AmbiguousOffset { .. } | Error::AmbiguousLast => class::AmbiguousOffset::new_err(message),
-        Error::NotFound(_) | Error::Removed | Error::Replaced(_) => class::NotFound::new_err(message),
+        Error::NotFound(_) | Error::Removed | Error::Replaced(_) | Error::ForgottenMoves => {
+            class::NotFound::new_err(message)
+        }
         Error::AppenderFailed(_) => class::AppenderFailed::new_err(message),
         Error::NoConsumer { .. } => class::NotFound::new_err(message),
         Error::Fenced => class::Fenced::new_err(message),

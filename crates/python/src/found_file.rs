@@ -27,23 +27,18 @@ pub fn find_files(py: Python<'_>, session: &Session, path: &str) -> PyResult<Vec
 }
 
 #[pyfunction]
-pub fn chunk_bytes_at(py: Python<'_>, session: &Session, path: &str) -> PyResult<u32> {
-    session.run(py, async |client| Ok(client.chunk_size_at(path).await?.bytes()))
+pub fn is_file(py: Python<'_>, session: &Session, path: &str) -> PyResult<bool> {
+    session.run(py, async |client| match client.stat(path).await {
+        Err(Error::NotFound(_)) => Ok(false),
+        entry => Ok(entry?.file.is_some()),
+    })
 }
 
 /// Finds a file that has left `path`, and labels it with that path.
 #[pyfunction]
-pub fn find_moved_file(
-    py: Python<'_>,
-    session: &Session,
-    path: String,
-    id: u64,
-    chunk_bytes: u32,
-) -> PyResult<FileFields> {
-    let chunk_size =
-        chunk_bytes.try_into().map_err(|_| raise(Error::Invalid("that is not a chunk size".to_owned())))?;
+pub fn find_moved_file(py: Python<'_>, session: &Session, path: String, id: u64) -> PyResult<FileFields> {
     session.run(py, async |client| {
-        let opened = client.open_for_reading(FileId(id), chunk_size).await?;
+        let opened = client.open_for_reading(FileId(id), client.chunk_size().await?).await?;
         Ok(fields(FoundFile { path, opened }))
     })
 }

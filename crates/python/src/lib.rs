@@ -31,8 +31,8 @@ mod _native {
     use crate::exit::{flush_all, skip_flush_at_exit};
     #[pymodule_export]
     use crate::found_file::{
-        chunk_bytes_at, end_number, find_files, find_moved_file, followed_numbers, list_departures,
-        number_at_time, numbered_splits, start_offset,
+        end_number, find_files, find_moved_file, followed_numbers, is_file, list_departures, number_at_time,
+        numbered_splits, start_offset,
     };
     #[pymodule_export]
     use crate::read::{Reader, Record};

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::UNIX_EPOCH;
 
-use client::{Cursor, Error};
+use client::{Error, FilesCursor, FilesReader};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 
@@ -24,9 +24,9 @@ pub struct Reader(Arc<SharedState>);
 type SharedState = ProcessLocal<Mutex<State>>;
 
 struct State {
-    reader: client::Reader,
+    reader: FilesReader,
     seal_watch: client::SealWatch,
-    /// `None` unless the read allows gaps.
+    /// `None` unless the read allows gaps, or has files that may be removed.
     gaps: Option<PassedGaps>,
     /// The main thread's latest record, which is put back if it doesn't [reach the caller](crate::receipt).
     latest: Option<(Receipt, Given)>,
@@ -42,7 +42,7 @@ enum Given {
 
 struct Taken {
     record: client::Record,
-    cursor_before: Cursor,
+    cursor_before: FilesCursor,
 }
 
 impl State {
@@ -77,7 +77,7 @@ impl State {
         }
     }
 
-    fn cursor(&mut self) -> Cursor {
+    fn cursor(&mut self) -> FilesCursor {
         self.pass_latest();
         self.put_back.as_ref().map_or_else(|| self.reader.cursor(), |taken| taken.cursor_before.clone())
     }
@@ -97,13 +97,15 @@ impl Reader {
         client: &client::Client,
         path: &str,
         mut options: client::ReadOptions,
+        cursor: Option<FilesCursor>,
     ) -> PyResult<Self> {
         let gaps = PassedGaps::default();
         options.on_gap = gaps.on_gap();
-        let gaps = options.allow_gaps.then_some(gaps);
+        let allows_gaps = options.allow_gaps;
         let runtime = ProcessRuntime::current(py)?;
         let new_wait = Cell::new(None);
-        let mut opening = pin!(client.reader_with_warnings(path, options, |wait| new_wait.set(Some(wait))));
+        let mut opening =
+            pin!(client.read_files_with_warnings(path, options, cursor, |wait| new_wait.set(Some(wait))));
         loop {
             let step = runtime.poll_until(py, None, |context| match opening.as_mut().poll(context) {
                 Poll::Ready(opened) => Poll::Ready(ControlFlow::Break(opened)),
@@ -112,13 +114,17 @@ impl Reader {
                 }
             })?;
             match step {
-                ControlFlow::Break(opened) => return Self::new(py, opened.map_err(raise)?, gaps),
+                ControlFlow::Break(opened) => {
+                    let reader: FilesReader = opened.map_err(raise)?;
+                    let gaps = (allows_gaps || reader.has_many_files()).then_some(gaps);
+                    return Self::new(py, reader, gaps);
+                }
                 ControlFlow::Continue(wait) => logger(py)?.call_method1("warning", (seal_warning(wait),))?,
             };
         }
     }
 
-    pub fn new(py: Python<'_>, reader: client::Reader, gaps: Option<PassedGaps>) -> PyResult<Self> {
+    pub fn new(py: Python<'_>, reader: FilesReader, gaps: Option<PassedGaps>) -> PyResult<Self> {
         let state =
             Mutex::new(State { seal_watch: reader.seal_watch(), reader, gaps, latest: None, put_back: None });
         Ok(Self(Arc::new(ProcessLocal::new(ProcessRuntime::current(py)?, state))))
@@ -140,7 +146,9 @@ impl Reader {
                 let polled = state.poll_next(py, context);
                 warning = match &polled {
                     Poll::Pending => state.seal_watch.new_wait().map(seal_warning),
-                    Poll::Ready(Err(skipped @ Error::Undecodable { .. })) => Some(skipped.to_string()),
+                    Poll::Ready(Err(skipped)) if matches!(skipped.cause(), Error::Undecodable { .. }) => {
+                        Some(skipped.to_string())
+                    }
                     Poll::Ready(_) => None,
                 };
                 if warning.is_none() && !matches!(polled, Poll::Ready(Ok(Some((_, Given::Taken(_)))))) {
@@ -166,6 +174,12 @@ impl Reader {
             let logger = logger(py)?;
             logger.call_method1("warning", ("%s", warning))?;
         }
+    }
+
+    /// In a directory or a pattern, the path of the last record's file.
+    #[getter]
+    fn path(&self, py: Python<'_>) -> PyResult<Option<String>> {
+        self.0.poll_until(py, None, |state, _| Poll::Ready(lock(state).reader.path().map(str::to_owned)))
     }
 
     /// The position after the last record that was returned, to resume from. Save it only once every record returned

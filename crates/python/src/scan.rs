@@ -11,8 +11,10 @@ use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{RecordBatch, RecordBatchIterator};
 use arrow_schema::ArrowError;
 use client::{Client, Error, FoundFile, ReadOptions, Reader, Record, Split};
+use futures::{StreamExt, stream};
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
+use runtime::Task;
 use tokio::sync::mpsc;
 
 use crate::columns::Columns;
@@ -21,6 +23,7 @@ use crate::interrupts::{InterruptWatch, is_main_thread, raise_at_call};
 use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock, process_id};
 
 const BATCH_BYTES: usize = 4 << 20;
+const PARTS_AT_ONCE: usize = 16;
 const BATCH_RECORDS: usize = 65_536;
 /// How long an exit waits for engines. One may keep a stream that it has stopped reading.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -95,20 +98,33 @@ async fn produce(
 ) -> Result<(), Error> {
     let mut records = Vec::new();
     let mut outcome = Ok(());
-    for part in parts {
-        let (mut reader, path) = match part {
-            Part::Split(split) => (client.read_split_reporting(&split, print_gaps()).await?, split.path),
-            Part::Read(FoundFile { path, opened }, options) => (
-                client.reader_of(opened, &path, ReadOptions { on_gap: print_gaps(), ..*options }).await?,
-                path,
-            ),
-        };
+    let mut begun =
+        stream::iter(parts).map(|part| Task::spawn(begin(client.clone(), part))).buffered(PARTS_AT_ONCE);
+    while let Some(part) = begun.next().await {
+        let (mut reader, path) = part?;
         while read_batch(&mut reader, &mut records).await? {
             _ = sender.send(Ok(Some(columns.batch(&records, &path)))).await;
         }
         outcome = outcome.and(reader.check_nothing_skipped());
     }
     outcome
+}
+
+/// Opens a part. A small one is also fetched, since its round trips would otherwise take longer than its records.
+async fn begin(client: Client, part: Part) -> Result<(Reader, String), Error> {
+    match part {
+        Part::Split(split) => {
+            let mut reader = client.read_split_reporting(&split, print_gaps()).await?;
+            if split.bytes <= BATCH_BYTES as u64 {
+                peek_decodable(&mut reader).await?;
+            }
+            Ok((reader, split.path))
+        }
+        Part::Read(FoundFile { path, opened }, options) => Ok((
+            client.reader_of(opened, &path, ReadOptions { on_gap: print_gaps(), ..*options }).await?,
+            path,
+        )),
+    }
 }
 
 /// Replaces `records` with the next batch's, and says whether there are any.
@@ -125,12 +141,20 @@ async fn read_batch(reader: &mut Reader, records: &mut Vec<Record>) -> Result<bo
     Ok(!records.is_empty())
 }
 
-/// Reports to stderr, since neither this thread nor an engine's may take the GIL.
 async fn next_decodable(reader: &mut Reader) -> Result<Option<Record>, Error> {
+    if let Some(record) = reader.next_ready() {
+        return Ok(Some(record));
+    }
+    peek_decodable(reader).await?;
+    Ok(reader.next_ready())
+}
+
+/// Reports to stderr, since neither this thread nor an engine's may take the GIL.
+async fn peek_decodable(reader: &mut Reader) -> Result<(), Error> {
     loop {
-        match reader.next().await {
+        match reader.peek().await {
             Err(skipped @ Error::Undecodable { .. }) => _ = writeln!(io::stderr(), "tallyfs: {skipped}"),
-            next => return next,
+            next => return next.map(drop),
         }
     }
 }

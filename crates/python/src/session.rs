@@ -119,9 +119,10 @@ impl Session {
         )
     }
 
-    fn read(&self, py: Python<'_>, path: &str, arguments: ReadArguments) -> PyResult<Reader> {
+    fn read(&self, py: Python<'_>, path: &str, mut arguments: ReadArguments) -> PyResult<Reader> {
+        let cursor = arguments.cursor.take().map(|text| text.parse()).transpose().map_err(raise)?;
         let options = arguments.into_options(self.timeout).map_err(raise)?;
-        Reader::open(py, &self.client(ProcessRuntime::current(py)?), path, options)
+        Reader::open(py, &self.client(ProcessRuntime::current(py)?), path, options, cursor)
     }
 
     fn order_warning(&self, py: Python<'_>, path: &str) -> PyResult<Option<&'static str>> {
@@ -178,7 +179,7 @@ impl Session {
         let split = parse_split(split)?;
         let gaps = PassedGaps::default();
         let reader = self.run(py, async |client| client.read_split_reporting(&split, gaps.on_gap()).await)?;
-        Reader::new(py, reader, split.allow_gaps.then_some(gaps))
+        Reader::new(py, reader.into(), split.allow_gaps.then_some(gaps))
     }
 
     fn scan<'py>(

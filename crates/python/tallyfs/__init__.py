@@ -110,7 +110,10 @@ class FileSystem:
         allow_gaps: bool = False,
         snapshot: str | None = None,
     ) -> Reader:
-        """The records of a file or a split, each once.
+        """The records of a file, a directory, a pattern or a split, each once.
+
+        Several files come in order of path, and a follower takes up new ones. The reader's `path` names the last record's file.
+        Offsets and numbers can't bound such a read. In a pattern, `*`, `?` and `[a-z]` match within a name, and `**` matches any names.
 
         A file is read from its beginning, or the offset `start`, or its `last` so many records, or an earlier
         reader's `cursor`; and up to its end, or the offset `stop`, or another reader's `stop_cursor`, or with `follow`
@@ -175,7 +178,7 @@ class FileSystem:
         number_order: bool = False,
         snapshot: str | None = None,
     ) -> list[Split]:
-        """Divides all that has been acknowledged, in a file or beneath a directory, into parts of about `target_bytes`.
+        """Divides all that has been acknowledged, in a file, a directory or a pattern, into parts of about `target_bytes`.
 
         With `from_number`, `to_number` or `number_order`, which are as for `read`, each is a range of numbers.
         With `since` or `until`, they cover only that window of time.
@@ -212,7 +215,7 @@ class FileSystem:
         allow_gaps: bool = False,
         snapshot: str | None = None,
     ) -> Scan:
-        """A file or a directory as it is now, or a split, for anything that takes an Arrow stream.
+        """A file, a directory or a pattern as it is now, or a split, for anything that takes an Arrow stream.
 
         With a `cursor` it covers only what follows that, and the scan's own `cursor` is where the next should begin.
         Its `columns` are `offset`, `writer` and `seq` (uint64) and `data` (binary), and `number` if it is by numbers. It

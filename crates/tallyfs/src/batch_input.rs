@@ -33,14 +33,14 @@ pub struct BatchInput {
 }
 
 impl BatchInput {
-    pub fn new(records: &[Record], format: Format) -> io::Result<Self> {
+    pub fn new(records: &[Record], path: Option<&str>, format: Format) -> io::Result<Self> {
         let mut file =
             BufWriter::with_capacity(256 << 10, File::from(memfd_create("batch", MemfdFlags::CLOEXEC)?));
         let mut json_line = Vec::new();
         let (last, others) = records.split_last().expect("no command runs for an empty batch");
-        others.iter().try_for_each(|record| format.write(record, false, &mut json_line, &mut file))?;
+        others.iter().try_for_each(|record| format.write(record, path, false, &mut json_line, &mut file))?;
         let last_starts_at = file.stream_position()?;
-        format.write(last, false, &mut json_line, &mut file)?;
+        format.write(last, path, false, &mut json_line, &mut file)?;
         let mut file = file.into_inner()?;
         if let Ok(pipe) = filled_pipe(&file, last_starts_at) {
             return Ok(Self { pipe, feeder: None });

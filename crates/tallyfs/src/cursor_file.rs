@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use client::Cursor;
+use client::{Cursor, FilesCursor};
 
 use crate::records::Printer;
 use crate::stdout::Stdout;
@@ -14,8 +14,8 @@ pub struct CursorFile {
     path: PathBuf,
     pub stdout: Stdout,
     /// Cursors yet to be saved, oldest first, each with the length of the output that comes before it.
-    checkpoints: VecDeque<(u64, Cursor)>,
-    saved: Option<Cursor>,
+    checkpoints: VecDeque<(u64, FilesCursor)>,
+    saved: Option<FilesCursor>,
 }
 
 impl CursorFile {
@@ -31,7 +31,7 @@ impl CursorFile {
     }
 
     /// A file that holds anything but a cursor is an error, so it is never overwritten.
-    fn load(path: &Path) -> Result<Option<Cursor>> {
+    fn load(path: &Path) -> Result<Option<FilesCursor>> {
         let load = || match std::fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Ok(text) if text.trim().is_empty() => anyhow::bail!("it is empty; remove it to start afresh"),
@@ -40,17 +40,22 @@ impl CursorFile {
         load().with_context(|| format!("can't resume from {}", path.display()))
     }
 
-    /// The cursor in a file that must exist.
+    /// The cursor of a single file, in a file that must exist.
     pub fn read(path: &Path) -> Result<Cursor> {
-        Self::load(path)?.with_context(|| format!("there is no cursor file {}", path.display()))
+        let name = path.display();
+        let cursor = Self::load(path)?.with_context(|| format!("there is no cursor file {name}"))?;
+        cursor
+            .of_one_file()
+            .cloned()
+            .with_context(|| format!("{name} is the cursor of a directory or a pattern, not of one file"))
     }
 
-    pub fn saved(&self) -> Option<&Cursor> {
+    pub fn saved(&self) -> Option<&FilesCursor> {
         self.saved.as_ref()
     }
 
     /// Notes that `cursor` may be saved once the first `printed_bytes` of the output have been read.
-    pub fn checkpoint(&mut self, printed_bytes: u64, cursor: Cursor) {
+    pub fn checkpoint(&mut self, printed_bytes: u64, cursor: FilesCursor) {
         self.checkpoints.pop_back_if(|(bytes, _)| *bytes == printed_bytes);
         self.checkpoints.push_back((printed_bytes, cursor));
     }
@@ -73,7 +78,7 @@ impl CursorFile {
         Ok(())
     }
 
-    fn write(&self, cursor: &Cursor) -> io::Result<()> {
+    fn write(&self, cursor: &FilesCursor) -> io::Result<()> {
         // Otherwise a power cut could keep the cursor, and lose the records before it.
         self.stdout.sync()?;
         let mut draft = tempfile::NamedTempFile::new_in(self.path.parent().unwrap_or(&self.path))?;

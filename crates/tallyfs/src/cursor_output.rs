@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use client::Reader;
+use client::FilesReader;
 use futures::FutureExt;
 
 use crate::cursor_file::CursorFile;
@@ -19,7 +19,7 @@ const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
 const UNSAVED_BYTES: usize = 4 << 10;
 
 /// Prints until the reader ends, the consumer leaves or a signal comes. Says whether a signal cut it short.
-pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: CursorFile) -> Result<bool> {
+pub async fn print_and_save(reader: &mut FilesReader, format: Format, mut file: CursorFile) -> Result<bool> {
     let stop = signals::stop_requested()?.shared();
     let mut printer = Printer::with_buffer(UNSAVED_BYTES, format, false);
     tokio::spawn(stop.clone().then(|()| exit_if_stopped_again()));
@@ -81,7 +81,7 @@ fn give_up() -> ! {
 
 /// Says whether there may be more.
 async fn print_for_a_while(
-    reader: &mut Reader,
+    reader: &mut FilesReader,
     printer: &mut Printer,
     file: &mut CursorFile,
 ) -> Result<bool> {

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
-use client::{Error, Reader, Record};
+use client::{Error, FilesReader, Record};
 use futures::FutureExt;
 use rustix::io::Errno;
 
@@ -25,10 +25,11 @@ impl Format {
         asked.unwrap_or(if json { Self::Json } else { Self::Lines })
     }
 
-    /// `json_line` is scratch space.
+    /// `path` is that of the record's file among several, and `json_line` is scratch space.
     pub fn write(
         self,
         record: &Record,
+        path: Option<&str>,
         kinds: bool,
         json_line: &mut Vec<u8>,
         out: &mut impl Write,
@@ -44,7 +45,7 @@ impl Format {
             }
             Self::Json => {
                 json_line.clear();
-                record.write_json(kinds, json_line);
+                record.write_json_in(path, kinds, json_line);
                 out.write_all(json_line)
             }
         }
@@ -89,7 +90,7 @@ impl Printer {
     }
 
     /// Prints until the reader ends, or the consumer leaves.
-    pub async fn print_all(&mut self, reader: &mut Reader) -> Result<()> {
+    pub async fn print_all(&mut self, reader: &mut FilesReader) -> Result<()> {
         let stdout = Stdout::new()?;
         let printing = async {
             while self.print_next(reader).await? {}
@@ -106,9 +107,9 @@ impl Printer {
     /// Prints the reader's next record, or says that there is none. Nothing is held back while it waits.
     ///
     /// If this is cancelled, the reader hasn't moved.
-    pub async fn print_next(&mut self, reader: &mut Reader) -> Result<bool> {
+    pub async fn print_next(&mut self, reader: &mut FilesReader) -> Result<bool> {
         if let Some(record) = &reader.next_ready() {
-            self.print(record).map_err(Unwritable)?;
+            self.print_in(reader.path(), record).map_err(Unwritable)?;
             return Ok(true);
         }
         let next = match reader.next().now_or_never() {
@@ -118,13 +119,15 @@ impl Printer {
                 reader.next().await
             }
         };
-        if let Err(skipped @ Error::Undecodable { .. }) = next {
+        if let Err(skipped) = &next
+            && matches!(skipped.cause(), Error::Undecodable { .. })
+        {
             self.flush()?;
             say!("warning: {skipped}");
             return Ok(true);
         }
         let Some(record) = next? else { return Ok(false) };
-        self.print(&record).map_err(Unwritable)?;
+        self.print_in(reader.path(), &record).map_err(Unwritable)?;
         Ok(true)
     }
 
@@ -147,7 +150,11 @@ impl Printer {
     }
 
     pub fn print(&mut self, record: &Record) -> io::Result<()> {
-        self.format.write(record, self.kinds, &mut self.json_line, &mut self.stdout)
+        self.print_in(None, record)
+    }
+
+    fn print_in(&mut self, path: Option<&str>, record: &Record) -> io::Result<()> {
+        self.format.write(record, path, self.kinds, &mut self.json_line, &mut self.stdout)
     }
 }
 

@@ -48,6 +48,11 @@ impl Batch {
         self.receipt.numbers()
     }
 
+    /// The file that it is from.
+    pub fn file(&self) -> FileId {
+        self.receipt.commit.consumer.file
+    }
+
     /// What another process needs to [commit](Client::commit) the batch.
     pub fn receipt(&self) -> &BatchReceipt {
         &self.receipt
@@ -200,15 +205,16 @@ impl Client {
 
     /// Two clusters that were set up alike have the same ids and epochs.
     async fn check_receipt(&self, receipt: &BatchReceipt) -> Result<(), Error> {
+        let is_ours = self.cluster_id().await? == receipt.cluster;
+        is_ours.then_some(()).ok_or_else(|| Error::Invalid("that receipt is from another cluster".to_owned()))
+    }
+
+    pub(crate) async fn cluster_id(&self) -> Result<ClusterId, Error> {
         if self.shared.identity.cluster().is_none() {
             self.reach().await?;
         }
-        match self.shared.identity.cluster() {
-            Some(cluster) if cluster == receipt.cluster => Ok(()),
-            Some(_) => Err(Error::Invalid("that receipt is from another cluster".to_owned())),
-            None => {
-                Err(Error::Unavailable("no coordinator has said which cluster this is; try again".to_owned()))
-            }
-        }
+        let unknown =
+            || Error::Unavailable("no coordinator has said which cluster this is; try again".to_owned());
+        self.shared.identity.cluster().ok_or_else(unknown)
     }
 }

@@ -58,7 +58,7 @@ impl Client {
         if lowest_places.is_empty() {
             return Ok(consumers);
         }
-        let chunk_size = self.chunk_size_at(request.path.as_str()).await?;
+        let chunk_size = self.chunk_size().await?;
         let waits =
             stream::iter(lowest_places).map(|(file, place)| self.await_count_beyond(file, chunk_size, place));
         let have_more: Vec<bool> = waits.buffer_unordered(FILES_AT_ONCE).try_collect().await?;

@@ -22,7 +22,7 @@ pub(super) struct NamedConsumer {
     pub opened: Opened,
 }
 
-fn parse_name(name: &str) -> Result<ConsumerName, Error> {
+pub(super) fn parse_name(name: &str) -> Result<ConsumerName, Error> {
     name.parse().map_err(|error| Error::Invalid(format!("{error}")))
 }
 

@@ -5,6 +5,7 @@
 
 mod batch;
 mod claim;
+mod files;
 mod filling;
 mod lag;
 mod manage;
@@ -23,6 +24,7 @@ use runtime::Instant;
 use self::batch::Released;
 pub use self::batch::{Batch, BatchReceipt};
 use self::claim::Claim;
+pub use self::files::FilesConsumer;
 use self::filling::Filling;
 use self::manage::NamedConsumer;
 pub use self::rest::BatchRest;
@@ -108,10 +110,22 @@ impl Client {
     /// [`Error::NotFound`] if there is no such file, and [`Error::Invalid`] for a bad name, at the quota on names, or if the name
     /// is that of a pool with unfinished batches and [`shared`](ConsumeOptions::shared) isn't set.
     pub async fn consumer(&self, name: &str, path: &str, options: ConsumeOptions) -> Result<Consumer, Error> {
-        if !(1..=BATCH_RECORDS_MAX).contains(&options.batch_records) {
+        options.check()?;
+        Consumer::open(NamedConsumer::new(self, name, path).await?, options).await
+    }
+}
+
+impl ConsumeOptions {
+    fn check(&self) -> Result<(), Error> {
+        if !(1..=BATCH_RECORDS_MAX).contains(&self.batch_records) {
             return Err(Error::Invalid(format!("a batch has 1 to {BATCH_RECORDS_MAX} records")));
         }
-        let named = NamedConsumer::new(self, name, path).await?;
+        Ok(())
+    }
+}
+
+impl Consumer {
+    async fn open(named: NamedConsumer, options: ConsumeOptions) -> Result<Self, Error> {
         let state = named.change(ConsumerChange::Open { is_shared: options.shared }).await?;
         let state = state.ok_or(Error::Fenced)?;
         Ok(Consumer {
@@ -133,9 +147,7 @@ impl Client {
             state,
         })
     }
-}
 
-impl Consumer {
     /// Waits for the next batch. Unless it follows the file, it gives `None` after the last record that had been acknowledged
     /// when this was first called.
     ///
@@ -405,7 +417,7 @@ impl Consumer {
 }
 
 /// Whether a consumer that follows its file should try again. All of its requests are safe to repeat.
-fn is_passing(error: &Error) -> bool {
+pub(crate) fn is_passing(error: &Error) -> bool {
     error.is_transient() || matches!(error, Error::Unknown(_))
 }
 

@@ -33,6 +33,16 @@ pub enum Gap {
     /// See [`Error::WindowTrimmed`].
     #[error("passed the part of the window of time that may have been trimmed")]
     TrimmedWindow,
+    /// A file of a directory or a pattern has been removed, or is beyond the token's rights. A follower passes a removed one even if
+    /// it doesn't allow gaps, and so does a read whose cursor names it.
+    #[error("passed a file that has gone, with any records of it that hadn't been read")]
+    Removed,
+    /// See [`Error::ForgottenMoves`].
+    #[error("passed any files that have come to the directory and left it since the cursor was saved")]
+    ForgottenMoves,
+    /// A gap in one of several files.
+    #[error("{0}: {1}")]
+    InFile(String, Box<Gap>),
 }
 
 impl From<Gap> for Error {
@@ -43,6 +53,9 @@ impl From<Gap> for Error {
             Gap::Leap(numbers, cause) => Self::Leapt { from: numbers.start, to: numbers.end, cause },
             Gap::TrimmedNumbers(numbers) => Self::NumberTrimmed { first: numbers.end },
             Gap::TrimmedWindow => Self::WindowTrimmed,
+            Gap::Removed => Self::Removed,
+            Gap::ForgottenMoves => Self::ForgottenMoves,
+            Gap::InFile(path, gap) => Self::from(*gap).in_file(&path),
         }
     }
 }
@@ -55,6 +68,11 @@ impl OnGap {
     /// `report` is called from within the read, and so mustn't block.
     pub fn new(report: impl Fn(&Gap) + Send + Sync + 'static) -> Self {
         Self(Arc::new(report))
+    }
+
+    pub(crate) fn in_file(&self, path: &str) -> Self {
+        let (whole, path) = (self.clone(), path.to_owned());
+        Self::new(move |gap| whole.report(&Gap::InFile(path.clone(), Box::new(gap.clone()))))
     }
 
     pub(crate) fn report(&self, gap: &Gap) {

@@ -10,6 +10,11 @@ impl Record {
     /// Adds the record to `out` as `tallyfs cat --format json` prints it, with its newline. A field that the record lacks is
     /// left out, and so is its kind unless `shows_kind` is set.
     pub fn write_json(&self, shows_kind: bool, out: &mut Vec<u8>) {
+        self.write_json_in(None, shows_kind, out);
+    }
+
+    /// Like [`write_json`](Self::write_json), with the [path](crate::FilesReader::path) of its file among several.
+    pub fn write_json_in(&self, path: Option<&str>, shows_kind: bool, out: &mut Vec<u8>) {
         let Self {
             offset,
             writer,
@@ -25,6 +30,11 @@ impl Record {
             timestamp_ms,
         } = self;
         _ = write!(out, r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"#);
+        if let Some(path) = path {
+            out.extend_from_slice(br#""path":"#);
+            write_string(path, out);
+            out.push(b',');
+        }
         if shows_kind {
             _ = write!(out, r#""kind":"{}","#, kind.name());
         }

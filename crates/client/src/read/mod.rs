@@ -18,6 +18,8 @@ mod cursor;
 mod decode;
 mod fetch;
 mod file_scan;
+mod files;
+mod files_cursor;
 mod frame;
 mod gaps;
 mod history;
@@ -31,6 +33,7 @@ mod loose_frames;
 mod losses;
 mod merge;
 mod numbered;
+pub mod objects;
 mod offset_set;
 mod old_cursors;
 mod open;
@@ -66,6 +69,8 @@ use runtime::ExecutorId;
 pub use self::cursor::Cursor;
 use self::cursor::Origin;
 pub(crate) use self::fetch::ReplicaSelector;
+pub use self::files::FilesReader;
+pub use self::files_cursor::FilesCursor;
 use self::frame::Frame;
 pub use self::gaps::{Gap, OnGap};
 use self::judged::RecordBatch;
@@ -166,6 +171,11 @@ impl Reader {
     #[doc(hidden)]
     pub fn check_nothing_skipped(&mut self) -> Result<(), Error> {
         self.first_skipped.take().filter(|_| !self.pipeline.source.gaps.are_allowed()).map_or(Ok(()), Err)
+    }
+
+    /// Whether [`peek`](Self::peek) would give a record without waiting.
+    fn has_ready(&mut self) -> bool {
+        matches!(self.ready.front().is_some().then(|| self.ready.peek()), Some(Ok(_)))
     }
 
     /// Waits until some frame is ready to be unpacked. Returns false at the end.

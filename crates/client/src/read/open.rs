@@ -67,7 +67,7 @@ impl Client {
         self.open_reader(opened, path, options, SealWaits::default()).await
     }
 
-    async fn open_reader(
+    pub(super) async fn open_reader(
         &self,
         opened: Opened,
         path: &str,

@@ -1,10 +1,11 @@
 //! Dividing a file among the workers of a batch job.
 
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::messages::namespace::Opened;
+use protocol::messages::places::SETTLING_DELAY;
 use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ use super::window::check_window;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
 use crate::found_file::FILES_AT_ONCE;
 use crate::{Client, Error, FoundFile};
+
+const EMPTY_WAIT_MAX: Duration = Duration::from_secs(60).saturating_add(SETTLING_DELAY);
 
 /// A range of a file, for one worker of a batch job. Between them, a file's splits give each of its records once, or
 /// one of them fails (S16).
@@ -85,6 +88,11 @@ impl Split {
         self.numbered.as_ref().map(|part| part.numbers.clone())
     }
 
+    /// A split of one chunk's frames, in a job that reads the file from `origin`.
+    pub(super) fn of_frames(opened: Opened, offsets: Range<Offset>, origin: Offset) -> Self {
+        Self { starts_with_frame: true, origin, ..Splitter::new(opened, 0).bare_split(offsets) }
+    }
+
     /// What this split has of each of a window's ranges.
     fn parts_within(&self, window: &OffsetSet) -> Vec<Self> {
         let part = |range: &Range<Offset>| Self {
@@ -99,8 +107,8 @@ impl Split {
 }
 
 impl Client {
-    /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each. For a directory,
-    /// it divides every file beneath that, in the order of their paths.
+    /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each. For a directory or a
+    /// [pattern](Self::read_files), it divides every file, in the order of their paths.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
         self.splits_between(path, None, None, target_bytes).await
     }
@@ -132,7 +140,37 @@ impl Client {
             report_loss(&mut splits, loss, bare);
             Ok(splits)
         };
-        self.split_each(self.find_files(path).await?, split).await
+        self.split_each(self.find_files_until(path, until).await?, split).await
+    }
+
+    /// A file may be made up to the time at which a read stops, so several are found again once that has passed.
+    async fn find_files_until(&self, path: &str, until: Option<SystemTime>) -> Result<Vec<FoundFile>, Error> {
+        let files = self.find_files(path).await?;
+        match until {
+            Some(until) if files.first().is_none_or(|first| first.path != path) => {
+                self.await_time(files.first(), until).await?;
+                self.find_files(path).await
+            }
+            _ => Ok(files),
+        }
+    }
+
+    /// Waits until a read may stop at `time`. Only a question about a file gives the cluster's time, so with no file this goes
+    /// by the caller's clock.
+    pub(super) async fn await_time(&self, file: Option<&FoundFile>, time: SystemTime) -> Result<(), Error> {
+        let Some(file) = file else {
+            let wait = time.duration_since(runtime::wall_time() - SETTLING_DELAY).unwrap_or_default();
+            if wait > EMPTY_WAIT_MAX {
+                return Err(Error::Invalid(
+                    "that time is over a minute ahead; give an earlier one".to_owned(),
+                ));
+            }
+            runtime::sleep(wait).await;
+            return Ok(());
+        };
+        let mut source = self.source(file.opened.clone(), self.config().timeout);
+        source.splits_window = true;
+        source.offsets_between(None, Some(time)).await.map(drop)
     }
 
     async fn splits_within(
@@ -177,7 +215,7 @@ impl Client {
         let files = if is_bounded_by_numbers {
             vec![self.find_file(path).await?]
         } else {
-            self.find_files(path).await?
+            self.find_files_until(path, options.until()).await?
         };
         self.numbered_splits(files, options, target_bytes).await
     }

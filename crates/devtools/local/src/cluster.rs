@@ -71,6 +71,7 @@ impl LocalCluster {
             http: self.plan.status_page(),
             gateway: self.plan.gateway(),
             kafka: self.plan.kafka(),
+            s3: self.plan.s3(),
             nodes: nodes.collect(),
         }
     }

@@ -37,6 +37,8 @@ pub struct Manifest {
     pub gateway: Option<String>,
     /// The address that Kafka's clients take as `bootstrap.servers`.
     pub kafka: Option<String>,
+    /// The URL that S3's clients take as their endpoint.
+    pub s3: Option<String>,
     pub nodes: Vec<Node>,
 }
 

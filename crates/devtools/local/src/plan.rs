@@ -44,9 +44,9 @@ impl Shape {
         Ok(Saved::read(dir)?.map(|saved| saved.shape))
     }
 
-    /// One for each node, and then the gateway's for Kafka's clients.
+    /// One for each node, and then the gateway's for Kafka's clients and for S3's.
     fn ports(&self) -> usize {
-        self.coordinators + self.servers + 2 * usize::from(self.gateway)
+        self.coordinators + self.servers + 3 * usize::from(self.gateway)
     }
 
     fn check(&self, earlier: Option<&Self>) -> Result<(), String> {
@@ -110,8 +110,8 @@ pub struct Plan {
     pub nodes: Vec<PlannedNode>,
     /// Goes before the command lines of `init` and `status`.
     pub tool_wrapper: Vec<String>,
-    /// Whether the gateway opens its port for Kafka's clients.
-    pub serves_kafka: bool,
+    /// Whether the gateway opens its ports for Kafka's clients and for S3's.
+    pub has_all_ports: bool,
     pub binary: PathBuf,
     pub dir: PathBuf,
     saved: Saved,
@@ -164,7 +164,7 @@ impl Plan {
         Ok(Self {
             nodes,
             tool_wrapper: Vec::new(),
-            serves_kafka: false,
+            has_all_ports: false,
             binary,
             dir,
             saved,
@@ -185,22 +185,31 @@ impl Plan {
 
     /// The first coordinator's. Any other serves the same page.
     pub fn status_page(&self) -> String {
-        self.url(&self.nodes[0])
+        self.url(&self.nodes[0].addr)
     }
 
     /// The gateway's URL, if there is one.
     pub fn gateway(&self) -> Option<String> {
-        self.nodes.iter().find(|node| node.role == Role::Gateway).map(|node| self.url(node))
+        self.nodes.iter().find(|node| node.role == Role::Gateway).map(|node| self.url(&node.addr))
     }
 
     /// The gateway's address for Kafka's clients, if it has one.
     pub fn kafka(&self) -> Option<String> {
-        let port = usize::from(self.saved.first_port) + self.shape().ports() - 1;
-        (self.shape().gateway && self.serves_kafka).then(|| format!("127.0.0.1:{port}"))
+        self.further_port(2)
     }
 
-    fn url(&self, node: &PlannedNode) -> String {
-        format!("{}://{}", if self.shape().secure { "https" } else { "http" }, node.addr)
+    /// The gateway's URL for S3's clients, if it has one.
+    pub fn s3(&self) -> Option<String> {
+        self.further_port(1).map(|addr| self.url(&addr))
+    }
+
+    fn further_port(&self, from_end: usize) -> Option<String> {
+        let end = usize::from(self.saved.first_port) + self.shape().ports();
+        (self.shape().gateway && self.has_all_ports).then(|| format!("127.0.0.1:{}", end - from_end))
+    }
+
+    fn url(&self, addr: &str) -> String {
+        format!("{}://{addr}", if self.shape().secure { "https" } else { "http" })
     }
 
     /// Where a secured cluster keeps what `init --new-credentials` wrote, and [`token_file`](Self::token_file).
@@ -246,6 +255,8 @@ impl Plan {
         words.extend(node.rack.iter().flat_map(|rack| ["--rack", rack]));
         let kafka = self.kafka().filter(|_| node.role == Role::Gateway);
         words.extend(kafka.iter().flat_map(|addr| ["--kafka", addr]));
+        let s3 = self.further_port(1).filter(|_| node.role == Role::Gateway);
+        words.extend(s3.iter().flat_map(|addr| ["--s3", addr]));
         let credentials = self.credentials_flag(role);
         let is_exposed = !node.addr.starts_with("127.");
         words.extend(credentials.as_deref().or(is_exposed.then_some("--insecure")));

@@ -146,6 +146,7 @@ mod tests {
             http: String::new(),
             gateway: None,
             kafka: None,
+            s3: None,
             nodes: vec![],
         };
         crate::write_json(&Manifest::path_in(dir), &manifest).unwrap();

@@ -130,6 +130,8 @@ pub enum Target {
     /// The first frame that is stamped at or after this time, or the first of the unstamped frames that directly precede it.
     /// If no stamp is so late, it is the first of the unstamped frames that end the search.
     Time(TimeOfDay),
+    /// Like [`Ordinal`](Self::Ordinal), for the frame with this one of the chunk's [rendered bytes](crate::frame::rendered_bytes).
+    RenderedByte(Added<3>, u64),
 }
 
 /// The frame that a search has found, or else the place where the search ended.
@@ -142,4 +144,6 @@ pub struct FoundFrame {
     pub stamp: Option<TimeOfDay>,
     /// No frame was found, and this is where the search ended.
     pub is_end: bool,
+    /// The rendered bytes of the chunk's records before that position, duplicates and all.
+    pub rendered_bytes: crate::level::Hint<3, u64>,
 }

@@ -8,7 +8,7 @@ from pyspark.sql.types import StructType
 
 from .. import _numbers
 from .._times import window
-from ._columns import read_partition
+from ._columns import partitions_of, read_partition
 from ._options import Options
 
 
@@ -32,7 +32,7 @@ class BatchReader(DataSourceReader):
             number_order=False,
             with_numbers="number" in self.schema.names,
         )
-        return [InputPartition(split) for split in splits]
+        return partitions_of(splits, self.options.split_bytes)
 
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
         return read_partition(self.fs, partition, self.schema, self.options)

@@ -7,9 +7,12 @@ from pyspark.sql.datasource import InputPartition
 from pyspark.sql.pandas.types import to_arrow_schema
 from pyspark.sql.types import ArrayType, BinaryType, DataType, LongType, StringType, StructField, StructType, TimestampType
 
-from .. import FileSystem
+from .. import FileSystem, Scan, Split, _allowed
 from ..errors import Invalid
 from ._options import Options
+
+# Spark's own reader of files gives a task about this many small ones.
+_FILES_PER_TASK_MAX = 32
 
 _HEADER = StructType([StructField("key", StringType()), StructField("value", BinaryType())])
 
@@ -42,14 +45,27 @@ def check_schema(schema: StructType) -> StructType:
     return schema
 
 
+def partitions_of(splits: Iterable[Split], target_bytes: int) -> list[InputPartition]:
+    """Gives each split a task, except that small files share one."""
+    groups: list[list[Split]] = []
+    for split in splits:
+        last = groups[-1] if groups else []
+        has_room = 0 < len(last) < _FILES_PER_TASK_MAX and sum(it.size for it in last) + split.size <= target_bytes
+        if has_room and last[-1].path != split.path:
+            last.append(split)
+        else:
+            groups.append([split])
+    return [InputPartition(tuple(group)) for group in groups]
+
+
 def read_partition(
     fs: FileSystem, partition: InputPartition | None, schema: StructType, options: Options
 ) -> Iterator[pyarrow.RecordBatch]:
-    """Reads the split that is the partition's value. Where a plan has no partitions, Spark makes up an empty one."""
+    """Reads the splits that are the partition's value. Where a plan has no partitions, Spark makes up an empty one."""
     if partition is None or partition.value is None:
         return
     arrow_schema = to_arrow_schema(schema, timezone="UTC")
-    scan = fs.scan(partition.value, columns=schema.names, allow_repeats=options.allow_repeats, allow_gaps=options.allow_gaps)
+    scan = Scan(fs, partition.value, _allowed=_allowed(options.allow_repeats, options.allow_gaps), columns=tuple(schema.names))
     with pyarrow.RecordBatchReader.from_stream(scan) as batches:
         for batch in batches:
             # Spark has no unsigned integers. A view keeps their bits, and copies nothing.

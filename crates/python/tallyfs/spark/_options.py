@@ -70,7 +70,7 @@ class Options:
     @staticmethod
     def parse(texts: Mapping[str, str]) -> Options:
         if "path" not in texts:
-            raise Invalid("give load() the path of one file or directory")
+            raise Invalid("give load() the path of one file, directory or pattern")
         values = {}
         for name, text in texts.items():
             if name not in _PARSERS:

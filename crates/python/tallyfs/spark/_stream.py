@@ -17,7 +17,7 @@ from pyspark.sql.types import StructType
 
 from .. import Split, _native
 from ..errors import Denied, Invalid, NotFound, Trimmed
-from ._columns import read_partition
+from ._columns import partitions_of, read_partition
 from ._offsets import Json, Offset, Places
 from ._options import Options
 
@@ -80,8 +80,6 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         self.fs = options.connect()
         self.final_ends: Places | None = None
         self.final_move: int | None = None
-        self.chunk_bytes = 0
-        """It is learnt at the first listing, so that following a moved file doesn't depend on the path."""
         self.gone: dict[str, float] = {}
         """When to ask again about each file that couldn't be followed, since it may be undeleted."""
 
@@ -92,8 +90,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         origins: Places = {}
         trims: Places = {}
         if (number := self.options.from_number) is not None:
-            if self.fs.stat(self.options.path).is_directory:
-                raise Invalid("each file has its own numbers, so a directory takes no option from_number")
+            if not _native.is_file(self.fs._session, self.options.path):
+                raise Invalid("each file has its own numbers, so a directory or a pattern takes no option from_number")
             places = {file.id: number for file in files}
         elif (since := self.options.since) is not None:
             places = _for_each_left(files, lambda file: file.number_at(since))
@@ -148,7 +146,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
                 f"this batch has records of the file with id {min(missing)}, which is no longer at {self.options.path}; "
                 "put it back, or set the option allow_gaps to go on without them"
             )
-        return [InputPartition(split) for of_file in splits.values() for split in of_file]
+        return partitions_of([split for of_file in splits.values() for split in of_file], self.options.split_bytes)
 
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
         return read_partition(self.fs, partition, self.schema, self.options)
@@ -164,7 +162,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         after = replace(offset, cluster=departures.cluster, starts={}, next_move=next_move)
         moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
         is_replaced = (moved or offset.places) and len(found) == 1 and found[0].id not in offset.places
-        if is_replaced and not self.options.allow_gaps and not self.fs.stat(self.options.path).is_directory:
+        if is_replaced and not self.options.allow_gaps and _native.is_file(self.fs._session, self.options.path):
             raise NotFound(
                 f"{self.options.path} has been rotated, and other files may have had that path since the stream last looked; "
                 "load its directory with the same checkpoint, or set the option allow_gaps to go on without any such files"
@@ -186,7 +184,6 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
 
     def _at_path(self, offset: Offset) -> list[_File]:
         files = [self._file(offset, fields) for fields in _native.find_files(self.fs._session, self.options.path)]
-        self.chunk_bytes = self.chunk_bytes or _native.chunk_bytes_at(self.fs._session, self.options.path)
         for file in files:
             self.gone.pop(file.id, None)
         return files
@@ -194,7 +191,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def _moved(self, offset: Offset, ids: set[str]) -> list[_File]:
         def find(id: str) -> _File | None:
             try:
-                return self._file(offset, _native.find_moved_file(self.fs._session, self.options.path, int(id), self.chunk_bytes))
+                return self._file(offset, _native.find_moved_file(self.fs._session, self.options.path, int(id)))
             except NotFound:
                 pass
             except Denied as error:

@@ -12,6 +12,8 @@ use crate::records::{Format, Printer};
 use crate::{Global, units};
 
 /// Print a file's records, each once
+///
+/// For a directory, or a quoted pattern with *, ?, [a-z] or **, it prints each file in order of path.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("offsets").multiple(true))]
 #[command(group = clap::ArgGroup::new("start").args(["from", "cursor"]).multiple(true))]
@@ -96,7 +98,7 @@ impl Cat {
         check_numbers(self.from_number, self.to_number)?;
         let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
-        let from = saved.map(Start::Cursor).or(self.from.map(|offset| self.seek.start(offset)));
+        let from = self.from.map(|offset| self.seek.start(offset));
         let to_cursor = self.to_cursor.as_deref().map(CursorFile::read).transpose()?;
         let options = ReadOptions {
             number_order: self.order == Some(Order::Number),
@@ -116,11 +118,13 @@ impl Cat {
             ..global.cluster.read_options()
         };
         let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());
-        let reader = client.reader(self.path.as_str(), options.clone()).await;
+        let reader = client.read_files(self.path.as_str(), options.clone(), saved.clone()).await;
         let instead = "go back to --from 0 or an offset that was accepted, keep the place with --cursor FILE, and stop \
                        with --to-cursor FILE. For one record, use --at";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
-        warn_of_order(&client, &self.path, &options).await;
+        if saved.is_none() {
+            warn_of_order(&client, &self.path, &options).await;
+        }
         if let Some(cursor_file) = cursor_file {
             let was_interrupted = print_and_save(&mut reader, format, cursor_file).await?;
             ensure!(

@@ -47,7 +47,7 @@ impl Dev {
     pub async fn run(self) -> Result<()> {
         let mut stop = signals::stop_requested()?;
         let mut plan = Plan::preferring_default_ports(&std::env::current_exe()?, &self.dir, self.shape()?)?;
-        plan.serves_kafka = true;
+        plan.has_all_ports = true;
         if let Some(log_dir) = &self.log_dir {
             let flag = format!("--log-dir={}", std::path::absolute(log_dir)?.display());
             for server in plan.nodes.iter_mut().filter(|node| node.role == Role::Chunkserver) {
@@ -102,6 +102,9 @@ fn say_ready(plan: &Plan) {
     }
     if let Some(kafka) = plan.kafka() {
         say!("Kafka's clients connect to {kafka}");
+    }
+    if let Some(s3) = plan.s3() {
+        say!("S3's clients read from {s3}");
     }
     if plan.shape().secure {
         say!("It is secured, so first:  export TALLYFS_TOKEN_FILE={}", plan.token_file().display());

@@ -34,6 +34,9 @@ pub struct Gateway {
     /// Clients' connections at once, shared between their tokens [default: 8192]
     #[arg(long, value_name = "N")]
     max_connections: Option<NonZero<usize>>,
+    /// Also serve files to S3's clients, read-only, on this address
+    #[arg(long, value_name = "HOST:PORT", value_parser = units::addr)]
+    s3: Option<Addr>,
     /// Also speak Kafka's protocol, on this address
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr)]
     kafka: Option<Addr>,
@@ -70,10 +73,13 @@ impl Gateway {
         let certificate_at =
             |listen: &Addr| self.node.certificate_showing(public.clone(), Role::Gateway, listen, global);
         let certificate = certificate_at(&self.listen)?;
+        // That refuses an open port beyond this machine.
+        self.s3.as_ref().map(certificate_at).transpose()?;
         let kafka = self.kafka_options(&config, global, certificate_at)?;
         let options = gateway::StartOptions {
             certificate,
-            allowed_hosts: self.hosts.allowed([&self.listen]),
+            allowed_hosts: self.hosts.allowed(self.s3.iter().chain([&self.listen])),
+            s3: self.s3,
             listen: self.listen,
             coordinators: global.cluster.addrs(),
             config,
@@ -107,11 +113,10 @@ impl Gateway {
 }
 
 async fn serve(options: gateway::StartOptions, kafka: Option<kafka::StartOptions>) -> Result<()> {
-    let (stop, listen) = (signals::node_stop_requested()?, options.listen.clone());
-    // This comes first, so that a gateway whose /health answers has both its ports.
+    let stop = signals::node_stop_requested()?;
+    // This comes first, so that a gateway whose /health answers has all its ports.
     let kafka = OptionFuture::from(kafka.map(start_kafka)).await.transpose()?;
-    let gateway =
-        gateway::Gateway::start(options).await.with_context(|| format!("can't listen on {listen}"))?;
+    let gateway = gateway::Gateway::start(options).await?;
     if let Some(stats) = kafka.as_ref().map(kafka::Port::watch_stats) {
         gateway.add_metrics(move |scrape| add_kafka_metrics(scrape, stats()));
     }

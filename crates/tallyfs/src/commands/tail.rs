@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use client::{Error, ReadOptions, Reader, Start, Stop};
+use client::{Error, FilesReader, ReadOptions, Start, Stop};
 use protocol::{FilePath, Offset, RecordNumber};
 
 use crate::bounds::{Seek, Window, advise, check_numbers, warn_of_order};
@@ -12,6 +12,8 @@ use crate::records::{Format, Printer};
 use crate::{Global, units};
 
 /// Print a file's last records, and with -f all that follow
+///
+/// For a directory, or a quoted pattern with *, ?, [a-z] or **, it does so for each file. With -f it also takes up new files.
 #[derive(clap::Args)]
 pub struct Tail {
     path: FilePath,
@@ -81,7 +83,10 @@ impl Tail {
         let mut at_end = None;
         match self.print(global, &mut at_end).await {
             // That refusal comes on opening the reader, or in place of its first record.
-            Err(error) if at_end.is_some() && error.downcast_ref() == Some(&Error::AmbiguousLast) => {
+            Err(error)
+                if at_end.is_some()
+                    && error.downcast_ref().map(Error::cause) == Some(&Error::AmbiguousLast) =>
+            {
                 say!("starting at the end, since the file was wide, and its newest records aren't known");
                 self.print(global, &mut at_end).await
             }
@@ -91,7 +96,7 @@ impl Tail {
 
     /// Prints from the reader `at_end`, or else from where the arguments say. In that case a plain `tail -f` leaves such a reader
     /// there, since the file's end may have moved far by the time that its last records turn out to be unknown.
-    async fn print(&self, global: &Global, at_end: &mut Option<Result<Reader, Error>>) -> Result<()> {
+    async fn print(&self, global: &Global, at_end: &mut Option<Result<FilesReader, Error>>) -> Result<()> {
         let start = at_end.as_ref().map(|_| Start::End);
         check_numbers(self.from_number, self.to_number)?;
         let has_start = self.window.start().is_some() || self.from.is_some() || self.from_number.is_some();
@@ -101,7 +106,7 @@ impl Tail {
         );
         let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
-        let from = start.or(saved.map(Start::Cursor)).or(self.from.map(|offset| self.seek.start(offset)));
+        let from = start.or(self.from.map(|offset| self.seek.start(offset)));
         let options = ReadOptions {
             number_order: self.order == Some(Order::Number),
             from: from
@@ -118,13 +123,15 @@ impl Tail {
         };
         let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());
         let warn = |wait| say!("waiting for a seal, since {wait}");
-        let opening = client.reader_with_warnings(self.path.as_str(), options.clone(), warn);
-        let is_plain = self.follow && self.records.is_none() && !options.is_numbered();
+        let opening =
+            client.read_files_with_warnings(self.path.as_str(), options.clone(), saved.clone(), warn);
+        let is_plain = self.follow && self.records.is_none() && saved.is_none() && !options.is_numbered();
         let reader = match at_end.take() {
             Some(reader) => reader,
             None if is_plain && matches!(options.from, Start::Last(_)) => {
                 let from_end = ReadOptions { from: Start::End, ..options.clone() };
-                let (reader, spare) = tokio::join!(opening, client.reader(self.path.as_str(), from_end));
+                let (reader, spare) =
+                    tokio::join!(opening, client.read_files(self.path.as_str(), from_end, None));
                 *at_end = Some(spare);
                 reader
             }
@@ -133,7 +140,9 @@ impl Tail {
         let instead =
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
-        warn_of_order(&client, &self.path, &options).await;
+        if saved.is_none() || options.from == Start::End {
+            warn_of_order(&client, &self.path, &options).await;
+        }
         let mut seal_watch = reader.seal_watch();
         let _reporting = runtime::Task::spawn(async move {
             loop {

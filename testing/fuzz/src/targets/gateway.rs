@@ -68,6 +68,7 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
         client.appender("/small").await.unwrap().append("record").await.unwrap().await.unwrap();
         let config = gateway::Config { body_bytes: BODY_BYTES_MAX, ..gateway::Config::default() };
         let options = gateway::StartOptions {
+            s3: None,
             listen: listen(),
             coordinators: vec![addr],
             certificate: None,

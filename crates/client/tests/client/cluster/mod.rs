@@ -3,11 +3,13 @@
 mod abusive_clients;
 mod consumers;
 mod default_width;
+mod directories;
 mod foreign_cursors;
 mod full_start;
 mod housekeeping;
 mod late_copies;
 mod nodes;
+mod objects;
 mod outcomes;
 mod small_records;
 mod wide_readers;

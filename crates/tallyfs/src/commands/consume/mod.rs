@@ -1,15 +1,17 @@
-use std::ffi::OsString;
-use std::pin::pin;
-use std::process::{Command, ExitStatus};
+mod dead_letters;
+mod job;
 
-use anyhow::{Context, Result, bail};
-use client::{Batch, ConsumeOptions, Error};
+use std::ffi::OsString;
+
+use anyhow::{Result, bail};
+use client::{Batch, Client, ConsumeOptions, Error, FilesConsumer};
 use futures::FutureExt;
 use protocol::FilePath;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, ConsumerName};
-use tokio::signal::unix::{SignalKind, signal};
 
-use crate::batch_input::BatchInput;
+use self::dead_letters::DeadLetters;
+use self::job::{Job, Part};
+use crate::exit::Exit;
 use crate::output::say;
 use crate::records::Format;
 use crate::{Global, signals};
@@ -18,6 +20,9 @@ use crate::{Global, signals};
 ///
 /// The command runs once for each batch, with the records on its stdin, and the batch is committed only if it reads them all
 /// and exits with 0. Otherwise this stops, and the batch comes again. The batch's first number is in TALLYFS_FIRST_NUMBER.
+///
+/// For a directory, or a quoted pattern, each batch is from one file, whose path and id are in TALLYFS_PATH and TALLYFS_FILE_ID.
+/// With --follow it also takes up new files.
 #[derive(clap::Args)]
 pub struct Consume {
     /// The name under which the place is kept. A new one starts at the file's oldest record
@@ -39,6 +44,13 @@ pub struct Consume {
     /// Go on past records that were trimmed or lost before this consumer got to them, or that can't be decoded
     #[arg(long)]
     allow_gaps: bool,
+    /// If the command fails, halve its batch until a record fails alone. Then append that record to this file, and go on
+    #[arg(long, value_name = "PATH")]
+    dead_letter: Option<FilePath>,
+    /// How often a record must fail alone before it goes to --dead-letter
+    #[arg(long, value_name = "N", default_value_t = 3, requires = "dead_letter")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    max_attempts: u32,
     /// The command and its arguments
     #[arg(last = true, required = true, value_name = "COMMAND")]
     command: Vec<OsString>,
@@ -55,10 +67,33 @@ impl Consume {
             give_up_after: global.cluster.read_options().give_up_after,
             ..ConsumeOptions::default()
         };
-        let format = Format::choose(self.format, global.json);
         let client = global.cluster.connect().await?;
-        let mut consumer = client.consumer(self.name.as_str(), self.path.as_str(), options).await?;
-        let stop = signals::stop_requested()?.shared();
+        let mut consumer = client.consume_files(self.name.as_str(), self.path.as_str(), options).await?;
+        let consumed = self.consume(&mut consumer, &client, global).await;
+        consumer.close().await;
+        consumed
+    }
+
+    async fn consume(&self, consumer: &mut FilesConsumer, client: &Client, global: &Global) -> Result<()> {
+        let dead_letters = match &self.dead_letter {
+            Some(path) if consumer.takes(path) => {
+                let reason = format!(
+                    "the records in {path} would be consumed again; put --dead-letter outside {}",
+                    self.path
+                );
+                return Err(Exit::Usage.because(reason));
+            }
+            Some(path) => Some(DeadLetters::open(client, path, self.max_attempts, global).await?),
+            None => None,
+        };
+        let stop = signals::stop_requested()?.boxed().shared();
+        let format = Format::choose(self.format, global.json);
+        let job = Job {
+            command: &self.command,
+            format,
+            is_format_given: self.format.is_some(),
+            stop: stop.clone(),
+        };
         let mut first_skipped = None;
         loop {
             let batch = tokio::select! {
@@ -68,14 +103,19 @@ impl Consume {
             };
             let Some(batch) = batch else { return Ok(first_skipped.map_or(Ok(()), Err)?) };
             first_skipped = first_skipped.or(batch.skipped.first().filter(|_| !self.allow_gaps).cloned());
-            if let Err(error) = self.process(&batch, format, stop.clone()).await {
+            if let Err(error) = process(&batch, consumer.path(), &job, dead_letters.as_ref()).await {
                 batch.release().await;
-                return Err(error);
+                return Err(match consumer.path() {
+                    Some(path) => error.context(format!("in {path}")),
+                    None => error,
+                });
             }
             tokio::select! {
                 committed = batch.commit() => match committed {
                     // The batch is either done or another worker's, so the rest of the pool's work is unaffected.
                     Err(error @ (Error::ClaimLapsed | Error::Unknown(_))) if self.shared => say!("tallyfs: {error}"),
+                    // The consumer reports that when it next comes to the file.
+                    Err(Error::Removed) if consumer.path().is_some() => {}
                     committed => committed?,
                 },
                 _ = stop.clone().then(|()| signals::stopped_again()) => {
@@ -83,54 +123,26 @@ impl Consume {
                 }
             }
         }
-        consumer.close().await;
         anyhow::ensure!(self.follow, "interrupted before the end; run it again to go on");
         Ok(first_skipped.map_or(Ok(()), Err)?)
     }
-
-    async fn process(&self, batch: &Batch, format: Format, stop: impl Future<Output = ()>) -> Result<()> {
-        batch.skipped.iter().for_each(|error| say!("tallyfs: {error}"));
-        if batch.records.is_empty() {
-            return Ok(());
-        }
-        let has_newline = |record: &&client::Record| record.data.contains(&b'\n');
-        if self.format.is_none()
-            && format == Format::Lines
-            && let Some(number) = batch.records.iter().find(has_newline).and_then(|record| record.number)
-        {
-            bail!(
-                "record {number} has a newline in it, so the command would take it for several; use --format json, or \
-                 --format lines if that doesn't matter"
-            );
-        }
-        let (program, first) = (self.command[0].display(), batch.numbers().start);
-        let input = BatchInput::new(&batch.records, format).context("can't prepare the batch as input")?;
-        let mut command = Command::new(&self.command[0]);
-        command.args(&self.command[1..]).env("TALLYFS_FIRST_NUMBER", first.to_string()).stdin(input.stdin()?);
-        let status = run_to_exit(command, stop).await.with_context(|| format!("can't run {program}"))?;
-        let uncommitted = format!("so the batch from number {first} was not committed, and will come again");
-        if !status.success() {
-            bail!("{program} failed ({status}), {uncommitted}");
-        }
-        if !input.was_read_whole()? {
-            bail!("{program} read only part of its input, or none, {uncommitted}; have it read to the end");
-        }
-        Ok(())
-    }
 }
 
-/// The first request to stop lets the command finish its batch, and the second kills it.
-async fn run_to_exit(mut command: Command, stop: impl Future<Output = ()>) -> Result<ExitStatus> {
-    let mut exits = signal(SignalKind::child())?;
-    let mut child = command.spawn()?;
-    let mut stopped_again = pin!(stop.then(|()| signals::stopped_again()).fuse());
-    loop {
-        if let Some(status) = child.try_wait()? {
-            return Ok(status);
-        }
-        tokio::select! {
-            _ = exits.recv() => {}
-            _ = &mut stopped_again => child.kill()?,
-        }
+/// `path` is that of the batch's file among several.
+async fn process(
+    batch: &Batch,
+    path: Option<&str>,
+    job: &Job<'_>,
+    dead_letters: Option<&DeadLetters>,
+) -> Result<()> {
+    batch.skipped.iter().for_each(|error| say!("tallyfs: {error}"));
+    if batch.records.is_empty() {
+        return Ok(());
+    }
+    let whole = Part { batch, path, records: &batch.records, first: batch.numbers().start };
+    job.check_format(&whole)?;
+    match dead_letters {
+        Some(dead_letters) => dead_letters.process(whole, job).await,
+        None => job.run(&whole).await?.map_err(|status| job.failure(&whole, status)),
     }
 }

@@ -1,0 +1,43 @@
+# Directories and S3
+
+A user couldn't `cat` a day of hourly files or a topic with three partitions, and nothing that expects S3 could read a file at all. One bad record also stopped a whole pool of workers.
+
+## A set of files
+
+One `FileSet` serves readers and consumers, and so the command line, the gateway and Python. Spark and `splits` share only its `Selection`, since they plan first and read elsewhere.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Is `/a[1]` a pattern? | Only if nothing has that path, since names may hold any character | A flag or a prefix, which every interface would need |
+| How is a backlog bounded? | Each file is first read to its end, sixteen at a time, and only then followed | Following all at once, which holds 8 MiB of read-ahead for each |
+| A file is moved out | Read it to its end, and drop it | Following it for ever, as Spark's stream does. A rotating log would reach any limit on files |
+| A file is removed under a follower | A warning | An error. Nothing shows whether it had unread records, so every routine `rm` would stop the follower |
+| A consumer's read-ahead | None | A pool's worker waits for the others at a file's end, and two that held claims on each other's next file would wait for ever |
+| The library for patterns | `glob`, name by name | `globset`, whose `?` matches one byte, and so would silently miss names that aren't ASCII |
+
+A directory's cursor has the cluster's next move, so `ListDepartures` finds a file that came and went between two looks. The catalog keeps no rename within a directory, and a departure has no name.
+So a pattern can't do the same, which the manual says. `consume` has nowhere to keep that number between runs either.
+
+A first draft applied `--since` to the files that had come since a cursor was saved. A nightly `cat --since 2h --cursor` would then have skipped most of each new file, so a cursor now overrides the start for those too.
+Reading a window also showed an older gap: a directory's splits listed the files and then waited for the window's end, and so missed any that were made meanwhile.
+
+## Objects
+
+A record takes its appended size and a newline, so a recorded chunk's size follows from its digest and its verdict. The design asked for three new counters, and one was enough.
+
+| Counter | Outcome |
+|---|---|
+| Dead bytes in a verdict | Each run already had its records and their size |
+| Rendered bytes in summaries, and `Target::RenderedByte` | Built, at level 3. A range begins within 256 KiB of a summary's entry |
+| The open chunk's size in `CommitMark` | Not built. The same search gives it, also for a full chunk that the catalog has yet to record, and the append path pays nothing |
+
+- The leader may have judged an open chunk beyond our commit mark, and a run of duplicates can't be divided. So the object then extends to the run's end.
+- A lost chunk was first listed as its own first byte. If the chunk had come back before the read, that would have been a 200 with one byte. Its key now has a length of zero, which never reads.
+- An object's time is its first frame's stamp, at the cost of reading one header. The file's creation is free, but Spark's streaming source ignores objects that are a week older than the newest, and the present time would make `sync` copy everything again.
+- A listing of version 1 can't carry the hash that detects a rename, so its second page is refused.
+- The last bytes of an object wait until its reader has ended, since a client takes a reply with all its bytes for whole.
+
+## Dead letters
+
+A failing batch is halved within its one claim, so the catalog needs no count of attempts. One bad record in 500 costs about twenty runs.
+A command that a signal stopped is never blamed on a record. Stopping after many dead letters in a row was rejected, since a faulty producer makes just such a run, and nothing is lost in the other file.
