@@ -7,8 +7,6 @@
 use std::collections::{BTreeSet, VecDeque};
 
 const LEASE_TICKS: u8 = 3;
-/// A round of stays must be complete within this.
-const STAY_TICKS: u8 = 1;
 /// The leader's check of the stays is modelled as lasting at most this long.
 const CHECK_TICKS: u8 = 1;
 const AGE_MAX: u8 = LEASE_TICKS + CHECK_TICKS;
@@ -17,6 +15,8 @@ const QUORUM: u32 = 2;
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
     pub renewer: Renewer,
+    /// A round of stays must be complete within this.
+    pub stay_ticks: u8,
     pub breach: Option<Breach>,
 }
 
@@ -82,7 +82,7 @@ impl Scope {
         let helped = if self.renewer == Renewer::Stays { AGE_MAX } else { 0 };
         let first = State {
             lease_left: LEASE_TICKS,
-            members: [Member { helped, forgotten: AGE_MAX, uptime: STAY_TICKS + 1 }; 3],
+            members: [Member { helped, forgotten: AGE_MAX, uptime: self.stay_ticks + 1 }; 3],
             renewal: None,
             check: None,
             inherited: if self.renewer == Renewer::Stays { 0 } else { AGE_MAX },
@@ -124,7 +124,7 @@ impl Scope {
             round.map(|it| Round { age: it.age + 1, ..it }).filter(|it| it.age <= age_max)
         };
         let is_timed = self.renewer == Renewer::Stays && !self.has(Breach::TakeALateRound);
-        state.renewal = within(state.renewal, if is_timed { STAY_TICKS } else { LEASE_TICKS });
+        state.renewal = within(state.renewal, if is_timed { self.stay_ticks } else { LEASE_TICKS });
         if self.renewer == Renewer::Stays {
             state.check = within(state.check, CHECK_TICKS);
         }
@@ -132,7 +132,7 @@ impl Scope {
         state.inherited = older(state.inherited);
         for Member { helped, forgotten, uptime } in &mut state.members {
             (*helped, *forgotten) = (older(*helped), older(*forgotten));
-            *uptime = (*uptime + 1).min(STAY_TICKS + 1);
+            *uptime = (*uptime + 1).min(self.stay_ticks + 1);
         }
         state
     }
@@ -198,7 +198,7 @@ impl Scope {
         let [one, other] = [1, 2].map(|step| state.members[(nth + step) % 3].age());
         let recalled = if self.has(Breach::RecallFromOneMember) { one } else { one.min(other) };
         let member = &mut state.members[nth];
-        let is_due = member.uptime > STAY_TICKS || self.has(Breach::RecallAtOnce);
+        let is_due = member.uptime > self.stay_ticks || self.has(Breach::RecallAtOnce);
         member.forgotten = member.forgotten.max(recalled);
         (is_due && self.renewer == Renewer::Stays).then_some(state)
     }
