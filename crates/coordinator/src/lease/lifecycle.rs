@@ -255,8 +255,8 @@ impl Lifecycle {
         {
             self.penalize(grant, suspect, cx);
         }
-        self.phase =
-            Phase::FailingOver(Box::new(Failover::start(grant, self.writers_commit, cx, &mut self.actions)));
+        let failover = Failover::start(grant, self.is_announced, self.writers_commit, cx, &mut self.actions);
+        self.phase = Phase::FailingOver(Box::new(failover));
     }
 
     fn propose_end(&mut self, grant: &Grant, reason: Reason, suspect: Option<Incarnation>) {

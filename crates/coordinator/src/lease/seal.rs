@@ -82,11 +82,11 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
     })
 }
 
-/// The end of a restored lease whose disks are all destroyed, once a search of the others has found none of it (S19). `None` if
-/// its commit mark shows that it had records.
+/// The end of a lease that no writer was told of (S10), or of a restored one of which a search has found nothing (S19). `None` if
+/// a replica or a commit mark shows that it had records.
 pub fn choose_empty_end(input: &SealInput) -> Option<SealDecision> {
     let end = input.end_of(&[]);
-    (input.are_all_destroyed() && longest(input).is_empty() && end >= input.commit).then(|| SealDecision {
+    (longest(input).is_empty() && end >= input.commit).then(|| SealDecision {
         end,
         commit: input.commit,
         chunks: Vec::new(),

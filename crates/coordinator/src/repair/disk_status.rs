@@ -147,10 +147,11 @@ impl DiskStatusTable {
         status_table
     }
 
-    /// Has the servers in their grace period count as not yet heard from, so that not even a last copy is made for them.
+    /// Has the missing servers count as not yet heard from, so that not even a last copy is made for them.
     pub fn expect_returns(&mut self) {
-        let in_grace = self.statuses.iter_mut().filter(|status| status.liveness == Liveness::InGrace);
-        in_grace.for_each(|status| status.liveness = Liveness::Unknown);
+        let is_away =
+            |it: &DiskStatus| it.liveness == Liveness::InGrace || (it.liveness == Liveness::Lost && !it.has_failed);
+        self.statuses.iter_mut().filter(|it| is_away(it)).for_each(|it| it.liveness = Liveness::Unknown);
     }
 
     /// A disk that registered after this was made counts as one that has yet to be heard from.

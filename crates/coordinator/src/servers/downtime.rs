@@ -36,8 +36,8 @@ impl ServerRegistry {
 
     /// How the catalog's record of who is down has to change.
     ///
-    /// When most servers are silent, the cluster is being stopped or this leader is cut off. That counts as no
-    /// server's downtime, or the next leader would copy the chunks of whichever servers came back last.
+    /// When most servers are silent, and too few are left to hold a chunk, the cluster is being stopped or this leader is
+    /// cut off. That counts as no server's downtime, or the next leader would copy the chunks of whichever servers came back last.
     pub fn downtime_changes(
         &self,
         catalog: &Catalog,
@@ -46,16 +46,17 @@ impl ServerRegistry {
     ) -> Vec<(ServerNumber, Option<Uptime>)> {
         let threshold = INTERVALS_BEFORE_RECORDING * self.config.heartbeat_interval;
         let is_silent = |state: &ServerState| state.downtime(now) > threshold;
-        let are_most = |holds: &dyn Fn(&ServerState) -> bool| {
-            2 * self.states.values().filter(|state| holds(state)).count() > self.states.keys().count()
+        let are_nearly_all = |holds: &dyn Fn(&ServerState) -> bool| {
+            let others = self.states.values().filter(|state| !holds(state)).count();
+            others < 3 && 2 * others < self.states.keys().count()
         };
-        let is_outage = are_most(&|state| state.missing);
+        let is_outage = are_nearly_all(&|state| state.missing);
         let has_ended = |number: &&ServerNumber| {
             is_outage || self.states.get(number).is_none_or(|it| it.last_heard.is_some() && !is_silent(it))
         };
         let mut changes: Vec<_> =
             catalog.down_since().keys().filter(has_ended).map(|number| (*number, None)).collect();
-        if !are_most(&is_silent) {
+        if !are_nearly_all(&is_silent) {
             let unrecorded = self
                 .states()
                 .filter(|(number, it)| is_silent(it) && !catalog.down_since().contains_key(number));

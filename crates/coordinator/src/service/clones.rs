@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use protocol::messages::data::Ping;
-use protocol::messages::heartbeat::{DiskHealth, Register};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Register};
 use protocol::{Addr, DiskId, Incarnation, Refusal};
 use rpc::Connection;
 use runtime::Instant;
@@ -54,7 +54,8 @@ struct AddressClaim {
     is_incumbent_missing: bool,
     /// The newcomer has one of the incumbent's disks, or a copy of it.
     shares_disk: bool,
-    /// The incumbent hasn't reported that disk as failed, as it would if the volume had been moved from under it.
+    /// The incumbent has saved a later stamp on that disk than the newcomer has, which it couldn't if the volume had been moved
+    /// from under it. Until then the newcomer's disk is as new as any that a restart could bring.
     may_have_copy: bool,
     /// The newcomer has been seen to run beside an earlier process of this address.
     is_known_clone: bool,
@@ -163,8 +164,10 @@ impl Leader {
         let state = registry.state_of(number);
         let shared = || incumbent.disks.iter().filter(|it| register.disks.contains(&catalog.disk(**it).id));
         let may_be_copied = |disk: &&DiskNumber| {
-            catalog.cloned_disk(register) == Some(catalog.disk(**disk).id)
-                || registry.disk_report(**disk).is_none_or(|report| report.health != DiskHealth::Failed)
+            let id = catalog.disk(**disk).id;
+            let stamp = register.details.iter().find(|it| it.disk == id).map(|it| it.stamp);
+            let is_ahead = |it: &DiskReport| it.health != DiskHealth::Failed && Some(*it.stamp) > stamp;
+            catalog.cloned_disk(register) == Some(id) || registry.disk_report(**disk).is_none_or(is_ahead)
         };
         let copied_disk = shared().find(may_be_copied).map(|disk| catalog.disk(*disk).id);
         let claim = AddressClaim {

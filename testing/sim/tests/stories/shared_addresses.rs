@@ -87,7 +87,6 @@ fn volumes_that_have_moved_with_their_address_join_once_the_old_process_has_stop
 }
 
 #[test]
-#[should_panic(expected = "taken for a clone")] // Known bug H191
 fn volumes_that_move_with_their_address_before_they_are_missed_join_too() {
     move_volumes_with_their_address_after(SECOND / 10);
 }

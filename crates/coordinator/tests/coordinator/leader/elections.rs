@@ -69,7 +69,6 @@ fn a_lease_with_no_live_replica_runs_out_however_often_the_leader_changes() {
 }
 
 #[test]
-#[should_panic(expected = "the grace period never ends")] // Known bug BP3
 fn grace_periods_run_on_through_elections_though_most_servers_are_dead() {
     scripted_with_repair_delay(9, 8 * SECOND, |cluster| async move {
         let holders = cluster.holders().await;

@@ -58,7 +58,6 @@ fn a_copy_whose_reply_was_lost_saves_its_chunk_under_the_next_leader_too() {
 
 /// The new leader grants a lease to the three dead servers.
 #[test]
-#[should_panic(expected = "ends in Unsealed")] // Known bug H861
 fn a_copy_whose_reply_was_lost_saves_its_chunk_if_the_leader_changes_before_the_wipes() {
     let replace_leader_and_lease = async |cluster: &Cluster| {
         restart_the_leader(cluster);
@@ -80,7 +79,6 @@ fn restart_the_leader(cluster: &Cluster) {
 }
 
 #[test]
-#[should_panic(expected = "ends in Unsealed")] // Known bug H861
 fn a_lease_that_no_server_took_up_is_sealed_though_its_disks_are_destroyed() {
     set_trap(async |cluster| {
         let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();

@@ -132,6 +132,35 @@ fn silence_skips_a_lease_once_it_has_expired_and_never_seals_it() {
 }
 
 #[test]
+fn silence_skips_a_lease_that_writers_were_told_of() {
+    let (mut leader, _) = Leader::fencing(None);
+    leader.advance(11_500);
+    assert_eq!(leader.transcript(), ["skip"]);
+}
+
+#[test]
+fn a_lease_that_no_writer_was_told_of_is_sealed_once_it_has_expired_unless_a_disk_has_frames() {
+    for (reason, has_election, frames, expected) in [
+        (Reason::MissedHeartbeats, false, 0, "seal at 0"),
+        (Reason::LeaseUnacknowledged, true, 0, "seal at 0"),
+        (Reason::MissedHeartbeats, true, 0, "skip"),
+        (Reason::LeaseUnacknowledged, false, 300, "skip"),
+    ] {
+        let mut leader = Leader::new();
+        let lease = leader.grant(Version(0), 1)[0];
+        leader.end(lease, reason, Some(0));
+        if has_election {
+            leader = Leader::elect(leader.log);
+        }
+        leader.fenced(lease, 0, restarted(frames));
+        leader.advance(11_249);
+        assert_eq!(leader.transcript(), NOTHING);
+        leader.advance(250);
+        assert_eq!(leader.transcript(), [expected], "{reason:?}");
+    }
+}
+
+#[test]
 fn a_lease_that_ran_out_before_it_was_fenced_is_not_skipped_until_its_replicas_have_had_time_to_answer() {
     let (mut leader, [lease]) = Leader::with_leases();
     leader.advance(12_000);
