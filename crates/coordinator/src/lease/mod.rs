@@ -27,6 +27,7 @@ use protocol::messages::chunkserver_control::{Fence, FenceReply};
 use protocol::{Addr, ChunkDigest, FileId, Incarnation, LeaseId};
 use runtime::Instant;
 
+pub use self::failover_queue::Waiter;
 pub use self::manager::LeaseManager;
 use self::seal::{SealDecision, SealInput};
 use crate::Config;
@@ -45,8 +46,8 @@ pub struct Context<'a> {
     pub inherited_renewal: Instant,
     /// Whether no stay has kept a lease live that would otherwise have run out at this time (S3).
     pub has_no_stay_past: &'a dyn Fn(Instant) -> bool,
-    /// Whether a client is waiting for a change to this file.
-    pub is_awaited: &'a dyn Fn(FileId) -> bool,
+    /// Who is waiting for a change to this file.
+    pub waiter: &'a dyn Fn(FileId) -> Waiter,
 }
 
 impl Context<'_> {

@@ -149,8 +149,9 @@ impl DiskStatusTable {
 
     /// Has the missing servers count as not yet heard from, so that not even a last copy is made for them.
     pub fn expect_returns(&mut self) {
-        let is_away =
-            |it: &DiskStatus| it.liveness == Liveness::InGrace || (it.liveness == Liveness::Lost && !it.has_failed);
+        let is_away = |it: &DiskStatus| {
+            it.liveness == Liveness::InGrace || (it.liveness == Liveness::Lost && !it.has_failed)
+        };
         self.statuses.iter_mut().filter(|it| is_away(it)).for_each(|it| it.liveness = Liveness::Unknown);
     }
 

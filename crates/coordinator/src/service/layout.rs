@@ -16,6 +16,7 @@ use rpc::CallError;
 
 use super::Leader;
 use crate::catalog::{Command, Housekeeping};
+use crate::lease::Waiter;
 
 impl Leader {
     /// Asks a primary for its commit mark on a reader's behalf. The primary shows that it is fresh, as for anyone (S15).
@@ -24,7 +25,7 @@ impl Leader {
         TailViaLeader { lease, from, wait }: TailViaLeader,
         principal: Principal,
     ) -> Result<CommitMark, Refusal> {
-        super::leases::hurry_failovers(&self, lease.file);
+        super::leases::hurry_failovers(&self, lease.file, Waiter::Reader);
         let grant = self.read(|catalog| catalog.lease(lease).cloned());
         let grant = grant.filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let request = Tail { lease, from, max_bytes: 0, wait };
@@ -119,7 +120,7 @@ impl Leader {
         let deadline = runtime::now() + LONG_POLL;
         loop {
             let changed = self.file_watchers.changed(file);
-            super::leases::hurry_failovers(&self, file);
+            super::leases::hurry_failovers(&self, file, Waiter::Reader);
             let version = self.read(|catalog| catalog.readable_file(file).map(|file| file.version))?;
             if version > past || runtime::timeout_at(deadline, changed).await.is_err() {
                 return Ok(version);

@@ -53,7 +53,8 @@ struct NodeFaults {
 }
 
 fn holds_down(fault: &Fault) -> bool {
-    matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe | FaultKind::Restore | FaultKind::PowerLoss)
+    use FaultKind::{Kill, PowerLoss, Restore, Stop, Wipe};
+    matches!(fault.kind, Kill | Stop | Wipe | Restore | PowerLoss)
 }
 
 fn freezes(fault: &Fault) -> bool {
@@ -137,6 +138,7 @@ impl<'a> FaultInjector<'a> {
         }
         match fault.kind {
             FaultKind::Kill | FaultKind::Wipe | FaultKind::Restore => rig.kill(target),
+            FaultKind::Stop => rig.stop(target)?,
             FaultKind::Snapshot => rig.freeze(target),
             FaultKind::PowerLoss => self.cut_power(injection)?,
             FaultKind::Partition | FaultKind::Lossy => {

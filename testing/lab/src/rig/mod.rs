@@ -27,6 +27,9 @@ use shim::{Knob, Knobs};
 use volume::Volume;
 use workspace::Dirs;
 
+/// A node gives up on its hand-overs well before this.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// An index into [`Rig::nodes`].
 pub type NodeId = usize;
 
@@ -302,6 +305,21 @@ impl Rig {
         let (workers, nodes): (Vec<_>, Vec<_>) = ids.iter().partition(|&&id| self.workers.contains(&id));
         self.cluster.lock().kill_together(&nodes);
         workers.iter().for_each(|id| self.worker_pool.kill(id - self.workers.start));
+    }
+
+    /// Sends SIGTERM, and returns once the nodes have exited.
+    pub fn stop(&self, ids: &[NodeId]) -> Result<()> {
+        let pids = Vec::from_iter(ids.iter().filter_map(|&id| self.pid(id)));
+        self.signal(ids, Signal::TERM);
+        let began = std::time::Instant::now();
+        let is_running = || pids.iter().any(|&pid| local::process::is_alive(pid));
+        while is_running() && began.elapsed() < STOP_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        let has_exited = !is_running();
+        self.kill(ids);
+        anyhow::ensure!(has_exited, "a node was still running {STOP_TIMEOUT:?} after SIGTERM");
+        Ok(())
     }
 
     pub fn restart(&self, id: NodeId) -> Result<()> {

@@ -40,6 +40,7 @@ pub struct Fault {
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Kill,
+    Stop,
     Pause,
     Partition,
     Wipe,
@@ -89,6 +90,7 @@ impl fmt::Display for FaultKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Kill => "kill",
+            Self::Stop => "stop",
             Self::Pause => "pause",
             Self::Partition => "partition",
             Self::Wipe => "wipe",

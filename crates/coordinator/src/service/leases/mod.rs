@@ -13,6 +13,7 @@ use protocol::{FileId, Refusal, Version};
 pub(super) use self::driver::{LeaseDriver, run, step};
 use super::Leader;
 use crate::catalog::{Grant, ServerNumber, Stage};
+use crate::lease::Waiter;
 use crate::lease::hand_over::HandOverCause;
 
 /// Hands a file's `leases` over to `successors` new ones. Returns once that is committed, which is before their primaries
@@ -28,10 +29,10 @@ pub async fn hand_over(
     leader.propose(command).await.map(drop)
 }
 
-/// Begins any failovers of the file that are waiting for their turn. The caller must hold no lock.
-pub(super) fn hurry_failovers(leader: &Leader, file: FileId) {
+/// Begins or moves up any failovers of the file that are waiting for their turn. The caller must hold no lock.
+pub(super) fn hurry_failovers(leader: &Leader, file: FileId, waiter: Waiter) {
     if leader.leases.manager().has_waiting_failovers() {
-        step(leader, |manager, cx| manager.hurry_failovers(file, cx));
+        step(leader, |manager, cx| manager.hurry_failovers(file, waiter, cx));
     }
 }
 

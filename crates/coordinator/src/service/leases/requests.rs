@@ -14,6 +14,7 @@ use runtime::Instant;
 
 use super::step;
 use crate::catalog::{Catalog, Command, Grant, Stage};
+use crate::lease::Waiter;
 use crate::lease::hand_over::HandOverCause;
 use crate::lease::offers::{Decision, WaitingWriter};
 use crate::service::{Leader, placement};
@@ -54,10 +55,11 @@ async fn await_offers(
 ) -> Result<Vec<LeaseOffer>, Refusal> {
     let (file, deadline) = (past.file, runtime::now() + LONG_POLL);
     let mut writer = WaitingWriter::new(past, runtime::random()).in_bucket(bucket);
+    let _waiting = leader.leases.waiting_writers.changed(file);
     loop {
         leader.authorise(token, Access::File(Rights::APPEND, file))?;
         let changed = leader.file_watchers.changed(file);
-        super::hurry_failovers(&leader, file);
+        super::hurry_failovers(&leader, file, Waiter::Writer);
         let next = leader.read(|catalog| {
             let version = catalog.live_file(file)?.version;
             let decision = writer.poll(catalog, &leader.leases.manager(), runtime::now());

@@ -220,7 +220,7 @@ impl Leader {
     fn change_of(self: &Arc<Self>, file: FileId) -> impl Future<Output = ()> + Send + use<> {
         let (leases, numbers) =
             (self.file_watchers.changed(file), self.number_waiters.watchers.changed(file));
-        super::leases::hurry_failovers(self, file);
+        super::leases::hurry_failovers(self, file, crate::lease::Waiter::Reader);
         crate::repair::hurry_seals(self, file);
         async move {
             tokio::select! {

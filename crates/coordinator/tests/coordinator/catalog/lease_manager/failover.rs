@@ -3,6 +3,7 @@
 use protocol::Principal;
 use protocol::messages::chunkserver_control::FenceReply;
 use protocol::messages::heartbeat::{Cause, ReportFailure};
+use tallyfs_coordinator::lease::offers::{Decision, WaitingWriter};
 
 use super::*;
 
@@ -343,30 +344,61 @@ impl Leader {
         };
         self.actions.iter().filter_map(ended).collect()
     }
+
+    fn complete_failover(&mut self, lease: LeaseId) -> Vec<LeaseId> {
+        self.file = lease.file;
+        self.end(lease, Reason::MissedHeartbeats, Some(0));
+        self.fenced(lease, 1, live(0));
+        self.fenced(lease, 2, live(0));
+        self.seal();
+        self.proposed_ends()
+    }
 }
 
 #[test]
-fn failovers_take_turns_except_for_one_that_a_writer_asks_about() {
-    let (mut leader, leases) = Leader::after_a_death(600);
-    assert_eq!(leader.proposed_ends(), leases[..512]);
+fn a_writers_failover_begins_at_once_and_a_readers_has_the_next_turn() {
+    let (mut leader, leases) = Leader::after_a_death(200);
+    assert_eq!(leader.proposed_ends(), leases[..128]);
+    leader.step(|manager, cx| manager.hurry_failovers(leases[150].file, Waiter::Reader, cx));
+    assert_eq!(leader.proposed_ends(), []);
+    assert_eq!(leader.complete_failover(leases[0]), [leases[150], leases[128]]);
 
-    leader.file = leases[0].file;
-    leader.end(leases[0], Reason::MissedHeartbeats, Some(0));
-    leader.fenced(leases[0], 1, live(0));
-    leader.fenced(leases[0], 2, live(0));
-    leader.seal();
-    assert_eq!(leader.proposed_ends(), [leases[512]]);
-
-    for expected in [&leases[599..], &[]] {
-        leader.step(|manager, cx| manager.hurry_failovers(leases[599].file, cx));
+    for expected in [&leases[199..], &[]] {
+        leader.step(|manager, cx| manager.hurry_failovers(leases[199].file, Waiter::Writer, cx));
         assert_eq!(leader.proposed_ends(), expected);
+    }
+}
+
+#[test]
+fn more_failovers_have_turns_while_they_stay_quick_and_fewer_once_they_queue() {
+    let (mut leader, _) = Leader::after_a_death(1300);
+    let mut round = leader.proposed_ends();
+    for (milliseconds, count) in [(20, 256), (30, 512), (50, 256), (50, 128)] {
+        leader.advance(milliseconds);
+        round = round.into_iter().flat_map(|lease| leader.complete_failover(lease)).collect();
+        assert_eq!(round.len(), count);
+    }
+}
+
+#[test]
+fn each_servers_first_failover_begins_at_once_and_no_waiting_lease_is_offered() {
+    let (mut leader, leases) = Leader::after_a_death(200);
+    let mut writer = WaitingWriter::new(LeaseId { version: Version(0), ..leases[199] }, 0);
+    assert_eq!(writer.poll(&leader.log, &leader.manager, leader.now), Decision::Wait(None));
+
+    let suspect = Some(Incarnation(1));
+    for begins in [true, false] {
+        leader.file = leader.log.create(&format!("/{begins}"));
+        let lease = leader.grant(Version(0), 1)[0];
+        let end = Command::End { lease, reason: Reason::MissedHeartbeats, suspect };
+        assert_eq!(leader.step(|manager, cx| manager.queue_failover(lease, end, cx)).is_some(), begins);
     }
 }
 
 #[test]
 fn failovers_that_wait_for_their_servers_let_ever_more_begin() {
     let (mut leader, _) = Leader::after_a_death(2000);
-    for count in [512, 1024, 464, 0] {
+    for count in [128, 256, 512, 1024, 80, 0] {
         assert_eq!(leader.proposed_ends().len(), count);
         leader.advance(500);
     }

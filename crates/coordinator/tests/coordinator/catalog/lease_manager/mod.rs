@@ -13,7 +13,7 @@ use runtime::Instant;
 use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::{Change, Stage};
 use tallyfs_coordinator::lease::hand_over::HandOverCause;
-use tallyfs_coordinator::lease::{Action, Call, Context, Event, LeaseAction, LeaseManager};
+use tallyfs_coordinator::lease::{Action, Call, Context, Event, LeaseAction, LeaseManager, Waiter};
 use tallyfs_coordinator::servers::ServerRegistry;
 
 use super::*;
@@ -166,7 +166,7 @@ fn context<'a>(log: &'a Log, servers: &'a ServerRegistry, config: &'a Config, no
         uptime: log.uptime(),
         inherited_renewal: Instant::BOOT,
         has_no_stay_past: &|_| true,
-        is_awaited: &|_| false,
+        waiter: &|_| Waiter::Nobody,
     }
 }
 
