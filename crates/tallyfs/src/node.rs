@@ -152,9 +152,15 @@ pub fn block_on_with(
 }
 
 pub async fn leave_in_time(timeout: Duration, leaving: impl Future<Output = ()>) {
+    leave_before(runtime::sleep(timeout), leaving).await;
+}
+
+pub async fn leave_before(deadline: impl Future<Output = ()>, leaving: impl Future<Output = ()>) {
     tracing::info!("stopping");
-    if runtime::timeout(timeout, leaving).await.is_err() {
-        tracing::warn!("stopped without having handed everything over");
+    tokio::select! {
+        biased;
+        () = leaving => {}
+        () = deadline => tracing::warn!("stopped without having handed everything over"),
     }
 }
 

@@ -1,4 +1,5 @@
-//! The order and the pace in which leases are failed over, when a death ends thousands at once.
+//! The order and the pace in which leases are failed over, when a death ends thousands at once. The hand-overs of a server that is
+//! stopping take the same turns, and their leases go on serving meanwhile.
 //!
 //! A failover visits the leader half a dozen times, and each visit waits behind those of all the others that are under way. So
 //! one that a writer is waiting for begins at once, and the rest take turns: first those with waiting readers, and then the
@@ -12,8 +13,9 @@ use protocol::{FileId, Incarnation, LeaseId};
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::hand_over::HandOverCause;
 use super::{Action, Context, LeaseManager};
-use crate::catalog::Command;
+use crate::catalog::{Command, Stage};
 
 const TURNS_AT_FIRST: f64 = 128.0;
 const TURNS_MIN: f64 = 32.0;
@@ -34,7 +36,7 @@ pub enum Waiter {
 
 #[derive(Default)]
 pub struct FailoverQueue {
-    /// The command that will end each waiting lease.
+    /// The command that will end each waiting lease, or hand it over.
     waiting: FxHashMap<LeaseId, Command>,
     /// Those leases, and some that have since moved up or begun out of turn.
     order: BTreeSet<(Waiter, Reverse<u64>, LeaseId)>,
@@ -47,6 +49,7 @@ pub struct FailoverQueue {
 struct Turn {
     began: Instant,
     deadline: Instant,
+    is_failover: bool,
 }
 
 /// What has been learned since the last time that no failover was waiting or under way.
@@ -76,10 +79,15 @@ impl Burst {
     }
 }
 
+fn is_failover(command: &Command) -> bool {
+    matches!(command, Command::End { .. })
+}
+
 impl FailoverQueue {
     /// Whether the lease is known to have failed, though the catalog may not show that yet.
-    pub fn has(&self, lease: LeaseId) -> bool {
-        self.waiting.contains_key(&lease) || self.under_way.contains_key(&lease)
+    pub fn has_failed(&self, lease: LeaseId) -> bool {
+        self.waiting.get(&lease).is_some_and(is_failover)
+            || self.under_way.get(&lease).is_some_and(|turn| turn.is_failover)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -90,9 +98,9 @@ impl FailoverQueue {
         self.under_way.len() < self.burst.turns as usize + self.burst.extra_turns
     }
 
-    fn begin_turn(&mut self, lease: LeaseId, cx: Context) {
+    fn begin_turn(&mut self, lease: LeaseId, command: &Command, cx: Context) {
         let deadline = cx.now + TURN_TIMEOUT + cx.servers.lateness_allowance(cx.now);
-        self.under_way.insert(lease, Turn { began: cx.now, deadline });
+        self.under_way.insert(lease, Turn { began: cx.now, deadline, is_failover: is_failover(command) });
         self.deadlines.push_back((deadline, lease));
     }
 
@@ -109,14 +117,15 @@ impl LeaseManager {
         if queue.under_way.contains_key(&lease) {
             return Some(end);
         }
-        if queue.waiting.contains_key(&lease) {
+        if queue.has_failed(lease) {
             return None;
         }
+        queue.waiting.remove(&lease);
         let waiter = (cx.waiter)(lease.file);
         let is_new_suspect =
             matches!(end, Command::End { suspect: Some(it), .. } if queue.burst.suspects.insert(it));
         if queue.has_room() || waiter == Waiter::Writer || is_new_suspect {
-            queue.begin_turn(lease, cx);
+            queue.begin_turn(lease, &end, cx);
             return Some(end);
         }
         queue.waiting.insert(lease, end);
@@ -124,13 +133,29 @@ impl LeaseManager {
         None
     }
 
+    /// Hands over the leases of a disk that is being vacated, the busiest first.
+    pub(super) fn queue_hand_overs(&mut self, leases: Vec<LeaseId>, cx: Context) {
+        for lease in leases {
+            let queue = &mut self.failovers;
+            if !queue.waiting.contains_key(&lease)
+                && !queue.under_way.contains_key(&lease)
+                && cx.catalog.lease(lease).is_some_and(|grant| grant.stage == Stage::Active)
+            {
+                queue.waiting.insert(lease, Command::hand_over(lease));
+                queue.line_up(lease, Waiter::Nobody, cx);
+                self.record_cause(lease, HandOverCause::Vacating);
+            }
+        }
+        self.advance_failovers(cx);
+    }
+
     /// Begins or moves up the waiting failovers of a file that a client has asked about.
     pub fn hurry_failovers(&mut self, file: FileId, waiter: Waiter, cx: Context) {
         for lease in cx.catalog.leases_of(file).map(|grant| grant.lease.id) {
-            if waiter == Waiter::Writer {
-                self.begin_waiting_failover(lease, cx);
-            } else if self.failovers.waiting.contains_key(&lease) {
-                self.failovers.line_up(lease, waiter, cx);
+            match self.failovers.waiting.get(&lease).is_some_and(is_failover) {
+                true if waiter == Waiter::Writer => self.begin_waiting_failover(lease, cx),
+                true => self.failovers.line_up(lease, waiter, cx),
+                false => {}
             }
         }
     }
@@ -171,7 +196,7 @@ impl LeaseManager {
     fn begin_waiting_failover(&mut self, lease: LeaseId, cx: Context) {
         let Some(end) = self.failovers.waiting.remove(&lease) else { return };
         if cx.catalog.lease(lease).is_some_and(|grant| grant.stage.is_open()) {
-            self.failovers.begin_turn(lease, cx);
+            self.failovers.begin_turn(lease, &end, cx);
             self.actions.push_back(Action::Propose(end));
         }
     }

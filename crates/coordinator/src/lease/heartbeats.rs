@@ -143,11 +143,7 @@ impl LeaseManager {
         let damaged: BTreeSet<_> = damaged.map(|handle| handle.lease).collect();
 
         if cx.catalog.disk_number(report.disk).is_some_and(|disk| cx.servers.should_vacate(disk)) {
-            self.hand_over_all(
-                &self.by_disk.all(replica).collect::<BTreeSet<_>>() - &damaged,
-                HandOverCause::Vacating,
-                cx,
-            );
+            self.queue_hand_overs(self.by_disk.all(replica).filter(|it| !damaged.contains(it)).collect(), cx);
         } else if cx.servers.can_spread() {
             let in_one_rack: BTreeSet<_> = self.by_disk.with(replica, Attention::OneRack).collect();
             self.hand_over_all(&in_one_rack - &damaged, HandOverCause::OneRack, cx);

@@ -139,6 +139,7 @@ impl WaitingWriter {
 
 /// One that has been reported as failed is about to end, and would only cost the writer a refusal or a resend.
 fn offer_announced<'a>(mut grants: Vec<&'a Grant>, leases: &LeaseManager) -> Decision<'a> {
-    grants.retain(|grant| leases.is_announced(grant.lease.id) && !leases.failovers.has(grant.lease.id));
+    grants
+        .retain(|grant| leases.is_announced(grant.lease.id) && !leases.failovers.has_failed(grant.lease.id));
     if grants.is_empty() { Decision::Wait(None) } else { Decision::Offer(grants) }
 }

@@ -117,6 +117,20 @@ async fn serve(options: chunkserver::StartOptions) -> Result<()> {
         () = stop => {}
         never = spare_memory::keep_returning(budget_bytes) => match never {},
     }
-    node::leave_in_time(node::LEAVE_TIMEOUT, server.leave()).await;
+    node::leave_before(until_stuck(|| server.lease_count()), server.leave()).await;
     Ok(())
+}
+
+/// Thousands of leases are handed over in turns, and a slow disk's drain one by one. A failover of the rest would stall their
+/// writers and copy their chunks, so the server stays for as long as they keep going, within the time that systemd allows.
+async fn until_stuck(lease_count: impl Fn() -> usize) {
+    let latest = runtime::now() + 4 * node::LEAVE_TIMEOUT;
+    let (mut fewest, mut deadline) = (lease_count(), runtime::now() + node::LEAVE_TIMEOUT);
+    while runtime::now() < deadline {
+        runtime::sleep(node::LEAVE_TIMEOUT / 100).await;
+        if lease_count() < fewest {
+            fewest = lease_count();
+            deadline = latest.min(runtime::now() + node::LEAVE_TIMEOUT);
+        }
+    }
 }

@@ -322,6 +322,12 @@ fn a_clients_second_report_fences_only_a_primary_that_has_not_acknowledged_the_h
 impl Leader {
     /// With so many files, whose leases are all on a server that has just gone missing.
     fn after_a_death(files: usize) -> (Self, Vec<LeaseId>) {
+        let (mut leader, leases) = Self::with_files(files);
+        leader.miss_first_server();
+        (leader, leases)
+    }
+
+    fn with_files(files: usize) -> (Self, Vec<LeaseId>) {
         let mut leader = Self::new();
         let grant = |nth| {
             leader.file = leader.log.create(&format!("/{nth}"));
@@ -331,9 +337,12 @@ impl Leader {
         };
         let leases = (0..files).map(grant).collect();
         leader.transcript();
-        let server = leader.log.server_of_incarnation(Incarnation(0)).unwrap();
-        leader.step(|manager, cx| manager.handle_missing_server(server, cx));
         (leader, leases)
+    }
+
+    fn miss_first_server(&mut self) {
+        let server = self.log.server_of_incarnation(Incarnation(0)).unwrap();
+        self.step(|manager, cx| manager.handle_missing_server(server, cx));
     }
 
     fn proposed_ends(&mut self) -> Vec<LeaseId> {
@@ -402,4 +411,20 @@ fn failovers_that_wait_for_their_servers_let_ever_more_begin() {
         assert_eq!(leader.proposed_ends().len(), count);
         leader.advance(500);
     }
+}
+
+#[test]
+fn a_stopping_servers_hand_overs_take_turns_and_become_failovers_if_it_dies_first() {
+    let (mut leader, leases) = Leader::with_files(200);
+    for count in [128, 0] {
+        leader.heartbeat(&Heartbeat { leaving: true, ..heartbeat(0) });
+        assert_eq!(leader.transcript(), vec!["hand 1 over to 1"; count]);
+    }
+    let mut writer = WaitingWriter::new(LeaseId { version: Version(0), ..leases[199] }, 0);
+    assert!(matches!(writer.poll(&leader.log, &leader.manager, leader.now), Decision::Offer(_)));
+
+    leader.miss_first_server();
+    assert_eq!(leader.proposed_ends(), leases[..129]);
+    leader.advance(500);
+    assert_eq!(leader.proposed_ends(), leases[129..]);
 }
