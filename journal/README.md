@@ -31,6 +31,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [What healthy means](what-healthy-means.md): nothing known to be wrong, and nothing left to hear.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
 - [Where a kill's time goes](where-a-kill-goes.md): the kernel's teardown of the process, and nine syncs that became six.
+- [Pacing failovers](pacing-failovers.md): writers go first at a rack's death, and the rest take as many turns as the leader has room for. A stopping server's hand-overs do too.
 - [Failing leases over together](failing-over-together.md): thousands of leases share a few log entries and calls, and the leader's periodic work at 48,000 disks.
 - [Rotation interval](rotation-interval.md): a lease stayed put for a minute, and now for a tenth of its file's retention.
 - [Moving fewer leases](moving-fewer-leases.md): a lease moves only for lasting slowness, a new leader announces none again, and a quiet file may keep its own.

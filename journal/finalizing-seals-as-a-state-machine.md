@@ -39,4 +39,4 @@ In the simulator, one of four servers loses its power under 800 idle leases, and
 With the changes that landed beside it, the same story seals its leases in 0.5 s and finalizes them in 0.6 s more, with 171 entries.
 
 A seal still costs three requests to adopt, one of them to the dead disk, and one copy. Sharing calls between seals wasn't tried: one slow replica would hold up the others' replies.
-Nothing here was timed on real processes, so the goal for a rack's death under 20,000 open files is unmeasured.
+Nothing here was timed on real processes. [Pacing failovers](pacing-failovers.md) has a rack's death under 20,000 open files.

@@ -8,6 +8,8 @@ A row that names no test or bug file rests on reading.
 | What was admitted | Outcome |
 |---|---|
 | BH3: the wait for a lease to run out begins again at each election | [BH3](bugs/BH3-each-election-restarted-a-leases-wait.md) |
+| BP3: with most servers dead, elections restart grace periods | [They run on while three servers are up](timers-and-elections.md#no-mass-repair) |
+| After H191: a volume that moves quickly counts as a clone | [A copy is known by its stamp](bugs/H191-a-moved-volume-taken-for-a-copy.md#a-quicker-move) |
 | BH4: leases go back and forth between slow disks | [H316](bugs/H316-an-overloaded-leader-makes-more-work.md) |
 | BH10: idle partitions hold up commits | [BH10](bugs/BH10-idle-partitions-held-up-commits.md) |
 | BH11: librdkafka stops after a topic is rotated | [H302](bugs/H302-a-producer-that-is-no-longer-known.md) and [W420](bugs/W420-a-consumer-read-a-moved-file.md) |
@@ -52,10 +54,8 @@ Each is in [the known issues](../docs/known-issues.md). These have a test that i
 | BX4: full tables of writers end leases without limit | Each hand-over costs its writer at least 16,384 records or requests. Delaying it would stall the file's honest writers. Charging the token that meets the full table would let a hostile one put that charge on another | `a_token_that_fills_tables_of_writers…` |
 | X10 and after it: strangers keep clients out, and a fast clock costs nodes their priority | A client has no secret that a chunkserver can check. Forgetting a fast clock's proofs would let them be replayed | In [its file](bugs/X10-a-flood-of-challenges.md#what-is-left) |
 | BP1: repair stops at about 90% | Repair that [used that room](space-and-disks.md) stopped all appends. `status` names the cause | `repair_ends_in_a_cluster_that_only_just_has_room` |
-| BP3: with most servers dead, elections restart grace periods | A leader can't tell that from [a cluster that is being stopped](timers-and-elections.md#no-mass-repair) | `grace_periods_run_on_through_elections…` |
 | BP4: a first freeze fails leases over | A pause may stall appends for only 300 ms, so [the timeout can't outlast it](failure-detector.md#the-choices). The failovers under packet loss weren't traced | `a_first_freeze_of_300_ms…` |
 | After H210: an election loses track of an unlisted copy | Audits and finalizing would have to change the same rows | `a_copy_whose_reply_was_lost_saves_its_chunk_under…` |
-| After H191: a volume that moves quickly counts as a clone | Until the old process reports the failure, it looks just like one | `volumes_that_move_with_their_address_before…` |
 | After H107: two lost frames are named in turn | The first one's end may be known only once it is given up | `a_seal_names_both_lost_frames_of_one_chunk` |
 | After H190: a disk that another program keeps full keeps purged records | A short segment's file becomes the reserve | `a_disk_that_stays_full_erases_a_long_segment…` |
 | BH9: numbers wait for a final seal, and so for the dead one of only three servers | A number must never change, and a seal can until three disks have it | `records_are_read_by_number_though_one_of_only_three…` |

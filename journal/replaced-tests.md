@@ -3003,3 +3003,12 @@ This has had no independent check. In seed 2965, at level 3, a lease had a frame
 |---|---|
 | `another_token_that_uses_an_id_from_no_block_neither_stops_nor_reorders_its_producer` | It demanded that two tokens both store batches under one id and sequence number, which is [what stored a retry twice](producer-ids-that-belong-to-a-token.md). `an_id_from_no_block_stays_with_its_first_token_and_no_other_stops_it_or_stores_its_retry` has the producer go first. It demands the same of the producer, and that every batch of the other token be refused |
 | The refusals of `cleanup.policy=compact` and `max.message.bytes`, in `kafka_topics.rs` and `test_kafka_configs.py` | Both are now served. An unknown policy and `max.compaction.lag.ms` on a compacted topic must be refused in their place |
+
+## Failovers take fewer turns
+
+These have had no independent check. They pinned the fixed number of turns, which [now follows the delay](pacing-failovers.md).
+
+| Test | Change |
+|---|---|
+| `failovers_take_turns_except_for_one_that_a_writer_asks_about` | `a_writers_failover_begins_at_once_and_a_readers_has_the_next_turn` expects 128 turns and not 512, and checks a reader's place too |
+| `failovers_that_wait_for_their_servers_let_ever_more_begin` | It doubles from 128 and not from 512 |

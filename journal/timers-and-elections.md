@@ -23,4 +23,7 @@ rows each failed there before.
 Time without a leader doesn't count, so a power cut of the whole cluster uses up no grace. But an operator may stop the servers first, and the coordinators an hour later. So while most
 servers are silent nobody is recorded, and once most are missing the records are cleared. The price is that with most servers really dead, *and* no term as long as the grace period, only rescues are made.
 
+That price was BP3. The records are now cleared only if fewer than three servers are left as well, since three can go on repairing, and a steady leader would have counted the time.
+A stop that leaves three running therefore uses up the others' grace. So while most of a cluster boots, repair also holds back for servers whose grace has ended.
+
 Having servers report their own downtime wasn't an option, since a dead one reports nothing. The time of day would have counted a weekend's shutdown, and trusted clocks that ages don't.

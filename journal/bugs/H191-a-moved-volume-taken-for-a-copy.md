@@ -15,6 +15,9 @@ A disk that the incumbent has reported as failed isn't taken for a copy, as was 
 
     cargo test --workspace --test stories volumes_that_have_moved_with_their_address
 
-## What is left
+## A quicker move
 
-If the newcomer asks before the leader has heard that the disk failed, it still counts as a clone, and has to be restarted once the old process has stopped.
+A newcomer that asked before the leader had heard of the failure still counted as a clone. Now its disk counts as a copy only once the incumbent has reported a later stamp than the newcomer's, which a process that has lost its volume never can.
+That takes up to two heartbeats for a disk with a lease, and 30 s for an idle one. If the incumbent dies sooner, a real copy is let in. It then has the newest stamp that anybody knows of, just as if it had started after that death.
+
+    cargo test --workspace --test stories volumes_that_move_with_their_address

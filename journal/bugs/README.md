@@ -393,7 +393,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H170](H170-failovers-starve-raft.md) | Fixed | A leader that was behind with failovers blamed sound servers, and lost its quorum |
 | [H180](H180-a-server-that-boots-and-dies.md) | **Partly open** | A server that booted after a power cut and died again left its files waiting for an operator |
 | [H190](H190-erasing-panicked-a-full-disk.md) | **Partly open** | Erasing a segment could panic the server of a full disk |
-| [H191](H191-a-moved-volume-taken-for-a-copy.md) | **Partly open** | A volume that moved with its address was taken for a copy |
+| [H191](H191-a-moved-volume-taken-for-a-copy.md) | Fixed | A volume that moved with its address was taken for a copy |
 | [H210](H210-a-copy-whose-reply-was-lost.md) | Fixed | A seal waited for a frame that an unlisted copy had |
 | [H230](H230-a-refused-record-leaves-its-file.md) | Fixed | With small chunks, a first record that is too large leaves an empty file |
 | [H231](H231-a-spinning-disk-taken-for-flash.md) | Fixed | A spinning disk can be taken for flash |
@@ -459,7 +459,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H821](H821-status-panicked-as-a-server-joined.md) | Fixed | A coordinator panicked while its cluster was starting |
 | [H831](H831-needless-stops-of-windows-around-the-finalizing.md) | Fixed | Whole windows failed after `trim --age`, around the finalizing |
 | [H860](H860-a-hung-log-was-blamed-on-its-disk.md) | Fixed | The alarm for a hung log device named only the data disk |
-| [H861](H861-a-lease-that-nobody-took-up-is-called-lost.md) | **Open** | A lease that no server took up is called lost |
+| [H861](H861-a-lease-that-nobody-took-up-is-called-lost.md) | Fixed | A lease that no server took up is called lost |
 | [H870](H870-a-put-back-record-taken-for-a-cut.md) | Fixed | A reader by number took a record that was put back for a cut one |
 | [H882](H882-a-new-stream-reported-an-old-trim.md) | Fixed | A new Spark stream with `since` reported a trim that came before it |
 | [H891](H891-followers-gave-up-at-their-start.md) | Fixed | A follower that started while a seal waited gave up |
