@@ -164,7 +164,6 @@ impl InOrder<ReplicateBundle> for Server {
 impl Server {
     /// The replica that a batch is for, once its disk is at the batch's level.
     async fn secondary_for(&self, request: &Replicate) -> Result<Arc<Replica>, Refusal> {
-        runtime::step_aside();
         let replica = self.leases.get(request.lease)?;
         replica.primary.as_ref().ok_or(Refusal::NoLease)?.count_batch();
         if replica.driver.store.level() < *request.level {

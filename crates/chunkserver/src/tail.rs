@@ -45,7 +45,6 @@ pub(crate) struct Follower {
 }
 
 pub(crate) fn tail(server: &Arc<Server>, call: Accepted<Tail>, _: Bytes) {
-    runtime::step_aside();
     let Tail { lease, wait, .. } = call.request;
     let begun = server.leases.get(lease).and_then(|replica| {
         let read = replica.driver.with(|shard| shard.begin_read(lease))?;

@@ -24,8 +24,6 @@ pub trait Host: Clock + Net + Disk {
         waker.wake_by_ref();
     }
 
-    fn step_aside(&self) {}
-
     fn worker_count(&self) -> usize {
         1
     }

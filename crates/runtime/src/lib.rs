@@ -25,9 +25,7 @@ pub use linux::{
     guard_look_ups_against_forks, move_heap_to_huge_pages, overflow_from, sleep_between_turns,
     wake_idle_overflow,
 };
-pub use task::{
-    Task, on_disk_thread, spawn, spawn_on_disk_thread, step_aside, with_panic_handler, yield_now,
-};
+pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, with_panic_handler, yield_now};
 
 /// The process is short of memory or of file descriptors, which says nothing about the disk or the peer that it was using.
 pub fn is_resource_exhaustion(error: &std::io::Error) -> bool {

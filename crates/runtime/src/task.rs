@@ -40,12 +40,6 @@ pub fn on_disk_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 
     task
 }
 
-/// Makes this task, and those that it spawns from now on, the first to move to another thread when one is too busy. They should
-/// share little with the others, and have about half of the work.
-pub fn step_aside() {
-    host::with(|host| host.step_aside());
-}
-
 /// Lets the tasks that are ready run first. With none, it costs no trip to another thread.
 pub async fn yield_now() {
     let mut has_yielded = false;

@@ -47,10 +47,6 @@ impl Host for Linux {
         let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(waker));
     }
 
-    fn step_aside(&self) {
-        overflow::step_aside();
-    }
-
     fn worker_count(&self) -> usize {
         overflow::worker_count()
     }

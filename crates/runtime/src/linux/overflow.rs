@@ -1,11 +1,9 @@
-//! Keeping a process's tasks on as few threads as will do, and each task on one of them.
+//! Keeping a process's tasks on one thread until that thread is busy.
 //!
 //! A work-stealing runtime wakes a second thread whenever two tasks are ready, and on a virtual machine a wake-up costs more
 //! than most polls do. So tasks run on the *event loop*, which is a runtime with one thread. While that is busy enough for
-//! queues to form, the tasks that have [stepped aside](crate::step_aside) move to a second such runtime, the *side loop*. If that
-//! divides the work badly, all move to the work-stealing *overflow* runtime. A task moves at its next poll, with its sockets.
+//! queues to form, each task moves to the *overflow* runtime at its next poll, with its sockets, and later it moves back.
 
-use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::sync::OnceLock;
@@ -21,56 +19,30 @@ use super::turns::Rest;
 use crate::{Clock, Instant};
 
 const WINDOW: Duration = Duration::from_millis(50);
-/// The load is judged each time that either kind of task has had this much more time.
-const CHECK_INTERVAL: Duration = Duration::from_millis(1);
-/// Tasks leave the event loop as soon as their polls have taken this much of one window.
+/// Tasks overflow as soon as their polls have taken this much of one window.
 const BUSY_TIME_MAX: Duration = Duration::from_millis(30);
-/// The two loops divide the work badly if one has over that much, and over this many times what the other has.
-const IMBALANCE_MAX: u64 = 3;
-/// With more than two threads to go to, tasks leave the two loops once either has had this much.
-const LOOP_TIME_MAX: Duration = Duration::from_millis(42);
-/// How long tasks stay away after the last window that was too busy.
+/// How long tasks stay on the overflow threads after the last window that was too busy.
 const RETURN_DELAY: Duration = Duration::from_millis(250);
 /// What the overflow threads allocated has been freed by the time that they have been idle for this long.
 const WAKING_PERIOD: Duration = Duration::from_secs(150);
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
 
-thread_local! {
-    /// Whether the task that this thread is polling has stepped aside.
-    static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
-}
-
 struct Threads {
     event_loop: Handle,
-    others: Option<OtherThreads>,
+    overflow: Option<Runtime>,
     load: Load,
     rest: Rest,
-}
-
-struct OtherThreads {
-    side_loop: Runtime,
-    overflow: Runtime,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Home {
-    EventLoop,
-    SideLoop,
-    Overflow,
 }
 
 /// Makes `event_loop`, which should have one worker, the home of every task that this process [spawns](crate::spawn).
 /// `overflow` describes the threads that take over while it is too busy, if there are any. Only the first call counts.
 ///
-/// Every thread of each runtime must call [`sleep_between_turns`] before it parks.
+/// Every thread of both runtimes must call [`sleep_between_turns`] before it parks.
 pub fn overflow_from(event_loop: Handle, overflow: Option<Builder>) -> io::Result<()> {
-    let _ = THREADS.set(Threads::new(event_loop, overflow)?);
+    let overflow = overflow.map(|mut builder| builder.enable_all().build()).transpose()?;
+    let _ = THREADS.set(Threads { event_loop, overflow, load: Load::default(), rest: Rest::default() });
     Ok(())
-}
-
-pub(super) fn step_aside() {
-    IS_ASIDE.set(true);
 }
 
 /// Blocks a thread that has run out of work, for as long as a task is [resting](crate::rest_until).
@@ -82,27 +54,23 @@ pub(super) fn rest() -> Option<&'static Rest> {
     Some(&THREADS.get()?.rest)
 }
 
-/// Wakes the other threads if they have lately fallen idle, so that each runs its hook as it parks again.
+/// Wakes the overflow threads if they have lately fallen idle, so that each runs its hook as it parks again.
 pub fn wake_idle_overflow() {
-    let Some(Threads { others: Some(others), load, .. }) = THREADS.get() else { return };
-    for (runtime, until) in
-        [(&others.side_loop, &load.divides_until), (&others.overflow, &load.overflows_until)]
-    {
-        let until = until.load(Relaxed);
-        let idle_time = nanoseconds(Linux.now().since_boot).checked_sub(until);
-        if until > 0 && idle_time.is_some_and(|time| time < nanoseconds(WAKING_PERIOD)) {
-            for _ in 0..runtime.metrics().num_workers() {
-                // Each task holds its thread, so the next one wakes another.
-                #[allow(clippy::disallowed_methods)]
-                runtime.spawn(async { std::thread::sleep(Duration::from_millis(2)) });
-            }
+    let Some(Threads { overflow: Some(overflow), load, .. }) = THREADS.get() else { return };
+    let until = load.overflows_until.load(Relaxed);
+    let idle_time = nanoseconds(Linux.now().since_boot).checked_sub(until);
+    if until > 0 && idle_time.is_some_and(|time| time < nanoseconds(WAKING_PERIOD)) {
+        for _ in 0..overflow.metrics().num_workers() {
+            // Each task holds its thread, so the next one wakes another.
+            #[allow(clippy::disallowed_methods)]
+            overflow.spawn(async { std::thread::sleep(Duration::from_millis(2)) });
         }
     }
 }
 
 pub(super) fn spawn(task: BoxFuture<'static, ()>) {
     match THREADS.get() {
-        Some(threads) => threads.spawn(task, IS_ASIDE.get()),
+        Some(threads) => threads.spawn(task),
         None => drop(tokio::spawn(task)),
     }
 }
@@ -116,102 +84,55 @@ pub(super) fn worker_count() -> usize {
 }
 
 fn overflow() -> Option<&'static Runtime> {
-    Some(&THREADS.get()?.others.as_ref()?.overflow)
+    THREADS.get()?.overflow.as_ref()
 }
 
 impl Threads {
-    fn new(event_loop: Handle, overflow: Option<Builder>) -> io::Result<Self> {
-        let build = |mut builder: Builder| {
-            let overflow = builder.enable_all().build()?;
-            io::Result::Ok(OtherThreads { side_loop: builder.worker_threads(1).build()?, overflow })
-        };
-        let others = overflow.map(build).transpose()?;
-        let has_more_threads = others.as_ref().is_some_and(|it| it.overflow.metrics().num_workers() > 2);
-        Ok(Self {
-            event_loop,
-            others,
-            load: Load { has_more_threads, ..Load::default() },
-            rest: Rest::default(),
-        })
-    }
-
     /// A task moves by being spawned again. That polls it, and so gives whatever it waits for its new waker.
-    fn spawn(&'static self, mut task: BoxFuture<'static, ()>, mut is_aside: bool) {
-        let home = self.load.home(is_aside, Linux.now());
-        let runtime = match (home, &self.others) {
-            (Home::SideLoop, Some(others)) => others.side_loop.handle(),
-            (Home::Overflow, Some(others)) => others.overflow.handle(),
-            _ => &self.event_loop,
-        };
-        runtime.spawn(async move {
+    fn spawn(&'static self, mut task: BoxFuture<'static, ()>) {
+        let overflows = self.load.overflows(Linux.now());
+        let home = self.overflow.as_ref().filter(|_| overflows).map_or(&self.event_loop, Runtime::handle);
+        home.spawn(async move {
             let must_move = poll_fn(|context| {
                 let began = Linux.now();
-                if self.load.home(is_aside, began) != home {
+                if self.load.overflows(began) != overflows {
                     return Poll::Ready(true);
                 }
-                IS_ASIDE.set(is_aside);
                 let polled = task.as_mut().poll(context);
-                is_aside = IS_ASIDE.replace(false);
                 let ended = Linux.now();
-                self.load.record_poll(is_aside, began, ended);
+                self.load.record_poll(began, ended);
                 self.rest.end_if_due(ended);
                 polled.map(|()| false)
             });
             if must_move.await {
-                self.spawn(task, is_aside);
+                self.spawn(task);
             }
         });
     }
 }
 
-/// How much time polls have lately taken. Times are in nanoseconds, and a race between threads only blurs one window.
+/// How much time polls have lately taken. Every field is in nanoseconds, and a race between threads only blurs one window.
 #[derive(Default)]
 struct Load {
-    has_more_threads: bool,
     window_began: AtomicU64,
-    /// That of the tasks which haven't stepped aside, and that of those which have.
-    busy: [BusyTime; 2],
-    divides_until: AtomicU64,
+    busy: AtomicU64,
     overflows_until: AtomicU64,
 }
 
-/// Each loop adds to its own at every poll, so each has a cache line.
-#[derive(Default)]
-#[repr(align(64))]
-struct BusyTime(AtomicU64);
-
 impl Load {
-    fn home(&self, is_aside: bool, now: Instant) -> Home {
-        let now = nanoseconds(now.since_boot);
-        if now < self.overflows_until.load(Relaxed) {
-            Home::Overflow
-        } else if is_aside && now < self.divides_until.load(Relaxed) {
-            Home::SideLoop
-        } else {
-            Home::EventLoop
-        }
+    fn overflows(&self, now: Instant) -> bool {
+        nanoseconds(now.since_boot) < self.overflows_until.load(Relaxed)
     }
 
-    fn record_poll(&self, is_aside: bool, began: Instant, ended: Instant) {
+    fn record_poll(&self, began: Instant, ended: Instant) {
         let now = nanoseconds(ended.since_boot);
         if now >= self.window_began.load(Relaxed) + nanoseconds(WINDOW) {
             self.window_began.store(now, Relaxed);
-            self.busy.iter().for_each(|busy| busy.0.store(0, Relaxed));
+            self.busy.store(0, Relaxed);
         }
         let time = nanoseconds(ended - began);
-        let before = self.busy[usize::from(is_aside)].0.fetch_add(time, Relaxed);
-        let own = before + time;
-        if before / nanoseconds(CHECK_INTERVAL) == own / nanoseconds(CHECK_INTERVAL) {
-            return;
-        }
-        let other = self.busy[usize::from(!is_aside)].0.load(Relaxed);
-        let until = now + nanoseconds(RETURN_DELAY);
-        if own + other > nanoseconds(BUSY_TIME_MAX) {
-            self.divides_until.store(until, Relaxed);
-        }
-        let is_lopsided = own > nanoseconds(BUSY_TIME_MAX) && own > IMBALANCE_MAX * other;
-        if is_lopsided || self.has_more_threads && own > nanoseconds(LOOP_TIME_MAX) {
-            self.overflows_until.store(until, Relaxed);
+        if self.busy.fetch_add(time, Relaxed) + time > nanoseconds(BUSY_TIME_MAX) {
+            self.overflows_until.store(now + nanoseconds(RETURN_DELAY), Relaxed);
         }
     }
 }
@@ -230,32 +151,17 @@ mod tests {
     use crate::net::listen;
 
     #[test]
-    fn tasks_leave_the_event_loop_only_while_their_polls_take_most_of_a_thread() {
-        use Home::{EventLoop, Overflow, SideLoop};
-
+    fn tasks_overflow_only_while_their_polls_take_most_of_a_thread() {
         let at = |micros| Instant::BOOT + Duration::from_micros(micros);
-        let homes_after = |load: &Load, millis: std::ops::Range<u64>, poll_micros: [u64; 2]| {
-            for ms in millis.clone() {
-                load.record_poll(false, at(ms * 1000), at(ms * 1000 + poll_micros[0]));
-                load.record_poll(true, at(ms * 1000), at(ms * 1000 + poll_micros[1]));
-            }
-            [false, true].map(|is_aside| load.home(is_aside, at(millis.end * 1000)))
-        };
         let load = Load::default();
-        assert_eq!(homes_after(&load, 0..500, [500, 0]), [EventLoop; 2]);
-        assert_eq!(homes_after(&load, 500..540, [950, 0]), [Overflow; 2]);
-        assert_eq!(
-            homes_after(&load, 540..700, [100, 0]),
-            [Overflow; 2],
-            "a short lull moved the tasks back"
-        );
-        assert_eq!(homes_after(&load, 700..1000, [250, 250]), [EventLoop; 2]);
-        assert_eq!(homes_after(&load, 1000..1100, [950, 600]), [EventLoop, SideLoop]);
-        assert_eq!(homes_after(&load, 1100..1200, [100, 950]), [Overflow; 2]);
-
-        let load = Load { has_more_threads: true, ..Load::default() };
-        assert_eq!(homes_after(&load, 0..100, [700, 600]), [EventLoop, SideLoop]);
-        assert_eq!(homes_after(&load, 100..200, [950, 600]), [Overflow; 2]);
+        let overflows_after = |millis: std::ops::Range<u64>, poll_micros: u64| {
+            millis.clone().for_each(|ms| load.record_poll(at(ms * 1000), at(ms * 1000 + poll_micros)));
+            load.overflows(at(millis.end * 1000))
+        };
+        assert!(!overflows_after(0..500, 500));
+        assert!(overflows_after(500..540, 950));
+        assert!(overflows_after(540..700, 100), "a short lull moved the tasks back");
+        assert!(!overflows_after(700..1000, 500));
     }
 
     #[test]
@@ -266,9 +172,10 @@ mod tests {
             .on_thread_park(|| _ = ONE.get().inspect(|threads| threads.rest.sleep()))
             .build()
             .unwrap();
-        let threads = ONE.get_or_init(|| Threads::new(event_loop.handle().clone(), None).unwrap());
+        let (event_loop, load, rest) = (event_loop.handle().clone(), Load::default(), Rest::default());
+        let threads = ONE.get_or_init(|| Threads { event_loop, overflow: None, load, rest });
         let (done, finished) = std::sync::mpsc::channel();
-        let task = Box::pin(async move {
+        threads.spawn(Box::pin(async move {
             for is_busy in [false, true, false] {
                 let deadline = crate::now() + Duration::from_millis(2);
                 let spinning = async {
@@ -282,8 +189,7 @@ mod tests {
                 }
             }
             done.send(()).unwrap();
-        });
-        threads.spawn(task, false);
+        }));
         assert_eq!(finished.recv(), Ok(()));
     }
 
@@ -292,12 +198,21 @@ mod tests {
         let build =
             |name| Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
         let event_loop = build("loop").unwrap();
-        let mut overflow = Builder::new_multi_thread();
-        overflow.worker_threads(2).thread_name("overflow");
-        let threads = Threads::new(event_loop.handle().clone(), Some(overflow)).unwrap();
+        let overflow = Builder::new_multi_thread()
+            .worker_threads(2)
+            .thread_name("overflow")
+            .enable_all()
+            .build()
+            .unwrap();
+        let threads = Threads {
+            event_loop: event_loop.handle().clone(),
+            overflow: Some(overflow),
+            load: Load::default(),
+            rest: Rest::default(),
+        };
         let is_on = |name| std::thread::current().name() == Some(name);
         let (done, finished) = std::sync::mpsc::channel();
-        let task = Box::pin(async move {
+        Box::leak(Box::new(threads)).spawn(Box::pin(async move {
             let mut listener = listen("127.0.0.1:0").await.unwrap();
             let mut caller = MovableSocket::new(TcpStream::connect(listener.addr()).await.unwrap());
             let (mut callee, _) = listener.accept().await.unwrap();
@@ -317,8 +232,7 @@ mod tests {
             };
             let (reply, ..) = tokio::try_join!(reader.read_u8(), writer.write_all(&sent), moving).unwrap();
             done.send(reply).unwrap();
-        });
-        Box::leak(Box::new(threads)).spawn(task, false);
+        }));
         assert_eq!(finished.recv(), Ok(7));
     }
 }
