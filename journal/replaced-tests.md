@@ -2997,11 +2997,12 @@ This has had no independent check. In seed 2965, at level 3, a lease had a frame
 | `with_retention_three_disks_take_50_mb_s_within_70_ms` | It is joined with the test of 30 MB/s, and has that test's limit of 50 ms. The loads and the seed are the same |
 | The simulator's view of what is durable | It also counts a replica that has no durable file, if its first extent lies at or after a durable [birth mark](births.md). This has had no independent check |
 
-## A Kafka producer's id from no block
+## Kafka's old producer ids, and compacted topics
 
 | Test | Why, and what replaces it |
 |---|---|
 | `another_token_that_uses_an_id_from_no_block_neither_stops_nor_reorders_its_producer` | It demanded that two tokens both store batches under one id and sequence number, which is [what stored a retry twice](producer-ids-that-belong-to-a-token.md). `an_id_from_no_block_stays_with_its_first_token_and_no_other_stops_it_or_stores_its_retry` has the producer go first. It demands the same of the producer, and that every batch of the other token be refused |
+| `a_trim_of_a_skipped_lease_hides_no_record_of_the_leases_beside_it` | Its six servers could put two leases on the three that it loses, and it then waited for ever. It has twelve, and asserts that no other lease is lost. Its fault and its demands are the same |
 | The refusals of `cleanup.policy=compact` and `max.message.bytes`, in `kafka_topics.rs` and `test_kafka_configs.py` | Both are now served. An unknown policy and `max.compaction.lag.ms` on a compacted topic must be refused in their place |
 
 ## Failovers take fewer turns

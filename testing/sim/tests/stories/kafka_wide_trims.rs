@@ -11,12 +11,12 @@ use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::width::WidthLimits;
 use protocol::{ChunkIndex, Offset, RecordNumber};
 use runtime::sleep;
-use tallyfs_sim::{Cluster, KafkaClaim};
+use tallyfs_sim::{Cluster, KafkaClaim, Node, Settings, Story};
 
-use crate::hidden_losses::story::{PATH, SECOND};
+use crate::hidden_losses::story::{CHUNK_BYTES, PATH, SECOND};
 use crate::kafka_calls::{topic, write_each};
 use crate::kafka_groups::{Member, group};
-use crate::kafka_produce::{Gateway, letters, tell, tell_at};
+use crate::kafka_produce::{Gateway, letters, tell, tell_as, tell_at};
 
 /// Each of the file's two sets of three leases has this many records.
 const HALF: u64 = 40;
@@ -247,7 +247,9 @@ fn a_forced_trim_hides_no_stored_record_and_consumers_stop_at_its_gaps_until_tho
 
 #[test]
 fn a_trim_of_a_skipped_lease_hides_no_record_of_the_leases_beside_it() {
-    tell(async |cluster, client, [mut gateway, _]| {
+    // With enough servers, no other lease has the three that are lost.
+    let settings = Settings { clients: 2, disks_by_server: vec![1; 12], ..Settings::plain(CHUNK_BYTES) };
+    tell_as(Story::on(settings).damaging_disks(), async |cluster, client, [mut gateway, _]| {
         client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
         for id in 0..HALF.cast_signed() {
             gateway.produce(letters(KafkaClaim { id, epoch: 0, sequence: 0 }, "a")).await.unwrap();
@@ -258,6 +260,8 @@ fn a_trim_of_a_skipped_lease_hides_no_record_of_the_leases_beside_it() {
             crate::verdicts::end_lease(cluster, &client, lease).await;
         }
         let servers = cluster.replicas(&leases[0]);
+        let is_lost = |node: &std::rc::Rc<Node>| servers.iter().any(|it| it.addr == node.addr);
+        assert!(!leases[1..].iter().any(|it| cluster.replicas(it).iter().all(is_lost)));
         servers.iter().for_each(|it| it.stop(tallyfs_sim::Stop::PowerCut));
         sleep(30 * SECOND).await;
         // They stay down, so the lease can't be sealed.
