@@ -47,3 +47,11 @@ These are simulated times from the power until a writer goes on whose primary st
 | None | 11.5 s | |
 | One | **33.5 s** | 12.1 s |
 | Two | | **34.7 s** |
+
+On real processes, with every record checked, these are the longest stalls less the 2 s of darkness. The build was unoptimised, and three small clusters shared four busy cores, in one run each.
+
+| Scenario | From the power |
+|---|---|
+| `power-cut-one-server-gone`, at a quarter of its load | 12.0 s |
+| `large/site-power-cut`, with 50 writers | **35.5 s** |
+| The same, with `--old-images-tolerated 1` | **15.8 s** |
