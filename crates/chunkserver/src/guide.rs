@@ -9,13 +9,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature};
 use protocol::messages::guides::Guided;
+use protocol::messages::held::Held;
 use protocol::messages::layout::{
     AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, LeaseOffer, TaggedCommit, Watch,
 };
 use protocol::messages::tokens::{ConfirmFileToken, GrantedFileToken, RenewFileToken};
 use protocol::messages::width::Bucket;
 use protocol::{FileId, LeaseId, Principal, Refusal, Request, TokenId, Version};
-use rpc::{Account, Coalescer, MemoryBudget, Responder, Router, WeakMap};
+use rpc::{Account, Coalescer, HeldPolls, MemoryBudget, Responder, Router, WeakMap};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -28,6 +29,7 @@ const OFFERS_KEPT: Duration = Duration::from_secs(10);
 const FILE_KEPT: Duration = Duration::from_secs(600);
 /// The calls share the heartbeats' connection, so they must stay well within the leader's window for it.
 const CALLS_MAX: usize = 4096;
+const HELD_WATCHES_MAX: usize = 2048;
 /// A server that has had no heartbeat reply for this long sends its clients to the coordinators.
 const OUT_OF_TOUCH_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -37,6 +39,7 @@ pub(crate) struct Guide {
     offers: Answers<(LeaseId, Option<Bucket>), Vec<LeaseOffer>>,
     fences: Answers<LeaseId, bool>,
     versions: Answers<LeaseId, Version>,
+    held_versions: Arc<HeldPolls<LeaseId, Version>>,
     /// Each principal's reports go by themselves, so that a false commit mark hides no other token's (S10).
     reports: Answers<(LeaseId, Principal), ()>,
     highest_commits: WeakMap<(LeaseId, Principal), Mutex<Option<TaggedCommit>>>,
@@ -53,6 +56,7 @@ impl Guide {
             offers: Coalescer::default(),
             fences: Coalescer::default(),
             versions: Coalescer::default(),
+            held_versions: HeldPolls::new(HELD_WATCHES_MAX),
             reports: Coalescer::default(),
             highest_commits: WeakMap::default(),
             file_tokens: Coalescer::default(),
@@ -124,8 +128,16 @@ async fn await_fence(
 
 async fn watch(server: Arc<Server>, request: Watch, principal: Principal) -> Result<Version, Refusal> {
     let past = LeaseId { file: request.file, version: request.past };
-    let asking = pass_on(server.clone(), past, request, principal);
-    server.guide.versions.join(past, |_| Duration::ZERO, asking).await
+    server.check_guiding(past.file)?;
+    let hold = |last: &Version| {
+        let (server, request) =
+            (server.clone(), Guided { added: Added, principal, request: Held::new(request.clone(), last) });
+        async move { server.coordinators.call(&request, COORDINATOR_TIMEOUT).await.map_err(|_| out_of_touch()) }
+    };
+    let (guide, guided) = (server.clone(), Guided { added: Added, principal, request: request.clone() });
+    let asking = async move { guide.ask_leader(past.file, principal, &guided).await };
+    let asking = server.guide.versions.join(past, |_| Duration::ZERO, asking);
+    unless_isolated(&server, past, server.guide.held_versions.poll(past, asking, hold)).await
 }
 
 /// Each report is answered only once the leader has had its commit mark, or a higher one.
@@ -166,7 +178,6 @@ async fn renew_file_token(
     Ok(GrantedFileToken { lifetime: granted.lifetime.saturating_sub(asked.elapsed()), ..granted })
 }
 
-/// A primary that has lost both secondaries may be the one that is cut off, and its writers would wait while it found that out.
 async fn pass_on<R: Request>(
     server: Arc<Server>,
     lease: LeaseId,
@@ -174,6 +185,15 @@ async fn pass_on<R: Request>(
     principal: Principal,
 ) -> Result<R::Reply, Refusal> {
     let request = Guided { added: Added, principal, request };
+    unless_isolated(&server, lease, server.ask_leader(lease.file, principal, &request)).await
+}
+
+/// A primary that has lost both secondaries may be the one that is cut off, and its writers would wait while it found that out.
+async fn unless_isolated<T>(
+    server: &Server,
+    lease: LeaseId,
+    asking: impl Future<Output = Result<T, Refusal>>,
+) -> Result<T, Refusal> {
     let isolated = async {
         while !server.leases.is_isolated(lease) {
             runtime::sleep(server.config.keepalive_interval).await;
@@ -182,17 +202,12 @@ async fn pass_on<R: Request>(
     tokio::select! {
         biased;
         () = isolated => Err(out_of_touch()),
-        answer = server.ask_leader(lease.file, principal, &request) => answer,
+        answer = asking => answer,
     }
 }
 
 impl Server {
-    async fn ask_leader<R: Request>(
-        &self,
-        file: FileId,
-        principal: Principal,
-        request: &R,
-    ) -> Result<R::Reply, Refusal> {
+    fn check_guiding(&self, file: FileId) -> Result<(), Refusal> {
         if !self.identity.level().has(Feature::Guides)
             || !self.heartbeat.has_reply_within(OUT_OF_TOUCH_TIMEOUT)
         {
@@ -201,6 +216,16 @@ impl Server {
         if self.guide.served.lock().get(&file).is_none_or(|at| at.elapsed() >= FILE_KEPT) {
             self.leases.has_any_of(file).then(|| self.guide.note_served(file)).ok_or(Refusal::NoLease)?;
         }
+        Ok(())
+    }
+
+    async fn ask_leader<R: Request>(
+        &self,
+        file: FileId,
+        principal: Principal,
+        request: &R,
+    ) -> Result<R::Reply, Refusal> {
+        self.check_guiding(file)?;
         let busy = || Refusal::Unavailable("this server has too many calls to the leader".to_owned());
         let _room = self.guide.calls.try_reserve(Account { principal, file: None }, 1).ok_or_else(busy)?;
         // The leader's refusal may be meant for one token alone, so the others that share the call aren't shown it.

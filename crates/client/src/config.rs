@@ -58,9 +58,6 @@ pub struct Config {
     pub hedge_delay: Duration,
     /// How long a server that was slow, failed or gave bad bytes is tried last for reads.
     pub deprioritize_duration: Duration,
-    /// Opens an appender that has a token with one call in place of three. It is off until the whole suite has run with it on. Turn
-    /// it on where thousands of clients start at once (journal/followers-as-fronts.md).
-    pub opens_in_one_call: bool,
     /// How many chunks' locations to ask the coordinator for at once.
     pub locate_chunks: u32,
     /// How long a reader that allows repeats waits for a verdict, and any reader for a damaged frame's repair (S16).
@@ -99,7 +96,6 @@ impl Default for Config {
             read_timeout: Duration::from_secs(10),
             hedge_delay: Duration::from_millis(50),
             deprioritize_duration: Duration::from_secs(10),
-            opens_in_one_call: false,
             locate_chunks: 1024,
             finalize_timeout: Duration::from_secs(3),
             reader_memory: None,

@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 
 use crate::discovery::DISCOVERY_DELAY;
 use crate::front::Front;
+use crate::hedges::Hedges;
 use crate::members::Members;
 use crate::servers::Servers;
 use crate::window::{Signal, TIMEOUT_MIN, Window};
@@ -61,6 +62,7 @@ pub(crate) struct Caller {
     pub servers: Mutex<Servers>,
     /// It is locked before `members`.
     pub front: Mutex<Front>,
+    pub hedges: Mutex<Hedges>,
     /// For clients' calls. Those of chunkservers are few, and keep leases alive, so they never wait.
     pub window: Window,
     /// Why the attempts since the leader's last answer have failed, for calls that get no turn to find out.
@@ -95,6 +97,7 @@ impl CoordinatorClient {
             members: Arc::new(Mutex::new(Members::new(seeds))),
             servers: Mutex::new(Servers::new(identity)),
             front: Mutex::default(),
+            hedges: Mutex::default(),
             window: Window::default(),
             trouble: Mutex::default(),
             calling: Notify::new(),
@@ -233,9 +236,15 @@ impl Caller {
                 matches!(failure, Some(CallError::Unreachable { .. } | CallError::Lost { .. }));
             let has_timed_out = is_unanswered && delay >= limit;
             // A member whose connection has outlasted a timeout has answered something else. It is slow, not out of reach.
+            // A front whose handshake is slow is left only for a member that has answered.
+            let is_front = matches!(route, Route::Front { .. });
             let is_slow = has_timed_out
                 && !connection.is_closed()
-                && (connection.is_established() || (connection.is_accepted() && self.is_in_a_crowd()));
+                && (connection.is_established()
+                    || (connection.is_accepted() && (is_front || self.is_in_a_crowd())));
+            if is_front && !is_unanswered {
+                self.end_hedges(&addr);
+            }
             let is_redirect = matches!(failure, Some(CallError::Refused(Refusal::NotLeader { .. })));
             if is_redirect || (is_unanswered && !is_slow) {
                 self.servers.lock().handle_leader_missing(&self.members);
@@ -330,7 +339,10 @@ impl Caller {
             (Route::Front { relay_to, .. }, Some(CallError::Refused(Refusal::NotLeader { leader, .. }))) => {
                 leader.iter().for_each(|leader| self.members.lock().set_leader(leader));
                 front.handle_hint(addr, leader.clone());
-                front.handle_refusal(addr, due, runtime::now());
+                // To learn whom to relay to is no failure, however long the handshake took.
+                if relay_to.is_some() || leader.is_none() {
+                    front.handle_refusal(addr, due, runtime::now());
+                }
                 return leader.is_some() && leader == relay_to;
             }
             (_, Some(CallError::Refused(Refusal::InDoubt))) => {

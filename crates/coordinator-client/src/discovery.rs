@@ -1,6 +1,7 @@
 //! Leaving a coordinator that is silent or that leads, and learning of new members.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,9 @@ use crate::client::{Caller, RETRY_BACKOFF};
 /// How long an answer may take before the other members are asked.
 pub(crate) const DISCOVERY_DELAY: Duration = Duration::from_millis(400);
 /// How long a client that has two slow handshakes under way waits before it begins a third.
-const CROWD_PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const CROWD_PATIENCE: Duration = Duration::from_secs(2);
+/// Pings slow to this while a call waits, since a crowd's pings would otherwise be most of a front's work.
+const PING_INTERVAL_MAX: Duration = Duration::from_millis(800);
 /// It is long because a timeout may close a connection that other calls are waiting on.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A lone command has ended by then, and so makes no second handshake.
@@ -102,13 +105,15 @@ impl Caller {
     /// One call pings on behalf of all, and the closing of the connection aborts the others too.
     pub async fn watch_front(&self, front: &Connection) -> Infallible {
         let watching = self.watching.lock().await;
+        let mut interval = self.hedges.lock().delay(runtime::now()) / 2;
         while !front.is_closed() {
-            runtime::sleep(DISCOVERY_DELAY / 2).await;
+            let _ = runtime::timeout_unpaused(interval, pending::<()>()).await;
+            interval = interval.max(PING_INTERVAL_MAX.min(2 * interval));
             let answered = front.answered();
             tokio::select! {
                 biased;
                 _ = Box::pin(front.call(&FindLeader, CHECK_TIMEOUT)) => {}
-                (member, leader) = Box::pin(self.find_another_front(front.addr())) => {
+                (member, leader) = Box::pin(self.find_another_front(front)) => {
                     if front.answered() == answered {
                         runtime::cover("a client leaves a silent front");
                         front.close(&format!("it is silent, so the call was taken to {member}"));
@@ -118,23 +123,56 @@ impl Caller {
             }
         }
         drop(watching);
-        std::future::pending().await
+        pending().await
     }
 
-    async fn find_another_front(&self, front: &Addr) -> (Addr, Option<Addr>) {
-        runtime::sleep(DISCOVERY_DELAY / 2).await;
+    async fn find_another_front(&self, front: &Connection) -> (Addr, Option<Addr>) {
+        let patience = self.hedges.lock().delay(runtime::now()) / 2;
+        until_silent(front, patience).await;
         loop {
             let began = runtime::now();
-            let member = self.members.lock().any(|it| it != front && self.may_call(it));
-            if let Some(member) = member {
-                match self.ask_for_leader(&member).await.and_then(|answer| self.role_in(answer.map(drop))) {
+            if let Some(member) = self.pick_hedge(front.addr()) {
+                match self.hedge_at(&member).await {
                     Some(Role::Follower { leader }) => return (member, Some(leader)),
                     Some(Role::Leader) => return (member, None),
+                    // Some calls need no leader, and nothing has been sent to the front.
+                    Some(Role::Stray) if !front.is_established() => return (member, None),
                     Some(Role::Stray) | None => {}
                 }
             }
             runtime::sleep_until(began + runtime::jitter(DISCOVERY_DELAY / 4)).await;
         }
+    }
+
+    /// The leader gets a handshake only once a follower has failed to answer one.
+    fn pick_hedge(&self, front: &Addr) -> Option<Addr> {
+        let may_open = self.hedges.lock().may_open(runtime::now());
+        let leader = self.front.lock().last_leader().cloned();
+        let members = self.members.lock();
+        let is_allowed = |it: &Addr| it != front && (may_open || self.pool.has(it));
+        let is_follower = |it: &Addr| is_allowed(it) && Some(it) != leader.as_ref();
+        let has_asked = members.any(|it| is_follower(it) && self.pool.has(it)).is_some();
+        members.any(|it| !has_asked && is_follower(it)).or_else(|| members.any(is_allowed))
+    }
+
+    async fn hedge_at(&self, member: &Addr) -> Option<Role> {
+        let is_new = !self.pool.has(member);
+        let connection = self.pool.get(member);
+        if is_new {
+            runtime::cover("a client connects to another member beside its front");
+            self.hedges.lock().handle_opened(connection.clone(), runtime::now());
+        }
+        let answer = runtime::timeout_unpaused(DISCOVERY_DELAY / 2, connection.send(&FindLeader, &[])).await;
+        if is_new && (answer.is_ok() || !connection.is_accepted()) {
+            self.hedges.lock().handle_no_crowd();
+        }
+        self.role_in(answer.ok()?.map(drop))
+    }
+
+    /// Hangs up on the members that were asked beside a front which has now answered. They then skip what is left of the handshake.
+    pub fn end_hedges(&self, front: &Addr) {
+        let unanswered = self.hedges.lock().take_unanswered();
+        unanswered.iter().filter(|it| it.addr() != front).for_each(|it| self.pool.forget(it.addr()));
     }
 
     async fn ask_for_leader(&self, member: &Addr) -> Option<Result<Addr, CallError>> {
@@ -185,7 +223,7 @@ impl Caller {
             };
         }
         drop(discovering);
-        std::future::pending().await
+        pending().await
     }
 
     fn may_call(&self, member: &Addr) -> bool {
@@ -199,5 +237,20 @@ impl Caller {
         let ages = self.pool.handshake_ages();
         let patience = CROWD_PATIENCE * ages.len().saturating_sub(1) as u32;
         self.is_client && ages.iter().any(|age| *age < patience)
+    }
+}
+
+/// Returns once a connection has made no progress for `patience`. A process that is short of CPU is late with the connection's
+/// task as it is with this timer, so a step that ends late counts for less.
+async fn until_silent(connection: &Connection, patience: Duration) {
+    let progress = || (connection.is_established(), connection.answered());
+    let (step, mut silence, mut seen) = (patience / 4, Duration::ZERO, progress());
+    while silence < patience {
+        let due = runtime::now() + step;
+        runtime::sleep_until(due).await;
+        silence += if due.elapsed() < step / 2 { step } else { step / 4 };
+        if std::mem::replace(&mut seen, progress()) != seen {
+            silence = Duration::ZERO;
+        }
     }
 }

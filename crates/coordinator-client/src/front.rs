@@ -43,6 +43,10 @@ impl Front {
         follower.or_else(|| members.any(is_untried)).unwrap_or_else(|| members.likely_leader().clone())
     }
 
+    pub fn last_leader(&self) -> Option<&Addr> {
+        self.last_leader.as_ref()
+    }
+
     pub fn is(&self, member: &Addr) -> bool {
         self.member.as_ref() == Some(member)
     }

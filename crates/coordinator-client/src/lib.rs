@@ -5,6 +5,7 @@ mod client;
 mod discovery;
 mod file_tokens;
 mod front;
+mod hedges;
 mod members;
 mod servers;
 mod window;

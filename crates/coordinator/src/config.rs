@@ -19,10 +19,6 @@ pub struct Config {
     /// A lease is handed over at a tenth of its file's retention, but within these bounds. The second one prevails.
     pub lease_age_min: Duration,
     pub lease_age_max: Duration,
-    /// A file that comes back after a pause keeps its lease while idle, which saves a grant and a short chunk at each pause.
-    /// It is off because the simulator's check of recovery waits for idle leases to end, so no seed runs with it. Turn it on
-    /// for many files that take a record every few minutes. See `journal/moving-fewer-leases.md`.
-    pub keeps_quiet_leases: bool,
     /// How long a server has to acknowledge a new lease. It gets longer if it has been failing leases.
     pub notify_timeout: Duration,
     /// How long a primary has to acknowledge a hand-over, before it is fenced. It then has three times as long to drain,
@@ -68,7 +64,6 @@ impl Default for Config {
             chunk_allowance_bytes: 32 << 30,
             lease_age_min: Duration::from_secs(20),
             lease_age_max: Duration::from_secs(60 * 60),
-            keeps_quiet_leases: false,
             notify_timeout: Duration::from_millis(300),
             hand_over_timeout: Duration::from_secs(5),
             early_close_delay_max: Duration::from_millis(50),

@@ -17,7 +17,7 @@ pub struct Config {
     pub writer_table_entries: usize,
     /// Each lease has this many entries to itself. It borrows more, as many at a time, from the server's pool.
     pub own_writer_table_entries: usize,
-    /// A lease with no appends for this long is given back, unless the leader has said that it stays.
+    /// A lease with no appends for this long is given back. It gets ten times as long if the leader has said that it stays.
     pub idle_timeout: Duration,
     /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
     pub successor_idle_timeout: Duration,

@@ -23,6 +23,8 @@ use crate::sequencer::{Placed, Rejection, Sequencer};
 use crate::writers::EntryPool;
 use crate::{Action, Config, Instant, Probe};
 
+/// The lease of a file whose writers come back after pauses may be idle for this many timeouts.
+const QUIET_FILE_IDLE_TIMEOUTS: u32 = 10;
 /// The slot of the primary's own replica.
 pub const OWN: usize = 0;
 
@@ -420,7 +422,9 @@ impl<A> Primary<A> {
             return false;
         }
         self.sequencer.window.tick(now);
-        if !self.stays_when_idle && now - self.last_append >= self.config.idle_timeout {
+        let idle_timeout =
+            self.config.idle_timeout * if self.stays_when_idle { QUIET_FILE_IDLE_TIMEOUTS } else { 1 };
+        if now - self.last_append >= idle_timeout {
             self.hand_over(true, out);
         }
         let (lease, waits) = (self.lease, self.waits(now));

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
 use protocol::level::Level;
 use protocol::messages::reach::Identify;
 use protocol::wire::{Hello, MAGIC};
@@ -22,6 +23,8 @@ use crate::{AuthorizationSource, Connection, Credentials};
 /// How long a connection may take to open.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS_FIRST_BYTE: u8 = 22;
+/// More than a client's first message of TLS takes.
+const FIRST_FLIGHT_BYTES_MAX: usize = 4096;
 /// What a caller that has the node key sends before TLS, followed by a [`NodeProof`]. A node without credentials takes it
 /// for TLS, and hangs up.
 const HAS_NODE_KEY: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'K', b'E', b'Y'];
@@ -60,6 +63,13 @@ pub(crate) struct Opened {
     first: [u8; MAGIC.len()],
     /// Whether the caller has shown that it is a node or an operator, and so needn't wait behind strangers.
     pub is_from_node: bool,
+}
+
+impl Opened {
+    /// Whether its next step is the costly one of a stranger's TLS.
+    pub fn needs_key_exchange(&self) -> bool {
+        !self.is_from_node && self.first[0] == TLS_FIRST_BYTE
+    }
 }
 
 impl Identity {
@@ -215,7 +225,7 @@ impl Identity {
             (Some(_), false) => PeerAuth::Unencrypted,
             (Some(credentials), true) => {
                 let role;
-                (stream, role) = credentials.transport.accept(unread(first, stream)).await?;
+                (stream, role) = credentials.transport.accept(unless_hung_up(first, stream)?).await?;
                 first = receive(&mut stream).await?;
                 role.map_or(PeerAuth::NoCertificate, PeerAuth::Certificate)
             }
@@ -323,6 +333,22 @@ async fn receive_rest<const BYTES: usize>(received: &[u8], stream: &mut Stream) 
     Ok(bytes)
 }
 
-fn unread(received: [u8; MAGIC.len()], Stream { reader, writer }: Stream) -> Stream {
+/// Fails if the caller has gone while it waited for its turn, since a node that is behind would otherwise stay so by exchanging
+/// keys with callers that have given up.
+fn unless_hung_up(first: [u8; MAGIC.len()], mut stream: Stream) -> io::Result<Stream> {
+    let mut received = Vec::with_capacity(FIRST_FLIGHT_BYTES_MAX);
+    received.extend_from_slice(&first);
+    while received.len() < FIRST_FLIGHT_BYTES_MAX
+        && let Some(read) = stream.reader.read_buf(&mut received).now_or_never()
+    {
+        if read? == 0 {
+            runtime::cover("a node skips the handshake of a caller that has gone");
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(unread(received.into_boxed_slice(), stream))
+}
+
+fn unread(received: impl AsRef<[u8]> + Send + Unpin + 'static, Stream { reader, writer }: Stream) -> Stream {
     Stream { reader: Box::new(Cursor::new(received).chain(reader)), writer }
 }

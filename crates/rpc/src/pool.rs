@@ -14,6 +14,10 @@ use crate::{CallError, Callee, Connection, Identity};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A client closes a connection that it hasn't used for this long, since clients are too many for nodes to hold their idle ones.
 const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Coordinators are few, and most clients need them only as they start. A client that comes back then keeps its connection for
+/// twice the pause, so that a consumer which commits now and then doesn't shake hands each time.
+const FRONT_IDLE_TIMEOUT_MIN: Duration = Duration::from_secs(3);
+const FRONT_IDLE_TIMEOUT_MAX: Duration = Duration::from_secs(120);
 /// A leader opens thousands of connections at once, so not every new one has the pool searched for idle ones.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -28,16 +32,37 @@ pub struct Pool {
     connections: Arc<Connections>,
     /// Runs while a client has connections.
     closing_idle: Mutex<Option<Task>>,
+    pauses: Arc<Mutex<Pauses>>,
     sweep_at: Mutex<Instant>,
     /// The addresses that are known not to be aliases, though `identity` allows those.
     advertised: Mutex<FxHashSet<Addr>>,
     capacity: usize,
 }
 
+/// How long a client's pool waits before it closes an idle connection.
+struct Pauses {
+    idle_timeout: Duration,
+    /// The last use of its last connection, if that has been closed for being idle.
+    idle_since: Option<Instant>,
+}
+
+impl Pauses {
+    fn handle_return(&mut self, now: Instant) {
+        let Some(pause) = self.idle_since.take().map(|since| now - since) else { return };
+        self.idle_timeout = match pause < FRONT_IDLE_TIMEOUT_MAX {
+            true => FRONT_IDLE_TIMEOUT_MAX.min(2 * pause),
+            false => FRONT_IDLE_TIMEOUT_MIN,
+        };
+    }
+}
+
 impl Pool {
     pub fn new(identity: Identity) -> Self {
+        let idle_timeout =
+            if identity.calls_coordinators { FRONT_IDLE_TIMEOUT_MIN } else { CLIENT_IDLE_TIMEOUT };
         Self {
             identity,
+            pauses: Arc::new(Mutex::new(Pauses { idle_timeout, idle_since: None })),
             connections: Arc::default(),
             closing_idle: Mutex::default(),
             sweep_at: Instant::BOOT.into(),
@@ -85,7 +110,10 @@ impl Pool {
         let closing_idle = &mut *self.closing_idle.lock();
         let is_running = connections.len() > 1 && closing_idle.as_mut().is_some_and(Task::is_running);
         if !self.identity.is_node && !is_running {
-            *closing_idle = Some(Task::spawn(close_idle(self.connections.clone())));
+            if self.identity.calls_coordinators {
+                self.pauses.lock().handle_return(now);
+            }
+            *closing_idle = Some(Task::spawn(close_idle(self.connections.clone(), self.pauses.clone())));
         }
         connection
     }
@@ -121,15 +149,23 @@ impl Pool {
     }
 }
 
-async fn close_idle(connections: Arc<Connections>) {
+async fn close_idle(connections: Arc<Connections>, pauses: Arc<Mutex<Pauses>>) {
+    let idle_timeout = pauses.lock().idle_timeout;
     while !connections.lock().is_empty() {
-        runtime::sleep(CLIENT_IDLE_TIMEOUT / 2).await;
-        let now = runtime::now();
-        connections.lock().retain(|_, (connection, last_used)| {
+        let due = runtime::now() + idle_timeout / 2;
+        runtime::sleep_until(due).await;
+        let (now, mut idle_since) = (runtime::now(), None);
+        // A process that is this late may be between two steps of one operation.
+        let idle_timeout = idle_timeout + 4 * (now - due);
+        let mut connections = connections.lock();
+        connections.retain(|_, (connection, last_used)| {
             if connection.is_in_use() {
                 *last_used = now;
             }
-            !connection.is_closed() && now - *last_used < CLIENT_IDLE_TIMEOUT
+            let is_idle = now - *last_used >= idle_timeout;
+            idle_since = idle_since.max(is_idle.then_some(*last_used));
+            !connection.is_closed() && !is_idle
         });
+        pauses.lock().idle_since = idle_since.filter(|_| connections.is_empty());
     }
 }

@@ -1,6 +1,7 @@
 //! Accepting connections.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use protocol::wire::BadWire;
 use runtime::net::{Listener, Stream};
+use tokio::sync::Semaphore;
 
 use crate::gate::Gate;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Protocol};
@@ -18,7 +20,7 @@ use crate::memory_budget::MemoryBudget;
 use crate::node_proof::SeenProofs;
 use crate::peer::PeerAuth;
 use crate::replies::Replies;
-use crate::{HttpConnection, Identity, Peer, Principal, Router, Scheduler};
+use crate::{HttpConnection, Identity, Peer, Principal, Router, Scheduler, WeakMap};
 
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -28,12 +30,26 @@ const REQUESTS_PER_YIELD: usize = 128;
 /// A new connection's task takes no turn until its first bytes are read, so other tasks run after this many have begun.
 const ACCEPTS_PER_YIELD: u64 = 16;
 
+/// A caller whose machine is short of CPU takes seconds over each step, and would only begin again if it were dropped.
+const KEY_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Lets a few of an address's key exchanges into the scheduler's line at a time. The cheap steps that follow each then wait behind
+/// those few, so a crowd's handshakes finish one after another, and not all at the end.
+struct KeyExchanges(Semaphore);
+
+impl Default for KeyExchanges {
+    fn default() -> Self {
+        Self(Semaphore::new(4 * runtime::worker_count().max(4)))
+    }
+}
+
 /// What all of a node's connections share.
 struct Server {
     identity: Identity,
     router: Router,
     scheduler: Scheduler,
     seen_proofs: SeenProofs,
+    key_exchanges: WeakMap<IpAddr, KeyExchanges>,
     payloads: Arc<MemoryBudget>,
     replies: Arc<MemoryBudget>,
 }
@@ -56,6 +72,7 @@ async fn serve_on(listener: &mut dyn Listener, identity: Identity, mut router: R
             false => Scheduler::for_unauthenticated(),
         },
         seen_proofs: SeenProofs::default(),
+        key_exchanges: WeakMap::default(),
         identity,
         router,
     });
@@ -152,8 +169,18 @@ async fn serve_connection(
             return Err(io::Error::other("this node is starting, and answers only other nodes"));
         }
         // Waiting for a turn doesn't count, or a node that is behind would drop each handshake that it had half done.
-        let time_left = HANDSHAKE_TIMEOUT.saturating_sub(began.elapsed());
-        let handshake = runtime::timeout_unpaused(time_left, identity.handshake_as_server(opened));
+        let line = opened.needs_key_exchange().then(|| server.key_exchanges.get(ip));
+        let limit = if line.is_some() { KEY_EXCHANGE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        let time_left = limit.saturating_sub(began.elapsed());
+        let mut place = match &line {
+            Some(line) => line.0.acquire().await.ok(),
+            None => None,
+        };
+        let mut handshake = pin!(runtime::timeout_unpaused(time_left, identity.handshake_as_server(opened)));
+        let handshake = poll_fn(|context| {
+            place.take();
+            handshake.as_mut().poll(context)
+        });
         scheduler.run(&share, pin!(handshake)).await.map_err(|_| io::ErrorKind::TimedOut)?
     });
     let (stream, auth, protocol) = handshake.await?;

@@ -9,8 +9,8 @@ use rpc::{Credentials, TransportSecurity};
 use runtime::net::Stream;
 use rustls::client::{Resumption, UnbufferedClientConnection, WantsClientCert};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use rustls::server::UnbufferedServerConnection;
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::{CertificateError, ClientConfig, ConfigBuilder, ServerConfig, SupportedProtocolVersion};
 
 use crate::certificate::role_of;
@@ -44,7 +44,10 @@ pub fn provider() -> Arc<CryptoProvider> {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..default_provider() })
+    // A caller makes a key for the first classical group too. X25519's is part of the hybrid's, and P-384's would cost a tenth more.
+    let kx_groups =
+        vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..default_provider() })
 }
 
 pub fn client_config_for(

@@ -191,7 +191,7 @@ impl Client {
         self.refuse_in_snapshot("appended to")?;
         let began = runtime::now();
         let open = async || {
-            if let Some(tokens) = self.shared.file_tokens.as_ref().filter(|_| self.config().opens_in_one_call)
+            if let Some(tokens) = &self.shared.file_tokens
                 && let Some((opened, ids)) = tokens.open_writer(path.parse()?, self.config().timeout).await?
             {
                 return Ok((opened, Some(ids)));

@@ -33,6 +33,7 @@ pub struct Batch {
     pub(super) receipt: BatchReceipt,
     pub(super) claim: Mutex<Option<Claim>>,
     pub(super) committed: Arc<AtomicU64>,
+    pub(super) fence_checked: Arc<Mutex<runtime::Instant>>,
     pub(super) retries_without_limit: bool,
     /// Unless the consumer is shared, the batches that it has yet to go back for.
     pub(super) released: Option<Released>,
@@ -66,7 +67,7 @@ impl Batch {
     /// [`Error::Fenced`] or [`Error::ClaimLapsed`] if it wasn't committed, because the records are now somebody else's.
     /// [`Error::Unknown`] if it may have been committed.
     pub async fn commit(&self) -> Result<(), Error> {
-        let mut doubt = None;
+        let (mut doubt, began) = (None, runtime::now());
         loop {
             match self.client.commit(&self.receipt).await {
                 Ok(()) => break,
@@ -84,6 +85,7 @@ impl Batch {
             }
         }
         self.note_committed();
+        *self.fence_checked.lock() = began;
         Ok(())
     }
 

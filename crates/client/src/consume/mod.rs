@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use protocol::level::Feature;
+use parking_lot::Mutex;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
 use protocol::{Offset, RecordNumber};
 use runtime::Instant;
@@ -95,7 +96,8 @@ pub struct Consumer {
     released: Released,
     /// Where a lone consumer was when it went back. Batches below this were given out, and may yet be committed.
     rewound_from: RecordNumber,
-    fence_checked: Instant,
+    /// When it last asked for something that a fenced consumer is refused. Its batches' commits count too.
+    fence_checked: Arc<Mutex<Instant>>,
     /// The file's start, as of the last trim that it passed among partly trimmed numbers.
     passed_start: protocol::Offset,
     /// What a pool's batch has beyond this is left to be read as its [`rest`](Batch::rest).
@@ -141,7 +143,7 @@ impl Consumer {
             committed: Arc::new(state.place.0.into()),
             released: Arc::default(),
             rewound_from: RecordNumber(0),
-            fence_checked: runtime::now(),
+            fence_checked: Arc::new(runtime::now().into()),
             passed_start: Default::default(),
             held_bytes_max: usize::MAX,
             state,
@@ -348,7 +350,7 @@ impl Consumer {
             match claim.ask(&self.options, self.end, wait, &self.live_claims).await? {
                 Claimed::Range(numbers) => {
                     self.from = numbers.start;
-                    self.fence_checked = runtime::now();
+                    *self.fence_checked.lock() = runtime::now();
                     return Ok(true);
                 }
                 Claimed::Nothing if wait => {}
@@ -374,7 +376,7 @@ impl Consumer {
     async fn check_state(&mut self) -> Result<(), Error> {
         let known_trim = self.state.known_trim;
         let may_have_skipped = self.from < known_trim.below;
-        if may_have_skipped || self.fence_checked.elapsed() >= FENCE_CHECK_INTERVAL {
+        if may_have_skipped || self.fence_checked.lock().elapsed() >= FENCE_CHECK_INTERVAL {
             let state = self.current_state().await?;
             let trimmed = state.known_trim.start.max(self.passed_start)..state.file_start;
             if may_have_skipped && !trimmed.is_empty() {
@@ -385,7 +387,7 @@ impl Consumer {
                 self.passed_start = trimmed.end;
                 self.options.on_gap.report(&crate::Gap::Trimmed(trimmed));
             }
-            self.fence_checked = runtime::now();
+            *self.fence_checked.lock() = runtime::now();
         }
         Ok(())
     }
@@ -410,6 +412,7 @@ impl Consumer {
             claim: self.claim.take().map(Claim::kept_renewed).into(),
             rest,
             committed: self.committed.clone(),
+            fence_checked: self.fence_checked.clone(),
             retries_without_limit: self.options.follow,
             released: None,
         }

@@ -1,8 +1,8 @@
-//! Which leases stay while they are idle, until their [age](super::age) ends them.
+//! Which leases may stay idle for ten times as long as others.
 //!
 //! A file whose writers come back every few minutes would otherwise cost a grant and a short chunk each time. But most files
 //! that fall idle are finished, and each lease that they kept would be one more to fail over when a rack dies. So a file
-//! gives its lease back once, and keeps the next if it comes back soon.
+//! gives its lease back once, and keeps the next for longer if it comes back soon.
 
 use std::collections::VecDeque;
 

@@ -21,6 +21,9 @@ pub struct PlacementRequest<'a> {
     /// Servers that the file's clients couldn't reach, oldest report first. One of them is a primary only if nobody
     /// else can be.
     pub unreachable_primaries: &'a [ServerNumber],
+    /// The one predecessor has only come to the end of its time. Its primary then stays if it has a crowd of clients and is
+    /// nearly as good as any, since each of those would otherwise make a handshake.
+    pub is_renewal: bool,
     /// The catalog that will grant the leases, and the token that will own them. Together they say which servers have
     /// [no room](Catalog::lease_room_on) for one. A trial placement leaves that out.
     pub grantor: Option<(&'a Catalog, Option<TokenId>)>,
@@ -28,7 +31,7 @@ pub struct PlacementRequest<'a> {
 
 impl PlacementRequest<'_> {
     pub fn new(file: FileId, count: u32) -> Self {
-        Self { file, count, predecessors: &[], unreachable_primaries: &[], grantor: None }
+        Self { file, count, predecessors: &[], unreachable_primaries: &[], is_renewal: false, grantor: None }
     }
 }
 

@@ -32,6 +32,10 @@ const PRIMARY_COST: f64 = 0.1;
 const APPENDS_NEGLIGIBLE: u64 = 200;
 const APPEND_WEIGHT: u64 = 16_000;
 
+/// A renewed lease keeps a primary that has this many clients, unless another place costs this many times less.
+const CROWD_CLIENTS_MIN: u32 = 8;
+const RENEWAL_COST_FACTOR: f64 = 2.0;
+
 /// Places one request's leases in turn, each on the cluster as it would be after those before.
 pub struct Planner<'a> {
     registry: &'a ServerRegistry,
@@ -97,7 +101,8 @@ impl<'a> Planner<'a> {
 
     pub fn place_next(&mut self) -> ReplicaDisks {
         let disks = if self.registry.copysets.len() >= 3 {
-            self.search()
+            let (cost, disks) = self.search();
+            self.with_same_primary(cost, disks).unwrap_or(disks)
         } else {
             runtime::cover("a lease is placed on an excluded server");
             let mut disks = self.arrange(self.registry.pick_among_excluded(self.now)).1;
@@ -117,7 +122,7 @@ impl<'a> Planner<'a> {
         self.delay_at(disk, self.load(disk).rate as f64)
     }
 
-    fn search(&self) -> ReplicaDisks {
+    fn search(&self) -> (Cost, ReplicaDisks) {
         let copysets = &self.registry.copysets;
         let anchor = |_| {
             let drawn = (0..DRAWS_PER_ANCHOR).map(|_| copysets.random_server());
@@ -131,12 +136,40 @@ impl<'a> Planner<'a> {
         let has_sibling = |server| self.siblings_by_server.contains_key(&server);
         let has_three_left = copysets.len() >= self.siblings_by_server.len() + 3;
         if !has_three_left || !best.1.into_iter().any(|disk| has_sibling(self.server_of(disk))) {
-            return best.1;
+            return best;
         }
         let skips = |server| has_sibling(server) || avoids(server);
         let detour = |ring| copysets.at(ring, position(ring, copysets.random_server()), skips, 3);
         let detours = (0..DETOUR_COUNT).filter_map(|nth| detour(nth % RINGS)).map(|trio| self.arrange(trio));
-        cheapest([best].into_iter().chain(detours)).unwrap_or(best).1
+        cheapest([best].into_iter().chain(detours)).unwrap_or(best)
+    }
+
+    /// The cheapest copyset that keeps a renewed lease's primary, if that is worth having in place of the `best` disks.
+    fn with_same_primary(&self, best_cost: Cost, best: ReplicaDisks) -> Option<ReplicaDisks> {
+        let (registry, PlacementRequest { file, predecessors, count, is_renewal, .. }) =
+            (self.registry, self.request);
+        let (&[version], 1, true) = (predecessors, count, is_renewal) else { return None };
+        let lease = registry.lease_rates.lease(LeaseId { file, version })?;
+        let primary = registry.disk_entries.get(&lease.disks[0])?.server;
+        if lease.senders().clients < CROWD_CLIENTS_MIN {
+            return None;
+        }
+        let with_primary = |mut servers: [ServerNumber; 3]| {
+            let slot = servers.iter().position(|server| *server == primary)?;
+            servers.swap(0, slot);
+            let trio = servers.map(|server| self.candidate(server));
+            (!trio[0].is_avoided).then(|| (self.lease_cost(trio), trio.map(|it| it.disk)))
+        };
+        let trios = registry.copysets.around(primary, |server| self.candidate(server).is_avoided);
+        let (cost, disks) = cheapest(trios.filter_map(with_primary))?;
+        // It would otherwise fill up with a file that keeps everything.
+        let has_space =
+            best.iter().any(|disk| registry.space_weight(*disk) <= registry.space_weight(disks[0]));
+        let is_kept = has_space && cost <= Cost { load: RENEWAL_COST_FACTOR * best_cost.load, ..best_cost };
+        is_kept.then(|| {
+            runtime::cover("a renewed lease keeps its primary");
+            disks
+        })
     }
 
     fn candidate(&self, server: ServerNumber) -> Candidate {

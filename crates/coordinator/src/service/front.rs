@@ -8,14 +8,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use protocol::level::Level;
+use protocol::level::{Feature, Level};
+use protocol::messages::held::Held;
+use protocol::messages::layout::Watch;
 use protocol::messages::namespace::Open;
+use protocol::messages::numbers::AwaitRuns;
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::messages::upgrade::GetLevel;
 use protocol::wire::{decode_at, encode_at};
 use protocol::{Addr, Principal, Refusal, Request};
-use rpc::{CallError, Coalescer, Identity, WeakMap};
+use rpc::{CallError, Coalescer, HeldPolls, Identity, WeakMap};
 use runtime::Task;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::SetOnce;
 
 use super::relay::Relay;
@@ -29,6 +34,11 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a call waits for the successor of a leader that is out of reach, so that clients ask less often in an election.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(250);
 
+const HELD_POLLS_MAX: usize = 32_768;
+
+/// The leader, the method and the encoded request, which includes its principal.
+type Question = (Addr, u16, Vec<u8>);
+
 pub(crate) struct Front {
     identity: Identity,
     relay: Relay,
@@ -36,8 +46,8 @@ pub(crate) struct Front {
     not_leader: Box<dyn Fn() -> Refusal + Send + Sync>,
     /// One task watches a leader for all the calls that are waiting on it.
     watches: WeakMap<Addr, OnceLock<LeaderWatch>>,
-    /// By the leader, the method and the encoded request, which includes its principal.
-    reads: Coalescer<(Addr, u16, Vec<u8>), Bytes>,
+    reads: Coalescer<Question, Bytes>,
+    polls: Arc<HeldPolls<Question, Bytes>>,
 }
 
 struct LeaderWatch {
@@ -53,6 +63,7 @@ impl Front {
             not_leader: Box::new(not_leader),
             watches: WeakMap::default(),
             reads: Coalescer::default(),
+            polls: HeldPolls::new(HELD_POLLS_MAX),
         })
     }
 
@@ -70,16 +81,47 @@ impl Front {
         let Ok(encoded) = encode_at(self.identity.level(), &relayed) else {
             return Err((self.not_leader)());
         };
+        let (question, any) =
+            (|| (leader.clone(), R::METHOD, encoded.to_vec()), &relayed.request as &dyn Any);
+        if let Some(watch) = any.downcast_ref::<Watch>() {
+            return Ok(decode(
+                &Box::pin(self.poll(question(), relayed.hop, watch.clone(), principal)).await?,
+            ));
+        }
+        if let Some(runs) = any.downcast_ref::<AwaitRuns>() {
+            return Ok(decode(&Box::pin(self.poll(question(), relayed.hop, runs.clone(), principal)).await?));
+        }
         if !is_shared {
             return self.send(&leader, relayed, principal).await;
         }
-        let (front, key) = (self.clone(), (leader.clone(), R::METHOD, encoded.to_vec()));
-        let sending = async move {
-            let outcome = front.send(&leader, relayed, principal).await;
-            Bytes::from(encode_at(Level::NEWEST, &outcome).expect("the newest level can encode any reply"))
-        };
+        let (front, key) = (self.clone(), question());
+        let sending = async move { encode(&front.send(&leader, relayed, principal).await) };
         let outcome = self.reads.fresh(key, sending).await;
-        decode_at(Level::NEWEST, &outcome).expect("it has just been encoded")
+        decode(&outcome)
+    }
+
+    /// Answers the long poll of a reader that waits for a file's next lease or numbers.
+    async fn poll<R: Request>(
+        self: &Arc<Self>,
+        question: Question,
+        hop: Hop,
+        request: R,
+        principal: Principal,
+    ) -> Result<Bytes, Refusal> {
+        let leader = question.0.clone();
+        let ordinary = async {
+            let relayed = Relayed { hop: hop.clone(), request: request.clone() };
+            Ok(encode(&self.send(&leader, relayed, principal).await?))
+        };
+        if !self.identity.level().has(Feature::Guides) {
+            return ordinary.await;
+        }
+        let hold = |last: &Bytes| {
+            let relayed = Relayed { hop: hop.clone(), request: Held::new(request.clone(), &decode(last)) };
+            let (front, leader) = (self.clone(), leader.clone());
+            async move { Ok(encode(&front.send(&leader, relayed, principal).await?)) }
+        };
+        self.polls.poll(question, ordinary, hold).await
     }
 
     async fn send<R: Request>(
@@ -150,6 +192,14 @@ impl Front {
         });
         LeaderWatch { deposed, _task: task }
     }
+}
+
+fn encode(reply: &impl Serialize) -> Bytes {
+    encode_at(Level::NEWEST, reply).expect("the newest level can encode any reply").into()
+}
+
+fn decode<T: DeserializeOwned>(reply: &[u8]) -> T {
+    decode_at(Level::NEWEST, reply).expect("it has just been encoded")
 }
 
 /// A long poll isn't shared, since it might wait for the one under way and then be held itself.

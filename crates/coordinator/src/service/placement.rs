@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{FileId, LeaseId, Refusal, TokenId, Version};
+use protocol::{FileId, LeaseId, Refusal, TokenId};
 
 use super::Leader;
 use crate::balance::ranges;
@@ -21,7 +21,10 @@ pub fn successor_terms(leader: &Leader, lease: LeaseId) -> Vec<LeaseTerms> {
         return Vec::new();
     };
     let count = leader.leases.manager().leases_to_grant(token, needed, wanted, runtime::now());
-    place(leader, lease.file, token, &group, count).unwrap_or_default()
+    let is_renewal = leader.leases.manager().is_renewal(lease, runtime::now());
+    let request =
+        PlacementRequest { predecessors: &group, is_renewal, ..PlacementRequest::new(lease.file, count) };
+    place(leader, token, request).unwrap_or_default()
 }
 
 /// The leases to grant for a writer that has none to go to.
@@ -32,7 +35,7 @@ pub fn grant_terms(
 ) -> Result<Vec<LeaseTerms>, Refusal> {
     let wanted = leader.read(|catalog| catalog.grant_count(file));
     let count = leader.leases.manager().leases_to_grant(token, 1, wanted, runtime::now());
-    place(leader, file, token, &[], count)
+    place(leader, token, PlacementRequest::new(file, count))
 }
 
 /// The share of arriving writers that a lease should get, relative to the others that are offered with it. It falls with
@@ -44,11 +47,10 @@ pub fn offer_weight(leader: &Leader, grant: &Grant) -> u32 {
 
 fn place(
     leader: &Leader,
-    file: FileId,
     token: Option<TokenId>,
-    predecessors: &[Version],
-    count: u32,
+    request: PlacementRequest,
 ) -> Result<Vec<LeaseTerms>, Refusal> {
+    let PlacementRequest { file, count, predecessors, .. } = request;
     let unreachable_primaries = &super::leases::unreachable_primaries(leader, file);
     let (chunk_size, lease_duration, staying) = leader.read(|catalog| {
         catalog.live_file(file)?;
@@ -57,7 +59,7 @@ fn place(
     })?;
     let placement = leader.read(|catalog| {
         let grantor = Some((catalog, token));
-        let request = PlacementRequest { file, count, predecessors, unreachable_primaries, grantor };
+        let request = PlacementRequest { unreachable_primaries, grantor, ..request };
         leader.registry.write().place(request, runtime::now())
     })?;
     let mean_disk_rate = leader.registry.read().mean_disk_rate();

@@ -32,6 +32,7 @@
 //! | [`quotas`] | operator | coordinator | 780… |
 //! | [`upgrade`] | anyone | any node | 790… |
 //! | [`members`] | operator | coordinator | 800… |
+//! | [`held`] | follower or chunkserver, for its clients | leader | 5,000 more than the request's own |
 //! | [`relay`] | client | follower, and on to the leader | 10,000 more than the request's own |
 //! | [`guides`] | chunkserver, for its clients | leader | 20,000 more than the request's own |
 
@@ -93,6 +94,7 @@ pub mod consumers;
 pub mod data;
 pub mod guides;
 pub mod heartbeat;
+pub mod held;
 pub mod housekeeping;
 pub mod kafka_batches;
 pub mod kafka_configs;
@@ -154,6 +156,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     visitor.visit::<data::Tail>();
     guides::visit(visitor);
     heartbeat::visit(visitor);
+    held::visit(visitor);
     kafka_batches::visit(visitor);
     kafka_configs::visit(visitor);
     kafka_rosters::visit(visitor);

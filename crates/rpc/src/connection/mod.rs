@@ -303,7 +303,13 @@ impl Connection {
             }
             self.send(request, payload).await
         };
-        if let Ok(outcome) = runtime::timeout(R::MAX_WAIT + timeout, calling).await {
+        // Clients that are short of CPU would otherwise all close their connections to coordinators, and open more.
+        let Identity { calls_coordinators, is_node, .. } = self.shared.identity;
+        let outcome = match calls_coordinators && !is_node {
+            true => runtime::timeout_unpaused(R::MAX_WAIT + timeout, calling).await,
+            false => runtime::timeout(R::MAX_WAIT + timeout, calling).await,
+        };
+        if let Ok(outcome) = outcome {
             return outcome;
         }
         let is_alive = match was_established {

@@ -180,6 +180,22 @@ fn strangers_that_replay_a_nodes_proof_are_overtaken_too() {
     assert!(served < FLOOD / 10, "a node's new connection waited for {served} of {FLOOD} handshakes");
 }
 
+#[test]
+fn no_keys_are_exchanged_with_callers_that_hung_up_while_they_waited() {
+    let (callee, costly) = (threads(), Arc::new(Costly::default()));
+    let (addr, _) = start(&callee, &costly, Router::share_threads);
+    let connect = || {
+        let mut stranger = TcpStream::connect(&addr).unwrap();
+        stranger.write_all(&[&STRANGER[..], &Hello { cluster: None }.encode()].concat()).unwrap();
+        stranger
+    };
+    drop(Vec::from_iter((0..FLOOD).map(|_| connect())));
+    let before = costly.done.load(SeqCst);
+    connect().read_exact(&mut [0; Hello::BYTES]).unwrap();
+    let served = costly.done.load(SeqCst) - before;
+    assert!(served < FLOOD / 10, "a caller waited for {served} that had gone");
+}
+
 /// Starts a simulated node, and gives its machine and the identity to call it with.
 async fn start_simulated(world: &World) -> (Machine, Identity) {
     let (machine, costly) = (world.machine("callee"), Arc::new(Costly::default()));

@@ -46,9 +46,6 @@ pub struct Coordinator {
     /// How long a file's load must stay low before the file is narrowed [default: 1m]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     narrow_delay: Option<Duration>,
-    /// Have a file that comes back after a pause keep its lease while it is idle
-    #[arg(long)]
-    keep_quiet_leases: bool,
     #[command(flatten)]
     callers: node::Callers,
     #[command(flatten)]
@@ -67,7 +64,6 @@ impl Coordinator {
         balance.split_rate_min = self.split_rate_min.unwrap_or(balance.split_rate_min);
         balance.delay_floor = self.delay_floor.unwrap_or(balance.delay_floor);
         balance.narrow_delay = self.narrow_delay.unwrap_or(balance.narrow_delay);
-        config.keeps_quiet_leases = self.keep_quiet_leases;
         config.notify_timeout = self.notify_timeout.unwrap_or(config.notify_timeout);
         config.hand_over_timeout = self.hand_over_timeout.unwrap_or(config.hand_over_timeout);
         config.third_disk_timeout = self.third_disk_timeout;

@@ -15,9 +15,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const CLIENTS: usize = 30;
 
 fn settings() -> Settings {
-    let mut settings = Settings { coordinators: 5, secured: true, ..Settings::plain(1 << 20) };
-    settings.client.opens_in_one_call = true;
-    settings
+    Settings { coordinators: 5, secured: true, ..Settings::plain(1 << 20) }
 }
 
 fn story(tell: impl AsyncFn(Rc<Cluster>) + Copy + 'static) {

@@ -51,13 +51,11 @@ fn a_hand_over_does_not_start_the_idle_time_afresh() {
 }
 
 #[test]
-fn a_file_that_comes_back_keeps_its_idle_lease_until_its_age_ends_it_unless_leases_are_scarce() {
+fn a_file_that_comes_back_keeps_its_idle_lease_for_longer_unless_leases_are_scarce() {
     use protocol::messages::quotas::{Resource, SetQuota};
     for is_scarce in [false, true] {
         let mut settings = Settings::plain(1 << 20);
         settings.chunkserver.replication.idle_timeout = Duration::from_secs(5);
-        settings.coordinator.lease_age_max = Duration::from_secs(100);
-        settings.coordinator.keeps_quiet_leases = true;
         tallyfs_sim::Story::on(settings).as_operator().tell(async move |cluster, client| {
             if is_scarce {
                 client

@@ -3,6 +3,7 @@
 //!
 //! The nodes are started here, and not by `Cluster`, whose checkers are too slow for thousands of records.
 
+mod cold_starts;
 mod stalled_clients;
 
 use std::future::pending;

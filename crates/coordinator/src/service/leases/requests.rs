@@ -165,7 +165,7 @@ pub async fn release(leader: Arc<Leader>, Release { progress, idle }: Release) -
         let cause = if idle { HandOverCause::Idle } else { HandOverCause::Exhausted };
         leader.leases.manager().record_cause(lease, cause);
     }
-    if idle && leader.config.keeps_quiet_leases && leader.read(|catalog| catalog.lease(lease).is_some()) {
+    if idle && leader.read(|catalog| catalog.lease(lease).is_some()) {
         leader.leases.manager().handle_idle_release(lease.file, runtime::now());
     }
     let next = if idle { Vec::new() } else { placement::successor_terms(&leader, lease) };

@@ -2,7 +2,10 @@
 
 use protocol::Request;
 use protocol::messages::admin::FailOver;
+use protocol::messages::held::Held;
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::layout::{AwaitLease, CannotReach, Watch};
+use protocol::messages::numbers::AwaitRuns;
 use tallyfs_sim::{RequestTap, Sent};
 
 use super::*;
@@ -198,7 +201,74 @@ fn the_followers_of_a_file_share_one_watch_of_the_leader() {
             });
         };
         world.machine("client").run(story).await;
-        let watches = tap.take().iter().filter(|it| asks_coordinator_for::<Watch>(it)).count();
-        assert!((5..=12).contains(&watches), "{watches}");
+        let is_watch =
+            |it: &&Sent| asks_coordinator_for::<Watch>(it) || asks_coordinator_for::<Held<Watch>>(it);
+        let watches = tap.take().iter().filter(is_watch).count();
+        assert!((1..=4).contains(&watches), "{watches}");
+    });
+}
+
+/// Half of the files have a lease, so their consumers watch at a guide. The others wait at a follower.
+#[test]
+fn consumers_of_quiet_files_cost_the_leader_no_request_a_second_and_still_hear_of_news_at_once() {
+    const FILES: usize = 20;
+    sim_runtime::run(0, move |world| async move {
+        let mut tap = RequestTap::new(&world);
+        let crowd = Crowd::without_clients(&world).await;
+        let story = async move {
+            let client = Client::connect(crowd.members()).await.unwrap();
+            let (mut appenders, mut consumers) = (Vec::new(), Vec::new());
+            for nth in 0..FILES {
+                let (path, options) =
+                    (format!("/quiet/{nth}"), client::ConsumeOptions { follow: true, ..Default::default() });
+                appenders.push(client.appender(&path).await.unwrap());
+                consumers.push(client.consumer("reader", &path, options).await.unwrap());
+                if nth % 2 == 0 {
+                    appenders[nth].append("first").await.unwrap().await.unwrap();
+                    consumers[nth].next().await.unwrap();
+                }
+            }
+            let consuming = join_all(consumers.iter_mut().map(async |it| it.next().await.unwrap()));
+            let (_, appended_at) = futures::join!(consuming, async {
+                runtime::sleep(5 * SECOND).await;
+                tap.take();
+                runtime::sleep(40 * SECOND).await;
+                let is_poll = |it: &&Sent| {
+                    asks_coordinator_for::<Watch>(it)
+                        || asks_coordinator_for::<AwaitRuns>(it)
+                        || asks_coordinator_for::<Held<Watch>>(it)
+                        || asks_coordinator_for::<Held<AwaitRuns>>(it)
+                };
+                let polls =
+                    tap.take().iter().filter(is_poll).filter(|it| !it.caller.starts_with("client")).count();
+                assert!((FILES..=2 * FILES).contains(&polls), "{polls}");
+                let appended_at = runtime::now();
+                join_all(appenders.iter().map(async |it| it.append("next").await.unwrap().await.unwrap()))
+                    .await;
+                appended_at
+            });
+            assert!(appended_at.elapsed() < SECOND / 10, "{:?}", appended_at.elapsed());
+        };
+        world.machine("client").run(story).await;
+    });
+}
+
+#[test]
+fn a_lease_that_retention_ends_keeps_its_primary_so_its_crowd_makes_no_handshake() {
+    sim_runtime::run(0, move |world| async move {
+        let mut writers = Writers::start(&world).await;
+        let (client, before) = writers.leases(&world).await;
+        let retaining = async move {
+            let (node, retention) =
+                (client.look_up("/queues").await.unwrap().unwrap(), Retention::new(Some(60 * SECOND), None));
+            client
+                .change(&SetRetention { path: "/queues".parse().unwrap(), node, retention: Some(retention) })
+                .await
+                .unwrap();
+        };
+        let spell = writers.append_for(45, world.machine("observer").run(retaining)).await;
+        let after = writers.leases(&world).await.1;
+        assert!(before.iter().zip(&after).all(|(old, new)| new.id.version.0 >= old.id.version.0 + 2));
+        assert_eq!(spell.connections, 0);
     });
 }

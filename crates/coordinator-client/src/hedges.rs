@@ -1,0 +1,55 @@
+//! A client's budget for connecting to other members while its front is silent.
+//!
+//! A front that a crowd has put behind looks the same as one that is paused, and each handshake with another member adds to the
+//! crowd. So a client has one such handshake at a time, and each that wasn't promptly answered doubles the wait before the next.
+
+use std::time::Duration;
+
+use rpc::Connection;
+use runtime::Instant;
+
+use crate::discovery::{CROWD_PATIENCE, DISCOVERY_DELAY};
+
+const DOUBLINGS_MAX: u32 = 3;
+/// The wait is back to its shortest after this long without a hedge.
+const MEMORY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Hedges {
+    unanswered: Vec<Connection>,
+    last_opened: Option<Instant>,
+    doublings: u32,
+}
+
+impl Hedges {
+    /// How long a front may be silent before another member is asked.
+    pub fn delay(&mut self, now: Instant) -> Duration {
+        if self.last_opened.is_some_and(|at| now - at >= MEMORY) {
+            self.doublings = 0;
+        }
+        DISCOVERY_DELAY * (1 << self.doublings)
+    }
+
+    /// Two members may be paused, so one that has accepted a connection holds up the next only for a while.
+    pub fn may_open(&mut self, now: Instant) -> bool {
+        self.unanswered.retain(|it| !it.is_closed() && it.answered() == 0);
+        let slow_count = self.unanswered.iter().filter(|it| it.is_accepted()).count();
+        self.last_opened.is_none_or(|at| now - at >= CROWD_PATIENCE * slow_count as u32)
+    }
+
+    pub fn handle_opened(&mut self, connection: Connection, now: Instant) {
+        self.unanswered.push(connection);
+        self.last_opened = Some(now);
+        self.doublings = DOUBLINGS_MAX.min(self.doublings + 1);
+    }
+
+    /// Notes that a hedge has met no crowd: it was answered at once, or its member is out of reach.
+    pub fn handle_no_crowd(&mut self) {
+        self.doublings = 0;
+    }
+
+    /// The connections that are no longer needed, now that the front has answered.
+    pub fn take_unanswered(&mut self) -> Vec<Connection> {
+        std::mem::take(&mut self.unanswered)
+    }
+}

@@ -1,0 +1,47 @@
+//! What a crowd that starts at once asks of the coordinators, while they or its own machines are behind.
+
+use tallyfs_sim::RequestTap;
+
+use super::*;
+
+const WRITERS: usize = 300;
+
+/// Has each client append one record, and gives the connections and the requests that it made to coordinators, on average.
+fn cost_of_a_start(coordinators: Option<CpuQuota>, clients: Option<CpuQuota>) -> (f64, f64) {
+    sim_runtime::run(0, move |world| async move {
+        let mut tap = RequestTap::new(&world);
+        let crowd = Crowd::without_clients(&world).await;
+        crowd.coordinators.iter().for_each(|it| it.set_cpu_quota(coordinators));
+        let began = runtime::now();
+        let starts = machines(&world, "client", 0..WRITERS).into_iter().enumerate().map(|(nth, machine)| {
+            let members = crowd.members();
+            machine.set_cpu_quota(clients);
+            machine.spawn(async move {
+                let client = Client::new(members, client::Config::default());
+                let appender = client.appender(&format!("/queues/{}", nth % 3)).await.unwrap();
+                appender.append("record").await.unwrap().await.unwrap();
+            })
+        });
+        assert!(join_all(starts).await.iter().all(Option::is_some));
+        assert!(began.elapsed() > 2 * SECOND, "nobody was behind");
+        let mut sent = tap.take();
+        sent.retain(|it| it.caller.starts_with("client") && it.callee.starts_with("coordinator"));
+        let connections = sent.iter().filter(|it| it.method.is_none()).count();
+        let cost = (connections as f64 / WRITERS as f64, (sent.len() - connections) as f64 / WRITERS as f64);
+        println!("{cost:?} in {:?}", began.elapsed());
+        cost
+    })
+}
+
+#[test]
+fn a_crowd_that_puts_the_coordinators_behind_connects_to_them_about_twice_each() {
+    let (connections, requests) = cost_of_a_start(Some(CpuQuota { steps: 120, ..COORDINATOR_CPU }), None);
+    assert!(connections <= 2.2 && requests <= 25.0, "{connections} connections and {requests} requests each");
+}
+
+/// A third of them begin at the leader, and leave it.
+#[test]
+fn clients_that_are_short_of_cpu_take_no_front_for_silent() {
+    let (connections, requests) = cost_of_a_start(None, Some(CpuQuota { steps: 6, period: SECOND * 4 / 10 }));
+    assert!(connections <= 1.5 && requests <= 25.0, "{connections} connections and {requests} requests each");
+}
