@@ -126,9 +126,21 @@ impl Caller {
         pending().await
     }
 
+    /// A front that answers a knock is only behind, as the others then probably are. If the fault is in this one connection, the
+    /// call's own timeout closes that.
     async fn find_another_front(&self, front: &Connection) -> (Addr, Option<Addr>) {
-        let patience = self.hedges.lock().delay(runtime::now()) / 2;
-        until_silent(front, patience).await;
+        let mut patience = self.hedges.lock().delay(runtime::now()) / 2;
+        loop {
+            until_silent(front, patience * 3 / 8).await;
+            if !matches!(
+                runtime::timeout_unpaused(patience * 5 / 8, rpc::knock(front.addr())).await,
+                Ok(Ok(()))
+            ) {
+                break;
+            }
+            runtime::cover("a client stays with a front that is only behind");
+            patience = patience.max(CROWD_PATIENCE);
+        }
         loop {
             let began = runtime::now();
             if let Some(member) = self.pick_hedge(front.addr()) {

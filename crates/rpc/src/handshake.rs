@@ -312,6 +312,14 @@ impl<R: Serialize> Serialize for AuthorizedRequest<'_, R> {
     }
 }
 
+/// Returns once the process at `addr` has answered a greeting in plain text. That waits behind neither clients' requests nor key
+/// exchanges, and costs a fraction of a handshake. It proves nothing about who is there.
+pub async fn knock(addr: &Addr) -> io::Result<()> {
+    let mut stream = runtime::net::connect(addr).await?;
+    send(&mut stream, &Hello { cluster: None }.encode()).await?;
+    receive::<{ Hello::BYTES }>(&mut stream).await.map(drop)
+}
+
 /// The first bytes of a caller that has the node key. The first twelve depend only on `number`.
 pub(crate) fn opening_with_proof(key: NodeKey, number: u64) -> Vec<u8> {
     [&HAS_NODE_KEY[..], &NodeProof::new(key, runtime::wall_time(), number).encode()].concat()

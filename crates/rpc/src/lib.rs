@@ -38,7 +38,7 @@ pub use coalesce::Coalescer;
 pub use connection::{Connection, Pending};
 pub use credentials::{AuthorizationSource, Authorizer, Credentials, TransportSecurity};
 pub use fair_queue::{FairQueue, Turn};
-pub use handshake::{HANDSHAKE_TIMEOUT, Identity};
+pub use handshake::{HANDSHAKE_TIMEOUT, Identity, knock};
 pub use held_polls::HeldPolls;
 pub use keepalive::{GRACE, Keepalive};
 pub use limiter::{ConnectionLimiter, ConnectionPermit, Limits};

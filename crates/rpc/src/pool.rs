@@ -14,9 +14,8 @@ use crate::{CallError, Callee, Connection, Identity};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A client closes a connection that it hasn't used for this long, since clients are too many for nodes to hold their idle ones.
 const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Coordinators are few, and most clients need them only as they start. A client that comes back then keeps its connection for
-/// twice the pause, so that a consumer which commits now and then doesn't shake hands each time.
-const FRONT_IDLE_TIMEOUT_MIN: Duration = Duration::from_secs(3);
+/// A client that comes back to a coordinator within this time then keeps its connection for twice the pause, so that a consumer
+/// which commits now and then doesn't shake hands each time.
 const FRONT_IDLE_TIMEOUT_MAX: Duration = Duration::from_secs(120);
 /// A leader opens thousands of connections at once, so not every new one has the pool searched for idle ones.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,18 +50,16 @@ impl Pauses {
         let Some(pause) = self.idle_since.take().map(|since| now - since) else { return };
         self.idle_timeout = match pause < FRONT_IDLE_TIMEOUT_MAX {
             true => FRONT_IDLE_TIMEOUT_MAX.min(2 * pause),
-            false => FRONT_IDLE_TIMEOUT_MIN,
+            false => CLIENT_IDLE_TIMEOUT,
         };
     }
 }
 
 impl Pool {
     pub fn new(identity: Identity) -> Self {
-        let idle_timeout =
-            if identity.calls_coordinators { FRONT_IDLE_TIMEOUT_MIN } else { CLIENT_IDLE_TIMEOUT };
         Self {
             identity,
-            pauses: Arc::new(Mutex::new(Pauses { idle_timeout, idle_since: None })),
+            pauses: Arc::new(Mutex::new(Pauses { idle_timeout: CLIENT_IDLE_TIMEOUT, idle_since: None })),
             connections: Arc::default(),
             closing_idle: Mutex::default(),
             sweep_at: Instant::BOOT.into(),
@@ -152,11 +149,8 @@ impl Pool {
 async fn close_idle(connections: Arc<Connections>, pauses: Arc<Mutex<Pauses>>) {
     let idle_timeout = pauses.lock().idle_timeout;
     while !connections.lock().is_empty() {
-        let due = runtime::now() + idle_timeout / 2;
-        runtime::sleep_until(due).await;
+        runtime::sleep(CLIENT_IDLE_TIMEOUT / 2).await;
         let (now, mut idle_since) = (runtime::now(), None);
-        // A process that is this late may be between two steps of one operation.
-        let idle_timeout = idle_timeout + 4 * (now - due);
         let mut connections = connections.lock();
         connections.retain(|_, (connection, last_used)| {
             if connection.is_in_use() {

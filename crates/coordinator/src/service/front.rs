@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use protocol::level::{Feature, Level};
 use protocol::messages::held::Held;
 use protocol::messages::layout::Watch;
@@ -18,7 +19,7 @@ use protocol::messages::upgrade::GetLevel;
 use protocol::wire::{decode_at, encode_at};
 use protocol::{Addr, Principal, Refusal, Request};
 use rpc::{CallError, Coalescer, HeldPolls, Identity, WeakMap};
-use runtime::Task;
+use runtime::{Instant, Task};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::SetOnce;
@@ -46,6 +47,8 @@ pub(crate) struct Front {
     not_leader: Box<dyn Fn() -> Refusal + Send + Sync>,
     /// One task watches a leader for all the calls that are waiting on it.
     watches: WeakMap<Addr, OnceLock<LeaderWatch>>,
+    /// The leader that an attempt to connect has last waited for in vain, and when it gave up.
+    out_of_reach: Mutex<Option<(Addr, Instant)>>,
     reads: Coalescer<Question, Bytes>,
     polls: Arc<HeldPolls<Question, Bytes>>,
 }
@@ -62,6 +65,7 @@ impl Front {
             identity,
             not_leader: Box::new(not_leader),
             watches: WeakMap::default(),
+            out_of_reach: Mutex::default(),
             reads: Coalescer::default(),
             polls: HeldPolls::new(HELD_POLLS_MAX),
         })
@@ -133,7 +137,17 @@ impl Front {
         if !self.follows(leader) {
             return Err((self.not_leader)());
         }
+        // A call that waited for another attempt would outlast its client's patience, and so never send that elsewhere.
+        if self
+            .out_of_reach
+            .lock()
+            .as_ref()
+            .is_some_and(|(it, at)| it == leader && at.elapsed() < PING_TIMEOUT)
+        {
+            return Err(self.without_naming(leader));
+        }
         runtime::cover("a follower relays a call");
+        let began = runtime::now();
         let watch = self.watches.get(leader.clone());
         let deposed = &watch.get_or_init(|| self.watch(leader)).deposed;
         let outcome = tokio::select! {
@@ -146,15 +160,23 @@ impl Front {
             Err(CallError::Refused(refusal)) => Err(refusal),
             Err(CallError::Lost { .. }) => Err(Refusal::InDoubt),
             Err(CallError::Unreachable { .. }) => {
+                let is_silent = began.elapsed() >= PING_TIMEOUT;
                 let _ = runtime::timeout(SUCCESSOR_TIMEOUT, deposed.wait()).await;
-                // Naming this leader would send every client to it.
-                Err(match (self.not_leader)() {
-                    Refusal::NotLeader { leader: named, members } => {
-                        Refusal::NotLeader { leader: named.filter(|it| it != leader), members }
-                    }
-                    other => other,
-                })
+                if is_silent {
+                    *self.out_of_reach.lock() = Some((leader.clone(), runtime::now()));
+                }
+                Err(self.without_naming(leader))
             }
+        }
+    }
+
+    /// Naming a leader that is out of reach would send every client to it.
+    fn without_naming(&self, leader: &Addr) -> Refusal {
+        match (self.not_leader)() {
+            Refusal::NotLeader { leader: named, members } => {
+                Refusal::NotLeader { leader: named.filter(|it| it != leader), members }
+            }
+            other => other,
         }
     }
 

@@ -1,12 +1,14 @@
 //! What a crowd that starts at once asks of the coordinators, while they or its own machines are behind.
 
+use protocol::Request;
+use protocol::messages::reach::Identify;
 use tallyfs_sim::RequestTap;
 
 use super::*;
 
 const WRITERS: usize = 300;
 
-/// Has each client append one record, and gives the connections and the requests that it made to coordinators, on average.
+/// Has each client append one record, and gives the handshakes and the other messages that coordinators had from it, on average.
 fn cost_of_a_start(coordinators: Option<CpuQuota>, clients: Option<CpuQuota>) -> (f64, f64) {
     sim_runtime::run(0, move |world| async move {
         let mut tap = RequestTap::new(&world);
@@ -26,8 +28,9 @@ fn cost_of_a_start(coordinators: Option<CpuQuota>, clients: Option<CpuQuota>) ->
         assert!(began.elapsed() > 2 * SECOND, "nobody was behind");
         let mut sent = tap.take();
         sent.retain(|it| it.caller.starts_with("client") && it.callee.starts_with("coordinator"));
-        let connections = sent.iter().filter(|it| it.method.is_none()).count();
-        let cost = (connections as f64 / WRITERS as f64, (sent.len() - connections) as f64 / WRITERS as f64);
+        let count = |method| sent.iter().filter(|it| it.method == method).count();
+        let handshakes = count(Some(Identify::METHOD));
+        let cost = (handshakes as f64 / WRITERS as f64, (sent.len() - handshakes) as f64 / WRITERS as f64);
         println!("{cost:?} in {:?}", began.elapsed());
         cost
     })
@@ -35,13 +38,13 @@ fn cost_of_a_start(coordinators: Option<CpuQuota>, clients: Option<CpuQuota>) ->
 
 #[test]
 fn a_crowd_that_puts_the_coordinators_behind_connects_to_them_about_twice_each() {
-    let (connections, requests) = cost_of_a_start(Some(CpuQuota { steps: 120, ..COORDINATOR_CPU }), None);
-    assert!(connections <= 2.2 && requests <= 25.0, "{connections} connections and {requests} requests each");
+    let (handshakes, requests) = cost_of_a_start(Some(CpuQuota { steps: 120, ..COORDINATOR_CPU }), None);
+    assert!(handshakes <= 2.2 && requests <= 25.0, "{handshakes} handshakes and {requests} requests each");
 }
 
 /// A third of them begin at the leader, and leave it.
 #[test]
 fn clients_that_are_short_of_cpu_take_no_front_for_silent() {
-    let (connections, requests) = cost_of_a_start(None, Some(CpuQuota { steps: 6, period: SECOND * 4 / 10 }));
-    assert!(connections <= 1.5 && requests <= 25.0, "{connections} connections and {requests} requests each");
+    let (handshakes, requests) = cost_of_a_start(None, Some(CpuQuota { steps: 6, period: SECOND * 4 / 10 }));
+    assert!(handshakes <= 1.5 && requests <= 25.0, "{handshakes} handshakes and {requests} requests each");
 }
