@@ -35,6 +35,12 @@ use crate::{AppendError, Bucket, Client, Error};
 #[derive(Default)]
 pub struct FileSenders(Mutex<FxHashMap<SenderKey, Weak<FileSender>>>);
 
+impl FileSenders {
+    pub fn has_several(&self) -> bool {
+        self.0.lock().len() > 1
+    }
+}
+
 type SenderKey = (FileId, Option<Bucket>);
 
 pub struct FileSender {

@@ -12,6 +12,7 @@ use protocol::{Request, Version};
 use rpc::Connection;
 
 use super::file_sender::FileSender;
+use crate::client::Shared;
 use crate::{Client, Error};
 
 /// Gives the answer, and the connection that brought it if that is to a chunkserver.
@@ -57,16 +58,25 @@ async fn ask_servers<R: Request>(
     ask_guide(client, &primary, request, patience(usual), at_another).await
 }
 
-/// Until the primary has answered, that is whoever offered the lease, since a second handshake would only slow the first.
+/// Until a new primary has answered, that is whoever offered the lease, since a second handshake would only slow the first.
+///
+/// The leader makes the first secondary the next primary if it can, so a new connection to that is one that appends can use.
 fn other_guide(sender: &FileSender, version: Version) -> Option<Connection> {
-    let control = &sender.client.shared.control;
+    let Shared { control, appends, .. } = &*sender.client.shared;
+    let has_other_files = sender.client.shared.senders.has_several();
     sender.inspect(version, |it| {
-        if it.route.tagged_commit().is_none() {
+        let lease = it.route.lease()?;
+        let is_new = it.offered_by.as_ref().is_none_or(|guide| *guide.addr() != lease.primary().addr);
+        if is_new && it.route.tagged_commit().is_none() {
             return it.offered_by.clone();
         }
-        let secondaries = it.route.lease()?.secondaries();
-        let known = secondaries.iter().find(|secondary| control.has(&secondary.addr));
-        Some(control.get(&known.unwrap_or(&secondaries[runtime::random_below(2) as usize]).addr))
+        let first = &lease.secondaries()[0].addr;
+        Some(match lease.secondaries().iter().find(|secondary| control.has(&secondary.addr)) {
+            Some(known) => control.get(&known.addr),
+            // Other files' appends may be holding that connection up.
+            None if appends.has(first) && has_other_files => control.get(first),
+            None => appends.get(first),
+        })
     })
 }
 

@@ -1,25 +1,4 @@
-//! The causes of hand-overs, for the log and for placing successors.
-
-use std::time::Duration;
-
-use protocol::LeaseId;
-use runtime::Instant;
-
-use super::LeaseManager;
-
-/// The writers of a lease that has lasted this long meet a new primary seldom enough, so its file is spread over other servers.
-const RENEWAL_AGE_MAX: Duration = Duration::from_secs(600);
-
-impl LeaseManager {
-    /// Whether a short lease is being handed over only because its time or its range is up, so that its primary may as well stay.
-    pub fn is_renewal(&self, lease: LeaseId, now: Instant) -> bool {
-        self.lifecycle(lease).is_some_and(|it| {
-            let has_run_out =
-                matches!(it.hand_over_cause, Some(HandOverCause::Rotation | HandOverCause::RangeEnding));
-            has_run_out && it.failover().is_none() && now - it.since < RENEWAL_AGE_MAX
-        })
-    }
-}
+//! The causes of hand-overs.
 
 /// Why a lease is handed over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,6 +13,7 @@ mod failover_queue;
 mod failure_reports;
 pub mod hand_over;
 mod heartbeats;
+mod heir;
 mod lifecycle;
 mod manager;
 pub mod offers;

@@ -36,7 +36,7 @@ use self::lease_rates::LeaseRates;
 use self::load::Survey;
 use self::number_map::NumberMap;
 use self::penalties::FailureHistory;
-pub use self::placement::{Placement, PlacementRequest};
+pub use self::placement::{Heir, Placement, PlacementRequest};
 use self::reach::Reach;
 pub use self::reach::{CHECKS_PER_TICK, REACH_TICK_INTERVAL, ReachOutcome, ReachTrouble};
 use crate::Config;

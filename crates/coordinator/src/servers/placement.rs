@@ -21,17 +21,26 @@ pub struct PlacementRequest<'a> {
     /// Servers that the file's clients couldn't reach, oldest report first. One of them is a primary only if nobody
     /// else can be.
     pub unreachable_primaries: &'a [ServerNumber],
-    /// The one predecessor has only come to the end of its time. Its primary then stays if it has a crowd of clients and is
-    /// nearly as good as any, since each of those would otherwise make a handshake.
-    pub is_renewal: bool,
+    /// It is the one successor's primary if the one predecessor has a crowd of clients, and no other place is much better.
+    pub heir: Option<Heir>,
     /// The catalog that will grant the leases, and the token that will own them. Together they say which servers have
     /// [no room](Catalog::lease_room_on) for one. A trial placement leaves that out.
     pub grantor: Option<(&'a Catalog, Option<TokenId>)>,
 }
 
+/// The server of a lease to which its writers have a connection by the time that they hear of its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heir {
+    Primary,
+    /// The lease is being moved off its slowest disk, which may be the primary's.
+    PrimaryUnlessSlowest,
+    /// It is the guide that they turn to when their primary fails.
+    FirstSecondary,
+}
+
 impl PlacementRequest<'_> {
     pub fn new(file: FileId, count: u32) -> Self {
-        Self { file, count, predecessors: &[], unreachable_primaries: &[], is_renewal: false, grantor: None }
+        Self { file, count, predecessors: &[], unreachable_primaries: &[], heir: None, grantor: None }
     }
 }
 

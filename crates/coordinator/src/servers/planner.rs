@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::copysets::{RINGS, position};
 use super::delays::load_factor;
 use super::lease_rates::{DiskLoad, ReplicaDisks, links};
-use super::{Machine, PlacementRequest, ServerRegistry};
+use super::{Heir, Machine, PlacementRequest, ServerRegistry};
 use crate::catalog::{DiskNumber, ServerNumber};
 
 /// The search tries the copysets of this many servers, each the least loaded of `DRAWS_PER_ANCHOR`. That is nearly as
@@ -32,9 +32,9 @@ const PRIMARY_COST: f64 = 0.1;
 const APPENDS_NEGLIGIBLE: u64 = 200;
 const APPEND_WEIGHT: u64 = 16_000;
 
-/// A renewed lease keeps a primary that has this many clients, unless another place costs this many times less.
+/// A lease with this many clients is followed by one on its [`Heir`], unless another place costs this many times less.
 const CROWD_CLIENTS_MIN: u32 = 8;
-const RENEWAL_COST_FACTOR: f64 = 2.0;
+const HEIR_COST_FACTOR: f64 = 2.0;
 
 /// Places one request's leases in turn, each on the cluster as it would be after those before.
 pub struct Planner<'a> {
@@ -102,7 +102,7 @@ impl<'a> Planner<'a> {
     pub fn place_next(&mut self) -> ReplicaDisks {
         let disks = if self.registry.copysets.len() >= 3 {
             let (cost, disks) = self.search();
-            self.with_same_primary(cost, disks).unwrap_or(disks)
+            self.on_heir(cost, disks).unwrap_or(disks)
         } else {
             runtime::cover("a lease is placed on an excluded server");
             let mut disks = self.arrange(self.registry.pick_among_excluded(self.now)).1;
@@ -144,14 +144,17 @@ impl<'a> Planner<'a> {
         cheapest([best].into_iter().chain(detours)).unwrap_or(best)
     }
 
-    /// The cheapest copyset that keeps a renewed lease's primary, if that is worth having in place of the `best` disks.
-    fn with_same_primary(&self, best_cost: Cost, best: ReplicaDisks) -> Option<ReplicaDisks> {
-        let (registry, PlacementRequest { file, predecessors, count, is_renewal, .. }) =
+    /// The cheapest copyset whose primary is the predecessor's heir, if that is worth having in place of the `best` disks.
+    fn on_heir(&self, best_cost: Cost, best: ReplicaDisks) -> Option<ReplicaDisks> {
+        let (registry, PlacementRequest { file, predecessors, count, heir, .. }) =
             (self.registry, self.request);
-        let (&[version], 1, true) = (predecessors, count, is_renewal) else { return None };
+        let (&[version], 1, Some(heir)) = (predecessors, count, heir) else { return None };
         let lease = registry.lease_rates.lease(LeaseId { file, version })?;
-        let primary = registry.disk_entries.get(&lease.disks[0])?.server;
-        if lease.senders().clients < CROWD_CLIENTS_MIN {
+        let primary =
+            registry.disk_entries.get(&lease.disks[usize::from(heir == Heir::FirstSecondary)])?.server;
+        let [own, first, second] = lease.disks.map(|disk| self.expected_delay(disk));
+        let is_left = heir == Heir::PrimaryUnlessSlowest && own >= first.max(second);
+        if is_left || lease.senders().clients < CROWD_CLIENTS_MIN {
             return None;
         }
         let with_primary = |mut servers: [ServerNumber; 3]| {
@@ -165,9 +168,9 @@ impl<'a> Planner<'a> {
         // It would otherwise fill up with a file that keeps everything.
         let has_space =
             best.iter().any(|disk| registry.space_weight(*disk) <= registry.space_weight(disks[0]));
-        let is_kept = has_space && cost <= Cost { load: RENEWAL_COST_FACTOR * best_cost.load, ..best_cost };
+        let is_kept = has_space && cost <= Cost { load: HEIR_COST_FACTOR * best_cost.load, ..best_cost };
         is_kept.then(|| {
-            runtime::cover("a renewed lease keeps its primary");
+            runtime::cover("a crowd's next primary is a server that it is connected to");
             disks
         })
     }

@@ -21,9 +21,8 @@ pub fn successor_terms(leader: &Leader, lease: LeaseId) -> Vec<LeaseTerms> {
         return Vec::new();
     };
     let count = leader.leases.manager().leases_to_grant(token, needed, wanted, runtime::now());
-    let is_renewal = leader.leases.manager().is_renewal(lease, runtime::now());
-    let request =
-        PlacementRequest { predecessors: &group, is_renewal, ..PlacementRequest::new(lease.file, count) };
+    let heir = leader.read(|catalog| leader.leases.manager().heir_of(catalog.lease(lease)?, runtime::now()));
+    let request = PlacementRequest { predecessors: &group, heir, ..PlacementRequest::new(lease.file, count) };
     place(leader, token, request).unwrap_or_default()
 }
 

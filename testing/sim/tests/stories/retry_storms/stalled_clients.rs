@@ -180,6 +180,22 @@ fn a_primarys_death_costs_each_of_its_writers_two_handshakes_and_the_leader_a_fe
 }
 
 #[test]
+fn a_servers_death_costs_a_handshake_only_for_the_writers_whose_primary_it_was() {
+    for slot in 0..3 {
+        sim_runtime::run(0, move |world| async move {
+            let mut writers = Writers::start(&world).await;
+            writers.append_for(3, async {}).await;
+            let leases = writers.leases(&world).await.1;
+            let dead = &leases[0].replicas[slot].addr;
+            writers.crowd.servers.iter().find(|it| addr(it) == *dead).unwrap().crash();
+            let spell = writers.append_for(3, async {}).await;
+            let orphaned = leases.iter().filter(|lease| lease.primary().addr == *dead).count();
+            assert!(spell.connections <= orphaned * WRITERS / 3, "{spell:?}");
+        });
+    }
+}
+
+#[test]
 fn the_followers_of_a_file_share_one_watch_of_the_leader() {
     sim_runtime::run(0, move |world| async move {
         let mut tap = RequestTap::new(&world);
