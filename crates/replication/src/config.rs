@@ -17,8 +17,10 @@ pub struct Config {
     pub writer_table_entries: usize,
     /// Each lease has this many entries to itself. It borrows more, as many at a time, from the server's pool.
     pub own_writer_table_entries: usize,
-    /// A lease with no appends for this long is given back. It gets ten times as long if the leader has said that it stays.
+    /// A lease with no appends for this long is given back.
     pub idle_timeout: Duration,
+    /// It has at least this long if the leader has said that its writers come back after pauses.
+    pub quiet_idle_timeout: Duration,
     /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
     pub successor_idle_timeout: Duration,
     /// How many marked frames a lease's window takes in all, which keeps their verdicts within a few entries of the log (S9).
@@ -39,6 +41,7 @@ impl Default for Config {
             writer_table_entries: 1 << 18,
             own_writer_table_entries: 1 << 14,
             idle_timeout: Duration::from_secs(60),
+            quiet_idle_timeout: Duration::from_secs(600),
             successor_idle_timeout: Duration::from_secs(30),
             marked_frames: 1 << 16,
             marked_frames_per_token: 1 << 14,

@@ -22,9 +22,6 @@ use crate::senders::SenderMeter;
 use crate::sequencer::{Placed, Rejection, Sequencer};
 use crate::writers::EntryPool;
 use crate::{Action, Config, Instant, Probe};
-
-/// The lease of a file whose writers come back after pauses may be idle for this many timeouts.
-const QUIET_FILE_IDLE_TIMEOUTS: u32 = 10;
 /// The slot of the primary's own replica.
 pub const OWN: usize = 0;
 
@@ -422,9 +419,10 @@ impl<A> Primary<A> {
             return false;
         }
         self.sequencer.window.tick(now);
-        let idle_timeout =
-            self.config.idle_timeout * if self.stays_when_idle { QUIET_FILE_IDLE_TIMEOUTS } else { 1 };
-        if now - self.last_append >= idle_timeout {
+        let idle = now - self.last_append;
+        if idle >= self.config.idle_timeout
+            && (!self.stays_when_idle || idle >= self.config.quiet_idle_timeout)
+        {
             self.hand_over(true, out);
         }
         let (lease, waits) = (self.lease, self.waits(now));

@@ -71,6 +71,9 @@ impl Settings {
     /// Each record has a frame of its own and is sent at once, so that the script knows where and when it lands.
     pub fn plain(chunk_bytes: u32) -> Self {
         let chunk_size = ChunkSize::try_from(chunk_bytes).expect("it is a chunk size");
+        let mut chunkserver = chunkserver::Config::default();
+        // The liveness phase waits for every idle lease to end, and ten idle minutes are costly to simulate.
+        chunkserver.replication.quiet_idle_timeout = chunkserver.replication.idle_timeout * 9 / 8;
         Self {
             coordinators: 3,
             disks_by_server: vec![1; 6],
@@ -81,7 +84,7 @@ impl Settings {
             files: 1,
             cluster: coordinator::Settings { chunk_size, ..coordinator::Settings::default() },
             coordinator: coordinator::Config::default(),
-            chunkserver: chunkserver::Config::default(),
+            chunkserver,
             client: client::Config { pack_bytes: 0, ..client::Config::default() },
             network: Conditions::default(),
             disk: DiskLatency::default(),
@@ -258,6 +261,7 @@ impl ConfigRandomizer<'_> {
     fn vary_chunkserver(&self, config: &mut chunkserver::Config, chunk_bytes: usize) {
         let replication = &mut config.replication;
         replication.idle_timeout = self.time_ms(300, 5000);
+        replication.quiet_idle_timeout = 4 * replication.idle_timeout;
         self.vary_ms(
             &mut replication.successor_idle_timeout,
             10,

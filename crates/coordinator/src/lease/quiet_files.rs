@@ -1,4 +1,4 @@
-//! Which leases may stay idle for ten times as long as others.
+//! Which leases may stay idle for far longer than others.
 //!
 //! A file whose writers come back every few minutes would otherwise cost a grant and a short chunk each time. But most files
 //! that fall idle are finished, and each lease that they kept would be one more to fail over when a rack dies. So a file
