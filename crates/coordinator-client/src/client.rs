@@ -275,6 +275,17 @@ impl Caller {
                 attempt_timeout += attempt_timeout / 2;
             }
             let was_redirected = has_moved && sent.elapsed() < limit;
+            let was_hung_up_on = is_front
+                && is_unanswered
+                && !has_moved
+                && !has_timed_out
+                && connection.is_accepted()
+                && connection.answered() == 0;
+            let pause = if was_hung_up_on {
+                self.hedges.lock().handle_hang_up(sent.elapsed())
+            } else {
+                Duration::ZERO
+            };
             let hinted = match &error {
                 CallError::Refused(Refusal::NotLeader { leader, .. }) => leader.is_some(),
                 CallError::Refused(Refusal::InDoubt | Refusal::Unconfirmed(..)) => false,
@@ -303,7 +314,8 @@ impl Caller {
             // Two members can each name the other for a moment, so only every other hint skips the wait.
             followed_hint = hinted && !followed_hint;
             if !followed_hint {
-                runtime::sleep(runtime::jitter(RETRY_BACKOFF.delay(backoffs))).await;
+                let pause = pause.min(deadline - runtime::now());
+                runtime::sleep(runtime::jitter(RETRY_BACKOFF.delay(backoffs).max(pause))).await;
                 backoffs += 1;
             }
         }

@@ -183,7 +183,7 @@ impl Caller {
 
     /// Hangs up on the members that were asked beside a front which has now answered. They then skip what is left of the handshake.
     pub fn end_hedges(&self, front: &Addr) {
-        let unanswered = self.hedges.lock().take_unanswered();
+        let unanswered = self.hedges.lock().handle_answer();
         unanswered.iter().filter(|it| it.addr() != front).for_each(|it| self.pool.forget(it.addr()));
     }
 

@@ -10,6 +10,7 @@ use runtime::Instant;
 
 use crate::discovery::{CROWD_PATIENCE, DISCOVERY_DELAY};
 
+const HANG_UP_DELAY_MAX: Duration = Duration::from_secs(4);
 const DOUBLINGS_MAX: u32 = 3;
 /// The wait is back to its shortest after this long without a hedge.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -19,6 +20,8 @@ pub(crate) struct Hedges {
     unanswered: Vec<Connection>,
     last_opened: Option<Instant>,
     doublings: u32,
+    /// How many handshakes in a row a member has hung up on.
+    hang_ups: u32,
 }
 
 impl Hedges {
@@ -48,8 +51,17 @@ impl Hedges {
         self.doublings = 0;
     }
 
-    /// The connections that are no longer needed, now that the front has answered.
-    pub fn take_unanswered(&mut self) -> Vec<Connection> {
+    /// Gives how long to wait after a member has hung up on a handshake. One that is starting does that at once. One that is full
+    /// does it to the handshake that has waited longest, so a crowd that came straight back would never finish any.
+    pub fn handle_hang_up(&mut self, waited: Duration) -> Duration {
+        let doublings = self.hang_ups.min(4);
+        self.hang_ups = self.hang_ups.saturating_add(1);
+        (waited * ((1 << doublings) - 1)).min(HANG_UP_DELAY_MAX)
+    }
+
+    /// Gives the connections that are no longer needed, now that the front has answered.
+    pub fn handle_answer(&mut self) -> Vec<Connection> {
+        self.hang_ups = 0;
         std::mem::take(&mut self.unanswered)
     }
 }

@@ -132,7 +132,11 @@ impl Coordinator {
         let service = CoordinatorService::new(consensus.clone(), &identity);
         service.add_routes(&mut router);
         router.check_reach_as(&identity);
-        router.authorizer(service.clone()).limits(config.connections).share_threads().refuse_lower_levels();
+        router
+            .authorizer(service.clone())
+            .limits(rpc::Limits { evicts_idle_clients: true, ..config.connections })
+            .share_threads()
+            .refuse_lower_levels();
         let stats_source = service.clone();
         hook(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || stats_source.stats()));
         let background = [

@@ -2,21 +2,28 @@
 //!
 //! Unauthenticated connections, which have yet to make an authorized request, are counted by address, and clients'
 //! connections by principal. When either class is at its limit, the oldest connection of whoever has the most is
-//! closed.
+//! closed. A coordinator closes an idle client's first, since that won't come back until it has something to ask.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::Refusal;
+use runtime::Instant;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::{Principal, Share};
 
 /// How many evicted connections may have yet to close before accepting waits for them.
 const CLOSING_CONNECTIONS_MAX: usize = 64;
+
+/// A client that is waiting in a long poll asks again well within this time.
+const IDLE_TIME_MIN: Duration = Duration::from_secs(2);
+/// How many clients' connections are looked at for one that is idle.
+const IDLE_SEARCH_MAX: usize = 16;
 
 /// What callers may make a node hold. Other nodes and operators aren't counted.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +34,9 @@ pub struct Limits {
     pub clients: usize,
     /// Both classes together. It must be more than `clients`, since unauthenticated connections get only the rest.
     pub sockets: usize,
+    /// Whether a full node closes idle clients' connections for new ones, and otherwise has those ask again. That suits a node
+    /// which most clients need only as they start.
+    pub evicts_idle_clients: bool,
     /// Payloads that are being received, or are waiting to be admitted.
     pub payload_bytes: usize,
     /// Requests in flight, and their replies until they are read.
@@ -39,6 +49,7 @@ impl Default for Limits {
             unauthenticated: 8192,
             clients: 65_536,
             sockets: usize::MAX,
+            evicts_idle_clients: false,
             payload_bytes: 128 << 20,
             reply_bytes: 256 << 20,
         }
@@ -66,6 +77,44 @@ struct Counts {
     arrivals: u64,
     unauthenticated: ConnectionTable,
     clients: ConnectionTable,
+    /// Clients' connections, in the order in which they will be looked at for one that is idle.
+    idle_search: VecDeque<Weak<Activity>>,
+}
+
+struct Activity {
+    principal: Principal,
+    number: u64,
+    last_request: Mutex<Instant>,
+}
+
+impl Counts {
+    /// Returns whether it found one.
+    fn evict_idle_client(&mut self) -> bool {
+        let mut busy_count = 0;
+        while busy_count < IDLE_SEARCH_MAX
+            && let Some(next) = self.idle_search.pop_front()
+        {
+            let Some(activity) = next.upgrade() else { continue };
+            if activity.last_request.lock().elapsed() < IDLE_TIME_MIN {
+                busy_count += 1;
+                self.idle_search.push_back(next);
+            } else if let Some(eviction) = self.clients.remove(activity.principal, activity.number) {
+                runtime::cover("a full node closes an idle client's connection");
+                eviction.notify_one();
+                return true;
+            }
+        }
+        false
+    }
+
+    fn watch_activity(&mut self, principal: Principal, number: u64) -> Arc<Activity> {
+        if self.idle_search.len() > 2 * self.clients.len {
+            self.idle_search.retain(|it| it.strong_count() > 0);
+        }
+        let activity = Arc::new(Activity { principal, number, last_request: runtime::now().into() });
+        self.idle_search.push_back(Arc::downgrade(&activity));
+        activity
+    }
 }
 
 #[derive(Default)]
@@ -85,6 +134,8 @@ pub struct ConnectionPermit {
     class: Class,
     eviction: Arc<Notify>,
     descriptor: Option<OwnedSemaphorePermit>,
+    /// Present for a client that may be evicted for being idle.
+    activity: Option<Arc<Activity>>,
     /// For the scheduler of the task that owns this.
     share: Arc<Mutex<Option<Share>>>,
 }
@@ -108,8 +159,9 @@ impl ConnectionLimiter {
     pub async fn admit(self: &Arc<Self>, ip: IpAddr) -> ConnectionPermit {
         let descriptor = self.descriptors.clone().acquire_owned().await.ok();
         let mut counts = self.counts.lock();
-        if counts.unauthenticated.len
-            >= self.limits.unauthenticated.min(self.limits.sockets - counts.clients.len)
+        let is_full = counts.unauthenticated.len >= self.limits.sockets - counts.clients.len;
+        if counts.unauthenticated.len >= self.limits.unauthenticated
+            || (is_full && !counts.evict_idle_client())
         {
             counts.unauthenticated.evict();
         }
@@ -123,6 +175,7 @@ impl ConnectionLimiter {
             class: Class::Unauthenticated,
             eviction,
             descriptor,
+            activity: None,
             share: Arc::new(Mutex::new(Some(Share::Unauthenticated(principal)))),
         }
     }
@@ -182,12 +235,15 @@ impl ConnectionPermit {
     /// share.
     pub fn promote_to_client(&mut self, principal: Principal) -> Result<(), Refusal> {
         if self.class != Class::Unauthenticated {
+            self.activity.iter().for_each(|it| *it.last_request.lock() = runtime::now());
             return Ok(());
         }
-        let Counts { unauthenticated, clients, .. } = &mut *self.limiter.counts.lock();
-        let is_full = clients.len >= self.limiter.limits.clients;
+        let (counts, limits) = (&mut *self.limiter.counts.lock(), self.limiter.limits);
+        let is_full = counts.clients.len >= limits.clients && !counts.evict_idle_client();
+        let Counts { unauthenticated, clients, .. } = counts;
         if is_full && clients.count(principal) + 1 >= clients.largest_count() {
-            return Err(Refusal::Unavailable(format!(
+            let refusal = if limits.evicts_idle_clients { Refusal::NotYet } else { Refusal::Unavailable };
+            return Err(refusal(format!(
                 "this node has {} connections already, {} of them from {principal}; close some, or raise its \
                  --max-connections and its limit on open files",
                 clients.len,
@@ -199,6 +255,7 @@ impl ConnectionPermit {
         }
         unauthenticated.remove(self.principal, self.number);
         clients.insert(principal, self.number, self.eviction.clone());
+        self.activity = limits.evicts_idle_clients.then(|| counts.watch_activity(principal, self.number));
         self.principal = principal;
         self.class = Class::Client;
         *self.share.lock() = Some(Share::Client(principal));
@@ -233,6 +290,7 @@ impl ConnectionPermit {
             Class::Uncounted => {}
         }
         self.descriptor = None;
+        self.activity = None;
         *self.share.lock() = None;
     }
 }

@@ -9,8 +9,8 @@ use rpc::{Credentials, TransportSecurity};
 use runtime::net::Stream;
 use rustls::client::{Resumption, UnbufferedClientConnection, WantsClientCert};
 use rustls::crypto::CryptoProvider;
-use rustls::server::UnbufferedServerConnection;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
+use rustls::server::UnbufferedServerConnection;
 use rustls::{CertificateError, ClientConfig, ConfigBuilder, ServerConfig, SupportedProtocolVersion};
 
 use crate::certificate::role_of;

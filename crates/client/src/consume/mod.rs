@@ -16,8 +16,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use protocol::level::Feature;
 use parking_lot::Mutex;
+use protocol::level::Feature;
 use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
 use protocol::{Offset, RecordNumber};
 use runtime::Instant;

@@ -94,6 +94,10 @@ impl Crowd {
     }
 
     fn start_coordinators(&self) {
+        self.start_coordinators_with(coordinator::Config::default());
+    }
+
+    fn start_coordinators_with(&self, config: coordinator::Config) {
         for machine in &self.coordinators {
             let options = coordinator::StartOptions {
                 credentials: None,
@@ -101,7 +105,7 @@ impl Crowd {
                 advertise: None,
                 dir: "/data".into(),
                 peers: self.members(),
-                config: coordinator::Config::default(),
+                config: config.clone(),
             };
             machine.spawn(async move {
                 let _running = Coordinator::start(options).await.unwrap();

@@ -48,3 +48,34 @@ fn clients_that_are_short_of_cpu_take_no_front_for_silent() {
     let (handshakes, requests) = cost_of_a_start(None, Some(CpuQuota { steps: 6, period: SECOND * 4 / 10 }));
     assert!(handshakes <= 1.5 && requests <= 25.0, "{handshakes} handshakes and {requests} requests each");
 }
+
+/// The coordinators have room for a quarter of them, and each keeps its client once it has appended.
+#[test]
+fn a_crowd_that_is_too_large_for_the_coordinators_connections_takes_turns() {
+    sim_runtime::run(0, move |world| async move {
+        let mut tap = RequestTap::new(&world);
+        let crowd = Crowd::without_clients(&world).await;
+        crowd.coordinators.iter().for_each(Machine::crash);
+        let connections = rpc::Limits::default().within_descriptors(WRITERS / 8);
+        crowd.start_coordinators_with(coordinator::Config { connections, ..Default::default() });
+        runtime::sleep(5 * SECOND).await;
+        let began = runtime::now();
+        let starts = machines(&world, "client", 0..WRITERS).into_iter().zip(0..).map(|(machine, nth)| {
+            let members = crowd.members();
+            machine.spawn(async move {
+                runtime::sleep(SECOND / 50 * nth).await;
+                let appender =
+                    Client::new(members, client::Config::default()).appender("/queue").await.unwrap();
+                appender.append("record").await.unwrap().await.unwrap();
+                appender
+            })
+        });
+        let appenders = join_all(starts).await;
+        assert!(appenders.iter().all(Option::is_some));
+        let is_handshake = |it: &&tallyfs_sim::Sent| {
+            it.callee.starts_with("coordinator") && it.method == Some(Identify::METHOD)
+        };
+        println!("{} handshakes in {:?}", tap.take().iter().filter(is_handshake).count(), began.elapsed());
+        assert!(began.elapsed() < 14 * SECOND, "{:?}", began.elapsed());
+    });
+}
