@@ -205,7 +205,7 @@ impl Sweep<'_> {
         let is_allowed = needs == Needs::Nothing || is_taken_here && has_right;
         // Members answer these themselves, so there is nothing to relay.
         let has_relay = !is_for_chunkservers
-            && !matches!(R::METHOD, 790 | 791 | 794 | 795 | 800..=803 | 806 | 808 | 809 | 900..5000 | 6000..);
+            && !matches!(R::METHOD, 540 | 790 | 791 | 794 | 795 | 800..=803 | 806 | 808 | 809 | 900..5000 | 6000..);
         let relayed = |hop| Relayed { hop, request: request.clone() };
 
         if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {
