@@ -41,6 +41,9 @@ That pair is no fair comparison, since the new build was incremental, and its p9
 `large/every-node-restarts` stops each node with SIGTERM. With 1,500 leases on a server, the leader had them all handed over at once, and an append waited 1.2 s on four cores, since a primary takes no appends from when it hears of the hand-over.
 Now a lease serves until its turn. That makes the whole stop longer, and a server gave up after 3 s, which fails the rest over and copies their chunks. It now gives up 3 s after its latest hand-over, or after 12 s in all.
 
+That first run also had one failover, and the coordinators' restarts cost 125 ms at most. **The change hasn't been timed in an optimised build.** An unoptimised one, with a fifth of the quiet files and a tenth of the rate, had no failover and no copy, and its longest append took 822 ms.
+The 17 copies that a restart once caused on a slow disk didn't appear in one run of that case before the change. Hand-overs that outlasted the 3 s would explain them, but that is a guess.
+
 ## Not done
 
 | Idea | Why not |
