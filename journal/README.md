@@ -97,6 +97,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [One sync for each group](one-sync-for-each-group.md): recycled segments, whose old sectors are known by their checksums.
 - [The cost of a batch](the-cost-of-a-batch.md): hash tables, and a profile with no peak.
 - [Working in turns](turns.md): under a crowd a server sleeps between steps, and short batches share a message.
+- [The engine's limit](engine.md): where a record's CPU goes beside the skeleton's, and what followers with no task, huge pages and shorter turns gained.
 - [What a server spends on waking threads](wake-ups.md), and why small records were slower.
 - [How fast one client appends lines](one-clients-lines.md), by each interface.
 - [Sharing a spinning disk](sharing-a-busy-drive.md): commit groups and the drain take turns, and a log on flash is drained a replica at a time.

@@ -6,7 +6,7 @@ On a fast disk the chunkservers took four times the CPU of a skeleton in C that 
 Each record was a batch of its own, with its own writes to two sockets, and a follower of a busy file cost a bare confirmation (S15) for nearly every reply.
 
 The aims were 2.5 times 0.3.0's sustained rate on tmpfs, CPU at 400 MB/s within 1.6 times the skeleton's, and twice the rate of lone 1 KiB records. **This work meets none of them.**
-It saves a third of the servers' CPU at 400 MB/s, and a fifth at 800.
+It saves a third of the servers' CPU at 400 MB/s, and a fifth at 800. [The next attempt](engine.md) halved the turns.
 
 ## What was built
 

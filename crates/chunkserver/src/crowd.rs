@@ -33,7 +33,7 @@ impl Default for TurnLimits {
     fn default() -> Self {
         Self {
             frames_per_second_min: 3000,
-            interval_max: Duration::from_millis(2),
+            interval_max: Duration::from_millis(1),
             interval_min: Duration::from_micros(400),
             turns_per_frame_min: 48,
         }
@@ -115,10 +115,10 @@ mod tests {
     fn turns_lengthen_with_the_load_and_end_with_it() {
         let mut meter = CrowdMeter::new(TurnLimits::default(), Instant::BOOT);
         assert_eq!(turn_micros(&mut meter, 3000, 2400), None);
-        assert_eq!(turn_micros(&mut meter, 3000, 4000), Some(1666));
-        assert_eq!(turn_micros(&mut meter, 3000, 10_000), Some(2000));
+        assert_eq!(turn_micros(&mut meter, 3000, 4000), Some(833));
+        assert_eq!(turn_micros(&mut meter, 3000, 10_000), Some(1000));
         assert!(meter.is_eager());
-        assert_eq!(turn_micros(&mut meter, 3000, 20_000), Some(2000));
+        assert_eq!(turn_micros(&mut meter, 3000, 20_000), Some(1000));
         assert!(!meter.is_eager());
         assert_eq!(meter.turn_interval(meter.period_began + 4 * PERIOD), None);
     }

@@ -24,7 +24,7 @@ use crate::server::Server;
 
 /// Under a crowd, a follower's request first waits for this many turns. On a busy lease a batch commits meanwhile, which spares
 /// the secondaries a bare confirmation, and one reply carries several batches.
-const FOLLOWER_TURNS: u32 = 6;
+const FOLLOWER_TURNS: u32 = 12;
 /// How often the waiting requests are checked for their deadlines, and for callers that have hung up.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// A step answers this many requests itself, each with at most this many cached pieces. Any other reply is made by a task, in
