@@ -33,7 +33,7 @@ since OpenSSL takes the first that it finds. Clients of 0.3.0 accept no intermed
 
 ## The audit log
 
-It is the leader's ordinary log, under its own target. Which requests are logged follows from the access that they need, so a new one is covered without a list.
+It is the leader's ordinary log, under its own target. Which requests are logged follows from the access that they need, so a new one is covered without a list. Only moving, removing and giving a consumer are named, since their owner needs just `read`.
 A log in the catalog would survive crashes, but needs a format, a bound and a command, and operators ship logs elsewhere anyway. Requests that lack the right are left out, since any token could flood the log with them.
 
 ## The abort at exit

@@ -145,8 +145,8 @@ def test_the_authority_is_replaced_one_node_at_a_time_while_clients_append(site)
 def test_administrative_actions_are_logged_with_their_token(site):
     site.restart("coordinator", site.coordinator, "--log-format", "json")
     made = json.loads(site.run("token", "create", "--rights", "admin", "--name", "ann", "--json"))
-    for command in ["cat /log", "append /other", "quota", "mv /log /moved", "rm /moved"]:
-        site.run(*command.split(), "--token", made["token"], input="x\n")
+    for command in ["cat /log", "append /other", "quota", "consume c /log -- cat", "consumer rm c /log", "mv /log /moved", "rm /moved"]:
+        site.run("--token", made["token"], *command.split(), input="x\n")
     with pytest.raises(subprocess.CalledProcessError):
         site.run("member", "remove", site.coordinator, "--token", made["token"])
     site.run("backup", site.root / "catalog", "--credentials", site.root / "keys/backup.pem")
@@ -160,10 +160,11 @@ def test_administrative_actions_are_logged_with_their_token(site):
     ann = f"token {made['id']}"
     assert [(line["by"], line["request"].split()[0], line["outcome"].split(":")[0]) for line in ended()] == [
         ("the operator's credentials", "CreateToken", "done"),
+        (ann, "ChangeConsumer", "done"),
         (ann, "Rename", "done"),
         (ann, "Remove", "done"),
         (ann, "OverMembers", "refused"),
         ("the backup's credentials", "BeginBackup", "done"),
     ]
-    assert ended()[2]["name"] == "ann" and "/moved" in ended()[2]["request"]
+    assert ended()[3]["name"] == "ann" and "/moved" in ended()[3]["request"]
     assert made["token"] not in (site.root / f"{site.coordinator}.log").read_text()

@@ -1,5 +1,8 @@
 //! The audit log: who asked for each administrative action, and what came of it.
 
+use std::any::Any;
+
+use protocol::messages::consumers::{ChangeConsumer, ConsumerChange};
 use protocol::messages::members::GetAbsence;
 use protocol::messages::quotas::GetQuotas;
 use protocol::messages::recovery::ReadBackup;
@@ -25,7 +28,7 @@ struct Action {
 impl Audit {
     /// `name` gives the name of the caller's token.
     pub fn begin<R: Request>(request: &R, by: Principal, name: impl FnOnce() -> Option<String>) -> Self {
-        if R::IS_READ_ONLY || !request.access().is_administrative() || QUERIES.contains(&R::METHOD) {
+        if !is_administrative(request) {
             return Self(None);
         }
         let request = format!("{:?}", request.details());
@@ -47,6 +50,14 @@ impl Audit {
         }
         result
     }
+}
+
+fn is_administrative<R: Request>(request: &R) -> bool {
+    // A consumer's owner needs only `read` for these, but they skip or repeat records.
+    if let Some(ChangeConsumer { change, .. }) = (request as &dyn Any).downcast_ref() {
+        return matches!(change, ConsumerChange::Seek(_) | ConsumerChange::Remove | ConsumerChange::Give(..));
+    }
+    !R::IS_READ_ONLY && request.access().is_administrative() && !QUERIES.contains(&R::METHOD)
 }
 
 impl Action {

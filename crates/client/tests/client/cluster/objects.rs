@@ -107,12 +107,11 @@ async fn list_while_servers_crash(cluster: Cluster, width: u32) -> usize {
 
 #[test]
 fn objects_have_every_acknowledged_record_once_and_never_change_while_servers_crash() {
-    let seeds = std::env::var("OBJECT_SEEDS").map_or(2, |count| count.parse().unwrap());
     for width in [1, 3] {
         let run = |seed| {
             on_cluster_of_seed(seed, async move |cluster| list_while_servers_crash(cluster, width).await)
         };
-        assert_ne!((0..seeds).map(run).sum::<usize>(), 0, "no record was stored twice");
+        assert_ne!((0..2).map(run).sum::<usize>(), 0, "no record was stored twice");
     }
 }
 
