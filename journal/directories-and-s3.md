@@ -41,3 +41,21 @@ A record takes its appended size and a newline, so a recorded chunk's size follo
 
 A failing batch is halved within its one claim, so the catalog needs no count of attempts. One bad record in 500 costs about twenty runs.
 A command that a signal stopped is never blamed on a record. Stopping after many dead letters in a row was rejected, since a faulty producer makes just such a run, and nothing is lost in the other file.
+
+## Timings
+
+These are seconds for 1005bdd9, optimised, with three servers and the client on three shared cores, and data in memory. Each cell has three runs, or one. Trust only the ratios.
+
+| | One file of 378 MB | 1,000 open files of 20 KB |
+|---|---|---|
+| `cat` of the file, or of one file at a time | 1.14, 0.99, 1.05 | 17, from a run of 100 |
+| `cat` of the directory | 1.16, 1.12, 1.15 | 0.39, 0.41, 0.41 |
+| A GET | 1.23, 1.29, 1.25 | 0.37, 0.42, 0.35 |
+| An S3 listing, the first of which has every chunk judged | 0.04, 0.01, 0.00 | 0.31, 0.16, 0.17 |
+| S3, one object after another | 1.39, 1.42, 1.34 | |
+| S3, four objects at once, with no pipe after them | 0.62, 0.62, 0.64 | |
+| Polars through S3 | 2.0 | 0.67 |
+| `consume` | | 11.5 |
+
+A range of 1 KB from the middle of an object took 0.03 s. An idle follower of the 1,000 files cost the cluster about 0.17 of a core, and took 49 MB.
+It gave a new record in 0.02 s, and a new file's first in 0.23 s. `consume` is the worst gap, since it runs its command, commits and finds the end for one file at a time.
