@@ -25,6 +25,28 @@ A batch is charged once, for as long as any window or reply has it. Only a reply
 
 The HTTP port had a third copy of the rule that a holder gets no more than is free. It now uses `rpc::MemoryBudget`, as the chunkserver, rpc and the Kafka port do.
 
+## What was measured
+
+`testing/interop/kafka-clients/go/crowd` runs franz-go's consumers on 1,000 topics, against the gateway of `tallyfs dev --coordinators 1 --servers 3`, with 300 records a second. A lag runs from the producer's send.
+The cluster and the load shared three cores of a busy machine, with the data in memory, and `--memory` was 512 MiB. No delivery was missed or repeated, and every slow or late consumer got records.
+
+| Caught up | Slow, frozen and far behind, each | p50 | p99 | The gateway's peak |
+|---|---|---|---|---|
+| 1,700 | 0 | 2.8 ms | 67 ms | 210 MiB |
+| 1,970 | 10 | 23 to 33 ms | 274 to 635 ms, in three runs | 440 MiB |
+| 1,700 | 100 | 0.4 to 0.7 s | 1.7 and 5.4 s | 439 MiB |
+
+**The target of 100 ms is missed beside stragglers.** The three cores were full, mostly with copying records. Backlogs also share the chunkservers' connections with new records, and giving them their own hasn't been tried.
+
+| The case that showed the problem | Before | After |
+|---|---|---|
+| A fast consumer of 258 MB beside four slow ones | Nothing in 20 s | 0.6 s, as when alone |
+| A caught-up consumer beside six slow groups on 256 partitions | 8 to 77 s late | 0.5 s late at most |
+| One record of 900 kB to 2,000 consumers, with `--memory 256MiB` | 1,639 MiB | 164 MiB |
+| A Produce to 200 topics while the coordinator is paused for 6 s | 6.1 s | 2.0 s, on a starved machine |
+| Four reads of the last ten million records | 1,500 MiB | 97 MiB |
+| A pool's largest batch, where records have grown | 471 MiB | 80 MiB |
+
 ## Two other uses of memory
 
 - A search for the last N records kept a place for each. It now keeps at most 4,096, and otherwise reads the one chunk in which they begin twice.
