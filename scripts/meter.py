@@ -11,6 +11,7 @@ import http.client
 import json
 import math
 import os
+import re
 import socket
 import ssl
 import threading
@@ -23,11 +24,13 @@ Sample = dict[str, float]
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 SECTOR_BYTES = 512
 LATENCY = "tallyfs_append_latency_seconds"
+GROUP = "tallyfs_disk_group_seconds"
+GROUP_WAIT = "tallyfs_disk_group_wait_seconds"
 EXCHANGE = "exchange_seconds"
 EXCHANGE_BYTES = 46 << 10  # The mean record of the main job.
 EXCHANGE_BOUNDS = [0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 1, math.inf]
 EXCHANGE_PORT = 7900
-SCRAPED = (LATENCY, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_failovers_total")
+SCRAPED = (LATENCY, GROUP, GROUP_WAIT, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_failovers_total")
 
 
 def kernel_counters() -> Iterator[tuple[str, float]]:
@@ -70,8 +73,10 @@ def node_counters(port: int, credentials: str) -> Iterator[tuple[str, float]]:
         return
     finally:
         connection.close()
+    of_all_disks: Sample = collections.defaultdict(float)
     for name, _, value in (line.rpartition(" ") for line in lines if line.startswith(SCRAPED)):
-        yield name, float(value)
+        of_all_disks[re.sub(r'dir="[^"]*",?', "", name).replace(",}", "}").removesuffix("{}")] += float(value)
+    yield from of_all_disks.items()
 
 
 def answer_exchanges(listener: socket.socket) -> None:
@@ -159,6 +164,8 @@ def figures(samples: list[Sample], interface: str) -> Sample:
         "Leases ended a second": grown["tallyfs_lease_moves_total"] / seconds,
         "Of those, failovers": grown["tallyfs_failovers_total"] / seconds,
         **latencies(grown, LATENCY, "From a record's arrival at its primary to its acknowledgement"),
+        **latencies(grown, GROUP_WAIT, "The wait for a commit group"),
+        **latencies(grown, GROUP, "A commit group"),
         **latencies(grown, EXCHANGE, "A plain exchange of 46 KiB"),
     }
 
