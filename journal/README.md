@@ -155,6 +155,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The timers of a power cut](the-timers-of-a-power-cut.md): leases run out beside the other waits, and no evidence can replace those.
 - [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table, which now stays packed.
 - [Stays](stays.md): coordinators with no leader keep leases live, and how a leader learns of that.
+- [The control plane on VMs](the-control-plane-on-vms.md): what 50,000 separate clients, quiet files and consumers did to real coordinators.
+- [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table.
 - [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.
 - [Three reports of the lab that suggested a loss](the-labs-reports-of-losses.md): a failover during the check, two dead servers of a lease, and a run with many moves.
 - [Crowds of clients](crowds-of-clients.md): what 12,000 secured clients cost, and why they connected to every coordinator.

@@ -7,3 +7,45 @@ One machine can't say. By [our measurements](crowds-of-clients.md), 32 cores car
 With records of 1 KiB, the smallest cluster that has room is five coordinators, 24 servers and 16 client machines. The run at full size waits for this answer.
 
 The same machines answer a second question, at a sixth of the full load. [A primary took 11 ms more](turns.md#what-a-primary-waited-for-in-the-large-run) than its exchange and its write needed. **Is that the commit groups on a growing log?**
+
+## The first runs
+
+Each is one run, on VMs of four cores, or eight for a coordinator. Their traffic went through tunnels that use those cores, and their hosts stole 10 to 20% of the CPU, or up to 60% on the worst.
+A plain exchange of 46 KiB took 5 to 8 ms on average, and had a p99 of 25 to 50 ms. Leases lasted 50 s, and every record was read back and judged. None was lost, repeated or reordered.
+
+| Commit `87badf3f`, 65,000 records a second | Measured | Goal |
+|---|---|---|
+| The leader's descriptors, and the packets that it took each second | 125, and 1,360 | 150 descriptors |
+| Steady p50 and p99, ms | 35 and **232** | A p99 of 50 |
+| From a record's arrival at its primary to its acknowledgement, mean ms | **28** | |
+| A writer's first append, p50 and p99 in s | 0.36 and 2.6 | |
+| The longest append with no fault, s | **4.0** | |
+| The longest when a server died, a rack of four, and the leader, s | **1.5, 10.3** and 1.5 | 0.5, 1 and 2 |
+
+So guides and fronts did take the clients off the leader. But four things were wrong.
+
+1. **A primary held a small record for 28 ms,** on a machine that was half idle. Its disk spaced out its syncs, and a small record also waited for the batch in flight.
+2. **A disk counted as spinning for its first minute,** until the probe had timed enough reads, and so it drained its log.
+3. **A hand-over for age went to other servers,** so each of the lease's clients shook hands again. There were 398 of those, and 333 more for a slow disk.
+4. **With 20,000 quiet files and 10,000 consumers as well, the cluster collapsed** (commit `0712236e`). About 7,000 clients started each second, and each kept its connection to a follower for ten idle seconds.
+   The followers' 15,000 descriptors were full after 10 s. They then closed connections, and the clients came straight back. Each coordinator accepted 3,000 to 11,000 a second until the load ended, and 228,000 records were never acknowledged.
+
+Loops of idle priority that kept the cores awake didn't help: the p50 was 40 ms, and the hosts took a steady 11%. We ran without them.
+
+**The commit groups weren't what a primary waited for.** With the main job's sizes, at 21 MB/s for each server, its mean was 10.5 ms once the disk was known to be flash. The wait for a group took 0.9 ms, a group 1.4, and an exchange 4.7. That run wasn't read back.
+
+## After the first fixes
+
+These are one run each of the code just before `91e2b826`, on another 45 such VMs. [A crowd's lease now keeps its primary](guides.md), a full front makes clients wait, and small records go at the next turn. Failovers weren't yet paced. Every record was clean.
+
+| | The 50,000 clients alone | With the quiet files and consumers |
+|---|---|---|
+| Steady p50 and p99, ms | 18 and **92** | 25 and **94** |
+| The p99 of the middle client machine, and of the worst | 45 and 229 | 86 and 144 |
+| The p99 of quiet files' appends, and of consumers' lag, ms | | **155** and **101** |
+| A primary's mean, ms, of which a plain exchange would be | 13 and 4 | 19 and 6 |
+| A writer's first append, p50 in ms | 95 | 822 |
+| The leader's descriptors | 126 | **166** |
+| The longest append when a server died, a rack, and the leader, s | **1.1, 1.3** and 0.5 | **4.4, 31 and 18** |
+
+The collapse is gone. But with 20,000 files on only 24 servers, the rack's death ended about 10,000 leases at once, and the servers then finished only 500 to 1,500 handshakes a second each, with most of their cores idle. No listening queue overflowed.

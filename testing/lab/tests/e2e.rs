@@ -358,7 +358,19 @@ fn a_secured_cluster_is_loaded_with_a_token_and_read_back_in_shares() {
 
 #[test]
 fn a_run_is_read_back_while_retention_drops_its_chunks() {
-    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
+    let violations = check_after_retention("0/1");
+    assert_eq!(violations("check history --evidence evidence"), "[]");
+    assert!(violations("check history").contains("lost record"), "retention dropped nothing");
+}
+
+#[test]
+fn retention_waits_for_a_follower_that_is_behind() {
+    assert_eq!(check_after_retention("0/2")("check history"), "[]");
+}
+
+/// Runs a load and one follower, which has this share. Gives a way to run a check, and to get its violations.
+fn check_after_retention(share: &str) -> impl Fn(&str) -> String {
+    let (permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
     let shape = Shape { coordinators: 1, servers: 3, chunk_bytes: 1 << 20, ..Shape::default() };
     let cluster =
         LocalCluster::start(Plan::new(&TALLYFS, &dir.path().join("cluster"), shape).unwrap()).unwrap();
@@ -366,18 +378,18 @@ fn a_run_is_read_back_while_retention_drops_its_chunks() {
                 [[producers]]\nname = 'p'\nfiles = 'q'\nmode = 'open'\nmb_s = 0.5\nstop_s = 10\n\
                 sizes = [{ w = 1, dist = 'fixed', kib = 16 }]";
     std::fs::write(dir.path().join("kept.toml"), text).unwrap();
-    let command = |mut command: Command, line: &str| {
+    let command = move |line: &str| {
+        let (_held, mut command) = (&permit, lab());
         command.current_dir(&dir).env("TALLYFS_CLUSTER", cluster.addrs()).args(line.split(' '));
         command
     };
     let start_at = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
-    let start = |line| command(lab(), &format!("{line} kept.toml --start-at {start_at}")).spawn().unwrap();
-    for mut child in ["load --out history", "follow --retain-s 10 --out evidence"].map(start) {
+    let start = |line| command(&format!("{line} kept.toml --start-at {start_at}")).spawn().unwrap();
+    let follow = format!("follow --retain-s 10 --out evidence --share {share}");
+    for mut child in ["load --out history", &follow].map(start) {
         assert!(child.wait().unwrap().success());
     }
-    let violations = |line| verdict(&mut command(lab(), line))["violations"].to_string();
-    assert_eq!(violations("check history --evidence evidence"), "[]");
-    assert!(violations("check history").contains("lost record"), "retention dropped nothing");
+    move |line| verdict(&mut command(line))["violations"].to_string()
 }
 
 #[test]

@@ -4,8 +4,9 @@
 //! other. The checker is given a file's chunks end to end, as one read.
 
 mod listings;
+mod roll_call;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,9 +21,10 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 use self::listings::Listings;
+use self::roll_call::RollCall;
 use crate::check::ReplicaScan;
 use crate::clients::{self, FileNames, Share};
 use crate::history::{Event, HistoryFile, PRELOAD, ReadMode, Time};
@@ -118,6 +120,8 @@ pub struct Gatherer<'a> {
     begun: BTreeSet<(FileId, ChunkIndex)>,
     /// Each gives the trim that it saw too.
     reads: JoinSet<(ChunkRead, Option<(Time, Event)>)>,
+    /// When each read was begun, from the oldest that may be unfinished.
+    backlog: VecDeque<(Instant, AbortHandle)>,
     turns: Arc<Semaphore>,
     listings: BTreeMap<FileId, Listings>,
     /// `None` unless it has followed the load. No trim then has any excuse.
@@ -142,6 +146,7 @@ impl<'a> Gatherer<'a> {
             chunk_size: inspector.client.call(&Status).await?.chunk_size,
             begun: BTreeSet::new(),
             reads: JoinSet::new(),
+            backlog: VecDeque::new(),
             turns: Arc::new(Semaphore::new(CHUNKS_AT_ONCE)),
             listings: BTreeMap::new(),
             rule: None,
@@ -150,19 +155,38 @@ impl<'a> Gatherer<'a> {
     }
 
     /// Reads each chunk soon after it is finished, `until` the load is over. Meanwhile a retention rule drops the chunks
-    /// that are older than `age`. A chunk that is dropped before it has been read fails the run.
+    /// that are older than `age`. The first follower lifts the rule while any is behind. A chunk that is dropped before it has been
+    /// read fails the run.
     pub async fn follow(&mut self, age: Duration, load_start: Instant, until: Instant) -> Result<()> {
         self.rule = Some(Rule { age, load_start });
         self.set_retention(Some(age)).await?;
+        let (mut roll_call, mut is_held_back) = (RollCall::new(&self.root, self.deal.share), false);
         while runtime::now() < until {
             let next_listing = runtime::now() + runtime::jitter(age / LISTINGS_PER_AGE);
             // A listing fails while there is no leader, and the next one makes up for it.
             if let Err(error) = self.read_finished_chunks().await {
                 eprintln!("can't list the chunks: {error:#}");
+            } else if self.lag() < age / 4 {
+                _ = roll_call.answer(&self.inspector.client).await;
+            }
+            if self.deal.share.index == 0 {
+                let is_behind = roll_call.longest_silence(&self.inspector.client).await > age / 2;
+                if is_behind != is_held_back && self.set_retention((!is_behind).then_some(age)).await.is_ok()
+                {
+                    is_held_back = is_behind;
+                    let state = if is_held_back { "held back" } else { "in force" };
+                    eprintln!("retention is {state} from {:.0} s", load_start.elapsed().as_secs_f64());
+                }
             }
             runtime::sleep_until(next_listing.min(until)).await;
         }
         self.set_retention(None).await
+    }
+
+    /// How long the oldest unread chunk has waited.
+    fn lag(&mut self) -> Duration {
+        while self.backlog.pop_front_if(|(_, read)| read.is_finished()).is_some() {}
+        self.backlog.front().map_or(Duration::ZERO, |(began, _)| began.elapsed())
     }
 
     async fn set_retention(&self, age: Option<Duration>) -> Result<()> {
@@ -195,7 +219,8 @@ impl<'a> Gatherer<'a> {
                 Vec::new()
             });
             for chunk in pages.iter().flat_map(|page| &page.chunks) {
-                if self.begin_read(&path, chunk.handle) {
+                // Without a rule, each file is listed once, by one machine.
+                if self.begin_read(&path, chunk.handle) || self.rule.is_none() {
                     self.events.extend(Event::holders_of(chunk).map(|event| (0.0, event)));
                 }
             }
@@ -214,7 +239,7 @@ impl<'a> Gatherer<'a> {
         let (client, path, chunk_size) = (self.inspector.client.clone(), path.to_owned(), self.chunk_size);
         let (payloads, turns) = (self.payloads.clone(), self.turns.clone());
         let rule = self.rule.filter(|_| !self.deal.whole_files.contains(&file));
-        self.reads.spawn(async move {
+        let read = self.reads.spawn(async move {
             let _turn = turns.acquire().await;
             let (start, frames) = match read_chunk(&client, &path, index, chunk_size, &payloads).await {
                 Ok(frames) => (frames.file_start, Ok(frames)),
@@ -225,6 +250,7 @@ impl<'a> Gatherer<'a> {
             };
             (ChunkRead { file, index, frames }, rule.map(|rule| rule.trim_seen(file, start)))
         });
+        self.backlog.push_back((runtime::now(), read));
         true
     }
 
