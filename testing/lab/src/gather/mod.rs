@@ -159,8 +159,7 @@ impl<'a> Gatherer<'a> {
     /// read fails the run.
     pub async fn follow(&mut self, age: Duration, load_start: Instant, until: Instant) -> Result<()> {
         self.rule = Some(Rule { age, load_start });
-        self.set_retention(Some(age)).await?;
-        let (mut roll_call, mut is_held_back) = (RollCall::new(&self.root, self.deal.share), false);
+        let (mut roll_call, mut is_held_back) = (RollCall::new(&self.root, self.deal.share), true);
         while runtime::now() < until {
             let next_listing = runtime::now() + runtime::jitter(age / LISTINGS_PER_AGE);
             // A listing fails while there is no leader, and the next one makes up for it.
@@ -170,7 +169,7 @@ impl<'a> Gatherer<'a> {
                 _ = roll_call.answer(&self.inspector.client).await;
             }
             if self.deal.share.index == 0 {
-                let is_behind = roll_call.longest_silence(&self.inspector.client).await > age / 2;
+                let is_behind = !roll_call.have_all_answered(&self.inspector.client, age / 2).await;
                 if is_behind != is_held_back && self.set_retention((!is_behind).then_some(age)).await.is_ok()
                 {
                     is_held_back = is_behind;

@@ -15,12 +15,12 @@ pub struct RollCall {
     share: Share,
     answers: u32,
     /// How many files each follower has been seen to make, and when the last was first seen.
-    heard: Vec<(usize, Instant)>,
+    heard: Vec<(usize, Option<Instant>)>,
 }
 
 impl RollCall {
     pub fn new(root: &str, share: Share) -> Self {
-        let heard = vec![(0, runtime::now()); share.count];
+        let heard = vec![(0, None); share.count];
         Self { directory: format!("{root}/caught-up"), share, answers: 0, heard }
     }
 
@@ -30,16 +30,16 @@ impl RollCall {
         client.open(&path, true).await.map(drop)
     }
 
-    pub async fn longest_silence(&mut self, client: &Client) -> Duration {
+    pub async fn have_all_answered(&mut self, client: &Client, within: Duration) -> bool {
         // If the listing fails, nobody has been heard.
         let files = client.list(&self.directory).await.unwrap_or_default();
         for (index, heard) in self.heard.iter_mut().enumerate() {
             let prefix = format!("{index}.");
             let answers = files.iter().filter(|file| file.name.starts_with(&prefix)).count();
             if answers > heard.0 {
-                *heard = (answers, runtime::now());
+                *heard = (answers, Some(runtime::now()));
             }
         }
-        self.heard.iter().map(|(_, at)| at.elapsed()).max().unwrap_or_default()
+        self.heard.iter().all(|(_, at)| at.is_some_and(|at| at.elapsed() <= within))
     }
 }
