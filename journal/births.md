@@ -1,7 +1,7 @@
 # Births in the log, and choosing a turn
 
 **Chosen:** on a spinning disk a replica's first append no longer waits for a sync of its file's name, and each short call waits for the turn that an append can best afford.
-One modelled disk now takes 50 MB/s with retention at a p99 of 46 ms. [The format's reference](../docs/reference/chunk-format.md#births) has the rules.
+One modelled disk now takes 50 MB/s with retention at a p99 of 45 ms. [The format's reference](../docs/reference/chunk-format.md#births) has the rules.
 
 ## The problem
 
@@ -18,9 +18,10 @@ The method is that page's: seed 0 of `slow_spinning.rs`, at 50 MB/s with retenti
 | Births | 52.0, 56.6 | 50.3, 53.9 | 16 |
 | Choosing a turn | 45.5, 48.6 | 45.8, 49.6 | |
 | No sync of lengths when deleted extents leave the log, a rarer move of the mark, and patience by age | 46.1, 49.7 | 44.8, 48.1 | 13 |
+| No ping and no probe of the medium under a heavy load | 45.2, 47.8 | 44.7, 47.8 | |
 
-The last row gains nothing at this seed. It is for the seeds in which a segment's calls fell behind, so that the next segment was late and groups took two writes. Choosing a turn wasn't timed without births.
-Over six seeds of each load, a nearly identical build had a p99 of 44.8 to 46.1 ms, and 48.0 to **50.4** of three. So the bound has little room, and one run of twelve missed it.
+The fourth row gains nothing at this seed. It is for the seeds in which a segment's calls fell behind, so that the next segment was late and groups took two writes. Choosing a turn wasn't timed without births.
+Over six seeds of each load, the p99 is 44.7 to 45.9 ms, and 47.6 to 49.7 of three. Before the last row, that bound missed 50 ms in two runs of fifteen. Real processes haven't been run at this load.
 
 ## Births
 
@@ -50,6 +51,21 @@ The limit rises with the square of the turns that the call has let pass, and cal
 | 41 | 32 | 47.8 to 50.1 |
 
 We chose 39 and 22, so they are fitted to this model of a disk.
+
+## Timing a turn as a whole
+
+Turns for reads were meant to take 11 ms, and often took 17. Each request was timed by itself, against all the bytes in flight. So a short one that overtook a long one probably made the drive seem faster than it was.
+A turn is now timed as a whole, and aims at appends of 43 ms, or 35 while repair and scans both want the drive. These are seed 0 of the stories in `repair_beside_appends.rs`, where appends alone have a p99 of 25 ms.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Beside scans: p99 in ms, and the scans' share of the spare bandwidth | 44.0, 0.38 | 45.4, 0.45 | 50, and 0.5, which is **missed** |
+| Beside repair: p99 | | 49.5, and 51.2 in a later build | Twice 25, which the later one **missed** |
+| Beside both: p99, and the repair's time in s | 54.5, 20 | 48.8, 23 | Twice 25 |
+
+Beside scans, repair takes nearly four times as long as it does without them. One long turn after each group gave scans 0.50 to 0.52 at a p99 of 48 ms, which leaves no room on either side.
+
+`disk/sustained-spinning-many-files` passes when optimised: it made 14.4 MB/s before births and 15.1 with them, in one run each.
 
 ## What wasn't kept
 

@@ -71,7 +71,7 @@ The log's model needs seals, removals and stamps first. Of all this, the checksu
 ## Two things that are in doubt
 
 **`disk/sustained-spinning-many-files` failed, and may have got worse.** Its log of 512 MiB can't put the drain off, and [its removals still wait for seals](sharing-a-busy-drive.md#why-a-generation-of-files-takes-10-s-to-remove).
-An unoptimised build on a starved machine made 5.6 MB/s, and left 225 appends unanswered. An optimised build of `a0fdabf0`, from before this work, made 15.6 and passed. The builds aren't alike, and the first one's coordinators used 44 s of CPU against 16, so optimised runs have to settle it.
+An unoptimised build on a starved machine made 5.6 MB/s, and left 225 appends unanswered. An optimised build of `a0fdabf0`, from before this work, made 15.6 and passed. The builds aren't alike, and the first one's coordinators used 44 s of CPU against 16, so optimised runs had to settle it. [They passed](births.md#timing-a-turn-as-a-whole).
 A trace showed small groups, so the writers were mostly waiting elsewhere. We guessed that turns had slowed the saves which creating a file waits for, and let short calls skip their turns while groups take two slow writes. That run made 2.6 MB/s, so the change was dropped.
 
 **The steady state is fragile.** With that change, which acts mainly while warming up, the load with one busy file had a p99 of 562 ms at 50 MB/s, and 30 MB/s had 50.5 ms on three disks. We didn't trace either. A log that runs out of free files would explain the first.

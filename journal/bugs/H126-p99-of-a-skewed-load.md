@@ -43,4 +43,4 @@ It has no reshuffle, and no file that needs more than a disk, so a fix could pas
 ## What is left
 
 The bug is open again, and its test has its mark back. Once turns, guides and the balancer's changes had joined that fix, the test's p99 was 51.6 ms. We haven't found which of them costs the difference.
-The lab's scenario itself hasn't been run again.
+A later run had 56.5 ms, and H54's test 97 and 89. The lab's scenario itself hasn't been run again.

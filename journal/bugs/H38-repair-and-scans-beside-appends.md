@@ -83,3 +83,5 @@ In the remaining seed the measurement ended before any copy was counted. The rev
 ## With turns
 
 Since reads [take turns with commit groups](../turns-on-a-spinning-disk.md), the simulated scans get 37 to 40%. These groups take two syncs of 5 ms, so by our arithmetic no turn gives scans half and appends 50 ms. A pool would, but this disk has none, since it doesn't seek.
+
+Since [a turn is timed as a whole](../births.md#timing-a-turn-as-a-whole), they get 45% in the first seed. Longer turns gave 50 to 52% at a p99 of 48 ms, so that arithmetic was a little too gloomy.

@@ -74,6 +74,11 @@ impl<W> State<W> {
         self.may_write_once() && self.medium.is_flash() || self.log.is_separate
     }
 
+    /// Whether a spinning disk has so many appends that each seek for anything else makes some of them late.
+    pub fn is_short_of_seeks(&self) -> bool {
+        self.log.seeks() && self.workload.is_heavy && self.queue.takes_turns()
+    }
+
     /// Whether new long extents are kept in memory, to be drained from there.
     pub fn drains_long_runs(&self) -> bool {
         let Workload { is_interleaved, defers_drain, .. } = self.workload;

@@ -45,7 +45,8 @@ pub async fn watch_for_hangs(disk: Arc<Disk>) {
 pub async fn ping_periodically(disk: Arc<Disk>) {
     loop {
         runtime::sleep(PING_INTERVAL).await;
-        if ping(&disk).await.is_err_and(|error| !is_resource_exhaustion(&error)) {
+        let is_busy = disk.state().is_short_of_seeks();
+        if !is_busy && ping(&disk).await.is_err_and(|error| !is_resource_exhaustion(&error)) {
             disk.state().handle_read_error();
         }
     }

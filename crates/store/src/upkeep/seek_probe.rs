@@ -55,7 +55,7 @@ pub async fn run(disk: Arc<Disk>) {
 /// The disk's kind matters only once it is saturated, or has a segment that flash would keep. The drive has cached the older
 /// segments least.
 fn choose_block(state: &State, disk: &Disk) -> Option<(PinnedSegment, u64)> {
-    if !state.may_write_once() {
+    if !state.may_write_once() || state.is_short_of_seeks() {
         return None;
     }
     let (path, live_bytes) = if state.log.shelf.is_empty() {

@@ -12,8 +12,8 @@ use std::time::Duration;
 use protocol::level::Level;
 use protocol::messages::heartbeat::Stamp;
 use protocol::{Handle, LogIndex};
-use sim_runtime::{DiskLatency, Random, World};
-use tallyfs_store::{Config, STAMP, inspect};
+use sim_runtime::{DiskLatency, Random, SECTOR_BYTES, Volume, World};
+use tallyfs_store::{Config, STAMP, extents_in_segment, inspect};
 
 use crate::log_model::{self, FRAMES, append_overlapping, damage, sample};
 use crate::sample::{SEALED, TestStore};
@@ -95,6 +95,19 @@ async fn check(model: Rc<Model>) {
     }
 }
 
+/// Turns the log's last few groups to zeros, tables and all.
+fn erase_last_groups(disk: &Volume) {
+    let last_groups = segments(disk).into_iter().rev().find_map(|id| {
+        let path = id.path(Path::new(DIR));
+        let bytes = disk.read(&path)?;
+        let (_, extent) = *extents_in_segment(id, &bytes).iter().rev().take(8).next_back()?;
+        Some((path, extent.offset as usize / SECTOR_BYTES * SECTOR_BYTES..bytes.len()))
+    });
+    if let Some((path, offsets)) = last_groups {
+        offsets.step_by(SECTOR_BYTES).for_each(|at| _ = disk.zero_sector(&path, at));
+    }
+}
+
 async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
     let (machine, random, model) = (world.machine("a"), world.random().clone(), Rc::<Model>::default());
     let (disk, damaged_life, time) = (machine.disk(), random.below(4), Duration::from_millis(5));
@@ -116,7 +129,11 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
         if life == damaged_life {
             model.had_stamp_when_damaged.set(disk.read(Path::new(DIR).join(STAMP)).is_some());
             model.is_damaged.set(true);
-            damage(&machine, &random).await;
+            if random.one_in(3) {
+                erase_last_groups(&disk);
+            } else {
+                damage(&machine, &random).await;
+            }
         }
         if random.one_in(2) {
             run_for(&machine, random.spread(20..=1000) as u64, async { drop(open().await) }).await;

@@ -143,10 +143,10 @@ async fn lose_a_rack(cluster: &Cluster, latencies: &Latencies) -> Measured {
     }
 }
 
-/// Has a reader scan each cold file again and again, and returns appends' p99 and the scans' share of the spare bandwidth.
-async fn scan_cold_files(cluster: &Cluster, latencies: &Latencies) -> (Duration, f64) {
-    let (read_bytes, files) = (Cell::new(0), cluster.files());
-    let scanning = join_all(files[..COLD_FILES].iter().map(async |file| {
+/// Has a reader scan each cold file again and again.
+async fn scan_for_ever(cluster: &Cluster, read_bytes: &Cell<usize>) {
+    let files = cluster.files();
+    join_all(files[..COLD_FILES].iter().map(async |file| {
         let client = cluster.client();
         loop {
             let mut reader = client.reader(&file.path, ReadOptions::default()).await.unwrap();
@@ -154,7 +154,27 @@ async fn scan_cold_files(cluster: &Cluster, latencies: &Latencies) -> (Duration,
                 read_bytes.set(read_bytes.get() + record.data.len());
             }
         }
-    }));
+    }))
+    .await;
+}
+
+/// Like [`lose_a_rack`], with scans that begin just before it is lost.
+async fn lose_a_rack_beside_scans(cluster: &Cluster, latencies: &Latencies) -> Measured {
+    let scanning = async {
+        sleep(SECOND * 9 / 2).await;
+        scan_for_ever(cluster, &Cell::new(0)).await
+    };
+    tokio::select! {
+        biased;
+        measured = lose_a_rack(cluster, latencies) => measured,
+        () = scanning => unreachable!("the scans never end"),
+    }
+}
+
+/// Returns appends' p99 beside scans, and the scans' share of the spare bandwidth.
+async fn scan_cold_files(cluster: &Cluster, latencies: &Latencies) -> (Duration, f64) {
+    let read_bytes = Cell::new(0);
+    let scanning = scan_for_ever(cluster, &read_bytes);
     let measuring = async {
         sleep(2 * SECOND).await;
         let (began, before) = (now(), read_bytes.get());
@@ -224,4 +244,10 @@ fn appends_stay_within_50_ms_beside_scans() {
         let (p99, _) = beside_appends(seed, SCANS, scan_cold_files);
         assert!(p99 <= Duration::from_millis(50), "scans swamp appends, whose p99 is {p99:?}");
     }
+}
+
+#[test]
+fn repair_and_scans_together_at_most_double_the_appends_p99() {
+    let measured = beside_appends(0, REPAIR, lose_a_rack_beside_scans);
+    assert!(measured.p99_during_repair <= 2 * measured.p99_before, "appends are swamped: {measured:?}");
 }

@@ -134,10 +134,14 @@ pub struct Queue<W> {
 
     window_rate: Rate,
     window_bytes_in_flight: usize,
+    /// When the window last ceased to be empty, and all that it has been given since.
+    window_filled_at: Instant,
+    window_given_bytes: usize,
     /// The time of a sync that waited for nothing in the window, and when the window was last in use.
     bare_sync_time: SyncTime,
     last_turn: Instant,
     last_repair: Option<Instant>,
+    last_scan: Option<Instant>,
     /// When a turn was last given to work that somebody waits for.
     last_awaited: Option<Instant>,
     conversion_resumes_at: Instant,
@@ -172,9 +176,12 @@ impl<W> Queue<W> {
             turns: Turns::new(SEEK_TRANSFERS * floor_bytes),
             window_rate: Rate(first_guess / 2.0),
             window_bytes_in_flight: 0,
+            window_filled_at: Instant::BOOT,
+            window_given_bytes: 0,
             bare_sync_time: SyncTime::default(),
             last_turn: Instant::BOOT,
             last_repair: None,
+            last_scan: None,
             last_awaited: None,
             conversion_resumes_at: Instant::BOOT,
             waiting: Default::default(),
@@ -397,10 +404,20 @@ impl<W> Queue<W> {
         if matches!(class, Class::Rescue | Class::Repair | Class::Conversion) {
             self.last_repair = Some(now);
         }
+        if class == Class::Scan {
+            self.last_scan = Some(now);
+        }
+        self.turns.is_contested =
+            self.last_repair.min(self.last_scan).is_some_and(|last| now - last < MEMORY);
         if matches!(class, Class::Rescue | Class::Tail | Class::Seal | Class::Scan | Class::Repair) {
             self.last_awaited = Some(now);
         }
+        if self.window_bytes_in_flight == 0 {
+            self.window_filled_at = now;
+            self.window_given_bytes = 0;
+        }
         self.window_bytes_in_flight += bytes;
+        self.window_given_bytes += bytes;
         if class == Class::Run {
             self.last_run = Some(now);
             self.runs_in_flight += 1;
@@ -428,6 +445,20 @@ impl<W> Queue<W> {
             self.run_bytes_in_flight -= grant.bytes;
         }
         self.last_turn = now;
+        if self.is_in_turns(now) {
+            // A turn is timed as a whole. A short request that overtook a long one would make the drive seem faster than it is.
+            let (time, target) = (now - self.window_filled_at, self.window_time(now));
+            let is_limited = time > target || 2 * self.window_given_bytes > self.window_rate.bytes_in(target);
+            if self.window_bytes_in_flight == 0 && began.is_some() && !grant.is_run && is_limited {
+                self.window_rate.record(
+                    self.window_given_bytes,
+                    time,
+                    target,
+                    WINDOW_HALVINGS_BESIDE_APPENDS,
+                );
+            }
+            return;
+        }
         let Some(began) = began.filter(|_| grant.is_limited) else { return };
         let (time, halvings) = match self.shares_drive_with_appends(now) {
             true => (now - grant.at, WINDOW_HALVINGS_BESIDE_APPENDS),

@@ -10,7 +10,9 @@ use std::time::Duration;
 use runtime::Instant;
 
 /// How long two commit groups and the turn between them should take.
-const APPEND_TIME: Duration = Duration::from_millis(40);
+const APPEND_TIME: Duration = Duration::from_millis(43);
+/// The same while repair and scans both want the drive. Every turn is then full, and a copy's sync comes on top.
+const CONTESTED_APPEND_TIME: Duration = Duration::from_millis(35);
 /// A turn that has been given nothing new for this long no longer holds appends up. The drive may not be serial after all.
 const HOLD_TIME_MAX: Duration = Duration::from_millis(100);
 
@@ -33,6 +35,7 @@ pub struct Turns<W> {
     began: Instant,
     /// Nothing more is to begin before the next commit group, if one is waiting.
     pub is_over: bool,
+    pub is_contested: bool,
     has_had_chore: bool,
     pub is_chore_in_flight: bool,
     /// How long the appends that are waiting now have waited for the last commit group.
@@ -58,6 +61,7 @@ impl<W> Turns<W> {
         Self {
             began: Instant::BOOT,
             is_over: false,
+            is_contested: false,
             has_had_chore: false,
             is_chore_in_flight: false,
             last_group_time: Duration::ZERO,
@@ -102,7 +106,8 @@ impl<W> Turns<W> {
     /// Where commit groups alone take too long, other work still gets a third of the drive, unless appends are queueing.
     pub fn time(&self, has_backlog: bool) -> Duration {
         let least = self.mean_group_time / if has_backlog { 8 } else { 2 };
-        APPEND_TIME.saturating_sub(2 * self.mean_group_time).max(least)
+        let append_time = if self.is_contested { CONTESTED_APPEND_TIME } else { APPEND_TIME };
+        append_time.saturating_sub(2 * self.mean_group_time).max(least)
     }
 
     pub fn time_left(&self, has_backlog: bool, now: Instant) -> Duration {
