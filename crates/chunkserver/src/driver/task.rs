@@ -23,11 +23,16 @@ impl Driver {
         let (mut actions, mut acks) = (Vec::new(), Vec::new());
         let (mut timer, mut armed_for) = (Fuse::terminated(), None);
         let (driver, owner) = (Arc::downgrade(&self), Arc::downgrade(&server));
-        self.store.on_lone_outcome(move || {
+        let old = std::env::var("K_OLD_LONE").unwrap_or_default();
+        let take = move || {
             if let Some((driver, server)) = driver.upgrade().zip(owner.upgrade()) {
                 driver.answer_lone_batch(&server);
             }
-        });
+        };
+        if !old.contains("wake") {
+            self.store.on_lone_outcome(take);
+        }
+        let is_reordered = !old.contains("order");
         loop {
             let appended;
             tokio::select! {
@@ -57,7 +62,7 @@ impl Driver {
                 shard.poll_timeout().into_iter().chain(followers.poll_timeout()).min()
             };
             // A lone batch has further to go by way of the secondaries than to this disk.
-            let is_lone = acks.is_empty() && matches!(actions[..], [Action::Replicate { .. }]);
+            let is_lone = is_reordered && acks.is_empty() && matches!(actions[..], [Action::Replicate { .. }]);
             if !is_lone {
                 self.store.submit();
             }
