@@ -3,7 +3,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -33,7 +33,6 @@ pub struct Disk {
     news: Notify,
     work: Notify,
     pub appended: Notify,
-    pub takes_lone_outcome: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Wakes the watchdog, which doesn't tick while no call is pending.
     pub call_begun: Notify,
     /// Has the list of damaged replicas saved at once.
@@ -143,7 +142,6 @@ impl Disk {
             news: Notify::new(),
             work: Notify::new(),
             appended: Notify::new(),
-            takes_lone_outcome: OnceLock::new(),
             call_begun: Notify::new(),
             damage_found: Notify::new(),
             liveness: watch::Sender::default(),
@@ -179,15 +177,6 @@ impl Disk {
 
     /// Changes the state, and wakes those whom the state says that the change concerns.
     pub fn step<T>(&self, step: impl FnOnce(&mut State) -> T) -> T {
-        let (outcome, has_first_outcome) = self.step_quietly(step);
-        if has_first_outcome {
-            self.appended.notify_one();
-        }
-        outcome
-    }
-
-    /// The same, but if this gives `true`, it is for the caller to tell the store's user that appends have outcomes.
-    pub fn step_quietly<T>(&self, step: impl FnOnce(&mut State) -> T) -> (T, bool) {
         let mut state = self.state();
         let had_outcomes = state.has_outcomes();
         let outcome = step(&mut state);
@@ -201,7 +190,10 @@ impl Disk {
         if has_work {
             self.work.notify_waiters();
         }
-        (outcome, has_first_outcome)
+        if has_first_outcome {
+            self.appended.notify_one();
+        }
+        outcome
     }
 
     /// Changes the state, and wakes all who wait for it.

@@ -83,12 +83,6 @@ impl Tls {
 impl TransportSecurity for Tls {
     fn connect(&self, stream: Stream, callee: Role) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
-            if std::env::var_os("K_RUSTLS_RECORDS").is_some() {
-                let connector = tokio_rustls::TlsConnector::from(self.client_config.clone());
-                let mut stream = connector.connect(name_of(callee), join(stream)).await?;
-                stream.get_mut().1.set_buffer_limit(Some(256 << 10));
-                return Ok(split(stream));
-            }
             let end = UnbufferedClientConnection::new(self.client_config.clone(), name_of(callee));
             let mut end = end.map_err(broken)?;
             let stream = shake_hands(&mut end, stream).await.map_err(|error| explain(error, callee))?;
@@ -99,13 +93,6 @@ impl TransportSecurity for Tls {
     fn accept(&self, stream: Stream) -> BoxFuture<'_, io::Result<(Stream, Option<Role>)>> {
         Box::pin(async move {
             let config = self.server_config.clone().ok_or(io::ErrorKind::Unsupported)?;
-            if std::env::var_os("K_RUSTLS_RECORDS").is_some() {
-                let mut stream = tokio_rustls::TlsAcceptor::from(config).accept(join(stream)).await?;
-                let session = stream.get_mut().1;
-                session.set_buffer_limit(Some(256 << 10));
-                let role = session.peer_certificates().and_then(|chain| role_of(chain.first()?));
-                return Ok((split(stream), role));
-            }
             let mut end = UnbufferedServerConnection::new(config).map_err(broken)?;
             let stream = shake_hands(&mut end, stream).await?;
             let role = end.peer_certificates().and_then(|chain| role_of(chain.first()?));
@@ -116,15 +103,6 @@ impl TransportSecurity for Tls {
     fn node_key(&self) -> Option<NodeKey> {
         self.node_key
     }
-}
-
-fn join(Stream { reader, writer }: Stream) -> impl tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + Unpin {
-    tokio::io::join(tokio::io::BufReader::with_capacity(64 << 10, reader), writer)
-}
-
-fn split(stream: impl tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + 'static) -> Stream {
-    let (reader, writer) = tokio::io::split(stream);
-    Stream { reader: Box::new(reader), writer: Box::new(writer) }
 }
 
 fn explain(error: io::Error, callee: Role) -> io::Error {

@@ -9,7 +9,7 @@ use replication::{Action, Instant};
 use rustc_hash::FxHashMap;
 use store::Appended;
 
-use super::{AppendCall, Driver, Shard, now};
+use super::{AppendCall, Driver, now};
 use crate::bundles::Bundles;
 use crate::links::Links;
 use crate::server::Server;
@@ -22,23 +22,12 @@ impl Driver {
         let (mut followers, mut new_followers) = (Followers::default(), Vec::new());
         let (mut actions, mut acks) = (Vec::new(), Vec::new());
         let (mut timer, mut armed_for) = (Fuse::terminated(), None);
-        let (driver, owner) = (Arc::downgrade(&self), Arc::downgrade(&server));
-        let old = std::env::var("K_OLD_LONE").unwrap_or_default();
-        let take = move || {
-            if let Some((driver, server)) = driver.upgrade().zip(owner.upgrade()) {
-                driver.answer_lone_batch(&server);
-            }
-        };
-        if !old.contains("wake") {
-            self.store.on_lone_outcome(take);
-        }
-        let is_reordered = !old.contains("order");
         loop {
-            let appended;
+            let mut appended = Vec::new();
             tokio::select! {
                 biased;
                 () = &mut timer => armed_for = None,
-                () = self.store.until_appended() => {}
+                returned = self.store.appended() => appended = returned,
                 () = self.has_work.notified() => {}
             }
             let turn = server.turn_interval();
@@ -47,7 +36,14 @@ impl Driver {
             std::mem::swap(&mut new_followers, &mut self.new_followers.lock());
             let timeout = {
                 let (shard, now) = (&mut *self.shard.lock(), now());
-                appended = self.take_syncs(shard, now);
+                for Appended { handle, end, result } in &appended {
+                    shard.handle_synced(
+                        *handle,
+                        *end,
+                        result.clone().map_err(|error| error.to_string()),
+                        now,
+                    );
+                }
                 shard.set_eager(is_eager);
                 shard.handle_timeout(now);
                 followers.step(&mut new_followers, turn, shard, now);
@@ -61,22 +57,17 @@ impl Driver {
                 self.queue_writes(shard);
                 shard.poll_timeout().into_iter().chain(followers.poll_timeout()).min()
             };
-            // A lone batch has further to go by way of the secondaries than to this disk.
-            let is_lone = is_reordered && acks.is_empty() && matches!(actions[..], [Action::Replicate { .. }]);
-            if !is_lone {
-                self.store.submit();
-            }
+            self.store.submit();
             acks.drain(..).for_each(|(call, answer)| call.answer(answer));
             actions.drain(..).for_each(|action| self.perform(action, &server, &mut links, &mut bundles));
             bundles.send_all(&self);
-            if is_lone {
-                self.store.submit();
-            }
             followers.reply(&self.store, &server.sharing_permits);
             if followers.has_delayed() {
                 self.has_work.notify_one();
             }
-            wake_fences(&server, &appended);
+            for replica in appended.iter().filter_map(|it| server.leases.get(it.handle.lease).ok()) {
+                replica.synced.notify_waiters();
+            }
             if let Some(Instant(since_boot)) = timeout.filter(|_| timeout != armed_for) {
                 timer = runtime::sleep_until(runtime::Instant { since_boot }).fuse();
                 armed_for = timeout;
@@ -90,25 +81,6 @@ impl Driver {
             // The connections that were just given something to write may be waiting for this very thread.
             runtime::yield_now().await;
         }
-    }
-
-    /// The outcomes are taken under the shard's lock, so they reach it in order whichever thread has them.
-    fn take_syncs(&self, shard: &mut Shard, now: Instant) -> Vec<Appended> {
-        let appended = self.store.take_appended();
-        for Appended { handle, end, result } in &appended {
-            shard.handle_synced(*handle, *end, result.clone().map_err(|error| error.to_string()), now);
-        }
-        appended
-    }
-
-    /// Runs on the disk thread that has synced the batch, since waking the disk's task would take longer than answering.
-    fn answer_lone_batch(&self, server: &Server) {
-        let (appended, acks) = self.with(|shard| {
-            let appended = self.take_syncs(shard, now());
-            (appended, Vec::from_iter(std::iter::from_fn(|| shard.poll_ack())))
-        });
-        acks.into_iter().for_each(|(call, answer)| call.answer(answer));
-        wake_fences(server, &appended);
     }
 
     fn perform(
@@ -158,12 +130,5 @@ impl Driver {
             }
             Action::Cover(name) => runtime::cover(name),
         }
-    }
-}
-
-/// Wakes those who wait for these replicas' syncs to return.
-fn wake_fences(server: &Server, appended: &[Appended]) {
-    for replica in appended.iter().filter_map(|it| server.leases.get(it.handle.lease).ok()) {
-        replica.synced.notify_waiters();
     }
 }

@@ -37,19 +37,12 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
     while let Some((id, call, write)) = next {
         let result = write.run(&disk).await;
         let now = runtime::now();
-        let (evicted, is_lone, has_first_outcome);
-        ((next, evicted, is_lone), has_first_outcome) = disk.step_quietly(|state| {
+        let evicted;
+        (next, evicted) = disk.step(|state| {
             state.watchdog.end(Access::log_write(state.log.is_separate), call, true);
             state.handle_written(id, result, now);
-            let next = state.poll_write(now);
-            let is_lone = next.is_none() && state.has_one_outcome();
-            (next, state.replicas.trim_cache(disk.config.cache_bytes, now), is_lone)
+            (state.poll_write(now), state.replicas.trim_cache(disk.config.cache_bytes, now))
         });
-        match disk.takes_lone_outcome.get() {
-            _ if !has_first_outcome => {}
-            Some(take) if is_lone => take(),
-            _ => disk.appended.notify_one(),
-        }
         disk.give_turns();
         drop(evicted);
         submit(&disk);

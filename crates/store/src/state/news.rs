@@ -17,10 +17,6 @@ impl<W> State<W> {
         !self.appended.is_empty()
     }
 
-    pub fn has_one_outcome(&self) -> bool {
-        self.appended.len() == 1
-    }
-
     pub fn take_outcomes(&mut self) -> Vec<Appended> {
         mem::take(&mut self.appended)
     }
