@@ -99,6 +99,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Working in turns](turns.md): under a crowd a server sleeps between steps, and short batches share a message.
 - [The engine's limit](engine.md): where a record's CPU goes beside the skeleton's, and what followers with no task, huge pages and shorter turns gained.
 - [What a server spends on waking threads](wake-ups.md), and why small records were slower.
+- [Lone records again](lone-records.md): a third try at small records and at a lone append, which gained nothing on a quiet machine.
 - [How fast one client appends lines](one-clients-lines.md), by each interface.
 - [Sharing a spinning disk](sharing-a-busy-drive.md): commit groups and the drain take turns, and a log on flash is drained a replica at a time.
 - [Turns on a spinning disk](turns-on-a-spinning-disk.md): one short call between two groups, writing once, a pool of segments, and a design for names in the log.
@@ -144,6 +145,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Slips](slips.md): units, dry runs, a cursor behind a pipe, and lines that aren't records.
 - [Python](python.md): a Rust client in a process that forks and expects Ctrl-C.
 - [What those two cost](edge-costs.md), beside the Rust client.
+- [Framing TLS records ourselves](tls-records.md): rustls makes the handshake and the keys, and no longer copies the data.
 - [TLS and tokens](tls-and-tokens.md): certificates name roles, and chunkservers check file tokens.
 - [Directories and S3](directories-and-s3.md): following a set of files, and sizing an object without reading it.
 - [Certificates and the audit log](certificates-and-the-audit-log.md): a narrow `ca.pem`, a new authority in two rolls, and an abort at exit.

@@ -25,6 +25,23 @@ The lines were an nginx log, cut into pieces of 100 bytes and repeated, and the 
 Each line took a lock, a permit and an acknowledgement, and in the gateway a reading of the clock. `fill_pack` takes them once for all the lines that fit in the open pack.
 In the first three rows, the first figure for 0.1.0 and the one with packs are from one sitting, which was about a tenth slower. So the command line's own gain from `fill_pack` is small.
 
-**Only `extend` reaches three times 0.1.0.** Compressing takes about 0.2 µs a line, on the thread that appends, which 0.1.0 didn't do at all. Going further means compressing packs on other threads, which wasn't built.
+**Only `extend` reaches three times 0.1.0.** Compressing takes about 0.2 µs a line, on the thread that appends, which 0.1.0 didn't do at all. Going further meant [compressing packs on other threads](#compressing-on-other-threads).
 
 Python's `append` has no peak in its profile. It looks at its caller's frame and holds each record back, so that Ctrl-C can withdraw it. `extend` promises less about Ctrl-C, and so does none of that.
+
+## Compressing on other threads
+
+A full pack that looks compressible now goes to another task, and the packer sends packs in their order as they are finished. With three packs waiting, the appender compresses the next itself.
+A flush, an awaited record or a frame of one record first finishes the packs ahead of it, so no outcome depends on that task's turn. The frames are the same bytes as before.
+
+These are alternating runs on an idle EPYC VM with three servers on tmpfs. The input was 506 MB of a made-up web log, in lines of 105 bytes. The later build has all of 0.4.0's other changes too.
+
+| Seconds | 0.3.0 | Now |
+|---|---|---|
+| `tallyfs append` | 1.69, 1.74, 1.70 | **1.13, 1.16, 1.09** |
+| Its CPU | 2.55, 2.48, 2.47 | 2.76, 2.75, 2.68 |
+| `tallyfs cat` into `wc -c` | 1.86, 1.85, 1.74 | 1.73, 1.74, 1.62 |
+| `tallyfs append` of one line | 0.012, 0.012, 0.011 | 0.013, 0.014, 0.012 |
+
+So `append` went from 297 to 447 MB/s, for a tenth more CPU. Python and HTTP use the same packer, and weren't timed again.
+**`cat` is now the slower of the two,** at 290 MB/s. It decompresses, checks and prints on one thread, and we didn't profile it.

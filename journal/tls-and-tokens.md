@@ -68,5 +68,5 @@ That is 101%, and 72% in the round where the open run was fastest. Reading back 
 Each byte is encrypted three times and decrypted three times. Even so, AES-GCM was only 5% of a secured run's profile,
 against 11% in `memmove` (not all of it for TLS) and 4% in the allocator: rustls allocates and copies each 16 KiB record.
 What is done about it so far is AES-128, reading the socket 64 KiB at a time rather than rustls's 4 KiB, and writing up to
-256 KiB in a call. Those weren't measured one by one. The next thing to try is to keep rustls for the handshake, and leave
-the records to the kernel's TLS.
+256 KiB in a call. Those weren't measured one by one. rustls has since been kept only for the handshake and the keys, and
+[the records are framed outside it](tls-records.md).

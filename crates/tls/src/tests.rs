@@ -15,7 +15,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::handshake::{protect, shake_hands};
-use crate::keys::RECORD_BYTES_MAX;
+use crate::keys::{RECORD_BYTES_MAX, RecordKey};
 use crate::transport::{client_config_for, provider};
 use crate::{Authority, Certificate, name_of};
 
@@ -38,8 +38,9 @@ async fn called_by_rustls(suite: SupportedCipherSuite, capacity: usize) -> (Stre
     roots.add(CertificateDer::pem_slice_iter(pem.as_bytes()).last().unwrap().unwrap()).unwrap();
     let provider = CryptoProvider { cipher_suites: vec![suite], ..(*provider()).clone() };
     let builder = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
-    let connector =
-        TlsConnector::from(Arc::new(builder.unwrap().with_root_certificates(roots).with_no_client_auth()));
+    let mut config = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
+    config.enable_secret_extraction = true;
+    let connector = TlsConnector::from(Arc::new(config));
     let (near, far) = duplex(capacity);
     let ((ours, _), theirs) =
         tokio::try_join!(server.accept(stream(near)), connector.connect(name_of(ROLE), far)).unwrap();
@@ -199,5 +200,35 @@ async fn a_handshake_that_is_malformed_or_never_whole_is_refused() {
         far.write_all(&input).await.unwrap();
         let error = transport.accept(stream(near)).await.err().unwrap();
         assert_eq!(error.kind(), ErrorKind::InvalidData);
+    }
+}
+
+/// Reads to the end of records that rustls would never send, each given as its content, its type and its padding.
+async fn read_records(records: &[(&[u8], u8, usize)]) -> Result<Vec<u8>, ErrorKind> {
+    let (mut ours, theirs) = pair().await;
+    let (mut socket, session) = theirs.into_inner();
+    let mut key = RecordKey::new(session.dangerous_extract_secrets().unwrap().tx);
+    let mut sealed = Vec::new();
+    for (content, kind, padding) in records {
+        let inner = [content, &[*kind][..], &vec![0; *padding]].concat();
+        let (last, rest) = inner.split_last().unwrap();
+        key.seal((*last).into(), rest, &mut sealed);
+    }
+    socket.write_all(&sealed).await.unwrap();
+    drop(socket);
+    let mut received = Vec::new();
+    ours.reader.read_to_end(&mut received).await.map(|_| received).map_err(|error| error.kind())
+}
+
+#[tokio::test]
+async fn padding_and_a_few_empty_records_are_passed_over_but_nothing_else_is() {
+    let (empty, cancel, close) = ((&[][..], 23, 0), (&[1, 90][..], 21, 0), (&[1, 0][..], 21, 16));
+    let padded = [(&b"a\0"[..], 23, 100), empty, (b"b", 23, 16_383), cancel, close];
+    assert_eq!(read_records(&padded).await, Ok(b"a\0b".to_vec()));
+    let all_zeros = (&[][..], 0, 9);
+    let fatal_alert = (&[2, 40][..], 21, 0);
+    let bad_key_update = (&[24, 0, 0, 1, 2][..], 22, 0);
+    for bad in [&[all_zeros][..], &[fatal_alert], &[bad_key_update], &[empty; 33]] {
+        assert_eq!(read_records(&[bad, &[close]].concat()).await, Err(ErrorKind::InvalidData));
     }
 }
