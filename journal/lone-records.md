@@ -51,4 +51,3 @@ The next try should profile on as many cores as it is judged on. The busy Xeon a
 ## What wasn't kept
 
 The commit "Answer a lone batch on the disk thread that synced it" took one of the five wake-ups out of a lone append, and had the primary send a lone batch before it started its own write. We had expected 15%, and saw nothing.
-Two stories of failovers also failed while it was in.

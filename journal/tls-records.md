@@ -16,7 +16,7 @@ rustls's record layer copies a byte twice to send it, and allocates for each rec
 | rustls's unbuffered interface | It would free the idle buffers. But by its source, 0.23 still copies each received record into a new `Vec`, and each sent one into and out of another, so four of the five copies would stay. It wasn't timed |
 | **rustls's interface for kernel TLS, with the framing in our process** | One copy, and no buffer in an idle connection |
 
-rustls still makes the handshake, checks the certificates and derives every key, and aws-lc still encrypts. Ours are the record's header, its nonce's counter, the limit on one key's records, `KeyUpdate` and the alerts, in about 350 lines.
+rustls still makes the handshake, checks the certificates and derives every key, and aws-lc still encrypts. Ours are the record's header, its nonce's counter, the limit on one key's records, `KeyUpdate` and the alerts, in about 400 lines. Another 160 drive the handshake.
 The wire is unchanged. `crates/tls/src/tests.rs` runs them against rustls's own records, with every suite, updated keys, padding, truncation, and records that were changed, dropped or repeated.
 
 It differs from rustls in three ways. A bad record closes the connection with no alert. A `KeyUpdate` must have a record to itself. A caller refuses session tickets, which no node sends.
