@@ -18,7 +18,7 @@ When the leader died, every client searched the other four for its successor, wh
 - **Equal reads share a call only if it is sent after they arrive** (W5). Long polls aren't shared, since one could wait for the poll under way and then be held itself.
 - **The relay's limits had been sized for a rare path.** A token had 4 MiB at each follower, which is 2,048 long polls, 14 `Locate` calls or one `ListFiles`. Now only calls whose clients have hung up count against that. Each waiting call also had a timer of 20 ms, and now they share one.
 - **An idle client isn't wholly silent.** One that has met no chunkserver still asks for the members every 5 s, since nobody else could tell it of their replacements. Any other asks every ten minutes.
-- **One call opens a writer that has a token,** where it took three. This is behind `Config::opens_in_one_call`, which is off since only its own stories and nine others have run with it. It also names three chunkservers, so that the client can fall silent before its first record. A missing file and an unfinalized cluster still take the separate calls.
+- **One call opens a writer that has a token,** where it took three. It also names three chunkservers, so that the client can fall silent before its first record. A missing file and an unfinalized cluster still take the separate calls.
   It brings no offers, since a file that is only opened would get a lease, and an offer would be stale by the first record.
 - **Clients' reads don't wait for a shared quorum round,** as the design had them do for 10 ms. Reads that overlap already share one, and a fixed wait would hold a client that calls in a loop to 100 calls a second.
 - **The rule for crowds stays,** which the design deleted. A client with two slow handshakes waits before a third, and nothing else bounds them when every coordinator is behind.
@@ -49,7 +49,9 @@ On real processes, with 250 idle workers at a gateway, three kills of the leader
 For the first 16 s of one run, 300 clients started each second. The leader held 77 to 81 descriptors while the followers rose to about 1,000 each, and it took 4,100 to 4,800 packets a second.
 Then the cores ran out, and **neither run recovered.** Most files never opened, each coordinator took 100 to 300 handshakes a second, and the leader held 800 to 1,900 descriptors. The old build wasn't run beside it.
 
-## What is left
+## What was left
+
+[Storms of handshakes](storms-of-handshakes.md) takes up the first and the last of these.
 
 - A client that gets no answer from any follower tries the leader too, so a crowd that overloads the followers reaches it. The leader should shed handshakes while it has followers that work.
 - Each relayed read still begins a quorum round unless one is about to begin. That is probably most of the leader's packets while clients start.

@@ -65,8 +65,8 @@ The trial with 4,000 servers and 20,000 leases couldn't be set up on four shared
 The design keeps every idle lease until its age ends it. But a job that writes each of many files once would then hold its token's quota of leases for an hour, where it now holds it for a minute.
 So a file gives its lease back once, and keeps the next only if it comes back within two hours, while half of each limit on leases is free.
 
-That is behind `--keep-quiet-leases`, which is off. With it on, the simulator's check of recovery failed in several seeds of twenty, since it waits two minutes for every idle lease to end.
-That check has to end such leases itself before the switch can be on by default.
+At first such a lease stayed until its age ended it, and the simulator's check of recovery failed in several seeds of twenty, since it waits two minutes for every idle lease to end.
+Now it is given back after ten idle minutes, which the simulator shortens, so that check is unchanged. A file that pauses for longer costs under one grant in ten minutes, and a finished one soon has no lease to fail over.
 
 Idle leases also cost the busy files. These are single runs of `large/rack-under-idle-leases` on the same busy cores, in which a rack of three servers dies under 100 busy files.
 

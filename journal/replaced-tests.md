@@ -3013,3 +3013,12 @@ These have had no independent check. They pinned the fixed number of turns, whic
 |---|---|
 | `failovers_take_turns_except_for_one_that_a_writer_asks_about` | `a_writers_failover_begins_at_once_and_a_readers_has_the_next_turn` expects 128 turns and not 512, and checks a reader's place too |
 | `failovers_that_wait_for_their_servers_let_ever_more_begin` | It doubles from 128 and not from 512 |
+
+## Held polls
+
+This has had no independent check.
+
+| Test | Change |
+|---|---|
+| `the_followers_of_a_file_share_one_watch_of_the_leader` | It demanded 5 to 12 polls of the leader in 10 s. [A held poll](storms-of-handshakes.md#quiet-files-and-their-consumers) lasts longer, so it counts both kinds, and demands 1 to 4 |
+| The simulator's plain settings | A quiet file's lease is given back after 67.5 idle seconds and not 600, so that the check of recovery still sees every lease end |
