@@ -228,6 +228,7 @@ impl Caller {
             let at_least = if purpose == Purpose::Background { needed } else { TIMEOUT_MIN };
             let limit = attempt_timeout.max(needed).min(deadline - sent).max(at_least);
             let connection = self.pool.get(&addr);
+            let is_new = !connection.is_established();
             let outcome = self.attempt(purpose, &connection, &route, request, limit).await;
             let delay = sent.elapsed().saturating_sub(R::MAX_WAIT);
 
@@ -242,7 +243,8 @@ impl Caller {
                 && !connection.is_closed()
                 && (connection.is_established()
                     || (connection.is_accepted() && (is_front || self.is_in_a_crowd())));
-            if is_front && !is_unanswered {
+            let is_put_off = matches!(failure, Some(CallError::Refused(Refusal::NotYet(_))));
+            if is_front && !is_unanswered && !is_put_off {
                 self.end_hedges(&addr);
             }
             let is_redirect = matches!(failure, Some(CallError::Refused(Refusal::NotLeader { .. })));
@@ -283,6 +285,9 @@ impl Caller {
                 && connection.answered() == 0;
             let pause = if was_hung_up_on {
                 self.hedges.lock().handle_hang_up(sent.elapsed())
+            } else if is_front && is_put_off && is_new {
+                // A front that is full has closed the connection on which this call was waiting its turn.
+                self.hedges.lock().handle_hang_up(RETRY_BACKOFF.delay(backoffs))
             } else {
                 Duration::ZERO
             };
