@@ -23,9 +23,9 @@ use crate::{FairQueue, Turn};
 const SPARE_TURNS_PER_THREAD: usize = 8;
 /// With only one, threads stand idle while turns pass between tasks, and a crowd of clients falls behind.
 const TURNS_PER_THREAD: usize = 8;
-/// How much of unauthenticated connections' work may be under way for each thread that they get. That is one TLS
-/// handshake, or many cheap steps.
-const UNAUTHENTICATED_BACKLOG_PER_THREAD: Duration = Duration::from_micros(200);
+/// How much of unauthenticated connections' work may be under way for each thread that they get. That is a few TLS
+/// handshakes. A busy thread looks at the network only every few milliseconds, and does no more than this in between.
+const UNAUTHENTICATED_BACKLOG_PER_THREAD: Duration = Duration::from_millis(1);
 /// A thread that has tasks to run looks at the network only after dozens of polls. So after a poll this long, its turn is
 /// kept back until a thread has done that. Keeping back quick ones too would only leave threads idle.
 const LONG_POLL_MIN: Duration = Duration::from_micros(100);
