@@ -34,7 +34,8 @@ What it needs is a way to say that the extent no longer counts, or a removed rep
   That needs a stamp in the catalog, so a process makes no mark until it has saved eight. A bad sector that later reads again doesn't bring the stamp back.
 - **Flash has no mark.** Its sync is quick, and isn't worth that rule.
 
-`births.rs` in the store's tests cuts the power at any step while writes fail and sectors are damaged. Four mutants undo its rules.
+`births.rs` in the store's tests cuts the power at any step while writes fail and sectors are damaged. It passed 1,500 seeds, and four mutants undo its rules.
+The cluster's seeds seldom get as far as a mark, and none of 24 did. So the lab cut the power of three real servers on modelled spinning disks while each had one. They lost 41 unsynced names, and none of 22,467 acknowledged records.
 
 ## Choosing a turn
 
