@@ -36,7 +36,10 @@ The cluster and the load shared three cores of a busy machine, with the data in 
 | 1,970 | 10 | 23 to 33 ms | 274 to 635 ms, in three runs | 440 MiB |
 | 1,700 | 100 | 0.4 to 0.7 s | 1.7 and 5.4 s | 439 MiB |
 
-**The target of 100 ms is missed beside stragglers.** The three cores were full, mostly with copying records. Backlogs also share the chunkservers' connections with new records, and giving them their own hasn't been tried.
+**The target of 100 ms is missed beside stragglers.** The three cores were full, mostly with copying records. We suspect two causes, and have confirmed neither:
+
+- A slow consumer's fetch begins 16 reads, is answered with the first, and has the rest dropped before it comes back. Halving a connection's turns whenever that happens should end most of that waste.
+- Backlogs share the chunkservers' connections with new records, and could have their own.
 
 | The case that showed the problem | Before | After |
 |---|---|---|
