@@ -203,7 +203,17 @@ impl Server {
     }
 }
 
-pub(crate) async fn confirm(server: Arc<Server>, request: Confirm) -> Result<(), Refusal> {
+impl InOrder<Confirm> for Server {
+    type Admission = ();
+
+    async fn admit(&self, _: &Confirm, _: usize) {}
+
+    fn take(&self, request: Confirm, _: BytesMut, (): (), responder: Responder<Confirm>) {
+        responder.reply(confirm(self, request));
+    }
+}
+
+fn confirm(server: &Server, request: Confirm) -> Result<(), Refusal> {
     server.leases.get(request.lease)?.driver.with(|shard| shard.handle_confirm_request(&request))
 }
 

@@ -1,9 +1,10 @@
-//! One message for all the short batches that a shard's step sends to one disk, and one answer for them all.
+//! One message for the batches that a shard's step sends to one disk, and one answer for them all.
 //!
-//! That answer waits for the slowest batch. So a bundle has only batches that their disk will write about together: short ones,
-//! of leases with nothing else in flight, for chunks whose files exist. Any other batch is a [`Replicate`] of its own.
+//! That answer waits for the slowest batch. So a bundle has only batches that their disk will write about together, which
+//! [`Bundles::takes`] decides. Any other batch is a [`Replicate`] of its own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,15 +12,17 @@ use protocol::level::Added;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::replication::{Replicate, ReplicateBundle};
 use protocol::{DiskId, LeaseId, Refusal};
+use replication::Pipeline;
 use replication::read_barrier::Round;
 use rpc::{CallError, Connection, Payload, Responder};
 
 use crate::credits::Credit;
 use crate::driver::{Driver, now};
 
-/// A longer batch is worth a message, which is read into a buffer that the store can keep without a copy.
-pub(crate) const BATCH_BYTES_MAX: usize = store::SMALL_PIECE_BYTES;
-const BUNDLE_BYTES_MAX: usize = 256 << 10;
+const SHORT_BATCH_BYTES: usize = store::SMALL_PIECE_BYTES;
+const BUNDLE_BYTES_MAX: usize = 500 << 10;
+/// A lease whose oldest batch has waited this long may have a backlog.
+const PROMPT_WAIT_MAX: Duration = Duration::from_millis(25);
 
 /// A batch on its way to the secondary in `slot`.
 pub(crate) struct Outgoing {
@@ -79,7 +82,11 @@ fn cause_of(error: &CallError) -> Cause {
 
 /// The batches that a primary's driver holds back until the end of its step.
 #[derive(Default)]
-pub(crate) struct Bundles(Vec<Bundle>);
+pub(crate) struct Bundles {
+    open: Vec<Bundle>,
+    /// The server [is keeping up with a crowd](crate::server::Server::is_keeping_up_with_crowd).
+    pub is_for_crowd: bool,
+}
 
 struct Bundle {
     connection: Connection,
@@ -89,28 +96,40 @@ struct Bundle {
 }
 
 impl Bundles {
-    pub fn add(&mut self, connection: &Connection, disk: DiskId, batch: Outgoing) {
-        let bytes = batch.bytes();
-        let has_room = |it: &&mut Bundle| {
-            it.disk == disk && it.connection.is_same_as(connection) && it.bytes + bytes <= BUNDLE_BYTES_MAX
+    /// Whether a batch of this size, with this ahead of it, may share its answer.
+    pub fn takes(&self, bytes: usize, pipeline: Pipeline) -> bool {
+        let is_prompt = match self.is_for_crowd {
+            true => bytes <= BUNDLE_BYTES_MAX && pipeline.oldest_wait < Some(PROMPT_WAIT_MAX),
+            false => bytes <= SHORT_BATCH_BYTES && pipeline.is_empty(),
         };
-        match self.0.iter_mut().find(has_room) {
-            Some(bundle) => {
-                bundle.batches.push(batch);
-                bundle.bytes += bytes;
-            }
-            None => self.0.push(Bundle { connection: connection.clone(), disk, batches: vec![batch], bytes }),
+        is_prompt && !pipeline.may_await_file
+    }
+
+    /// A full bundle is sent before the next for its disk is begun, so that a lease's batches stay in order.
+    pub fn add(&mut self, connection: &Connection, disk: DiskId, batch: Outgoing, driver: &Arc<Driver>) {
+        let bytes = batch.bytes();
+        let empty =
+            || Bundle { connection: connection.clone(), disk, batches: Vec::with_capacity(8), bytes: 0 };
+        let found = self.open.iter().position(|it| it.disk == disk && it.connection.is_same_as(connection));
+        let bundle = match found {
+            Some(nth) => &mut self.open[nth],
+            None => self.open.push_mut(empty()),
+        };
+        if bundle.bytes + bytes > BUNDLE_BYTES_MAX {
+            std::mem::replace(bundle, empty()).send(driver);
         }
+        bundle.batches.push(batch);
+        bundle.bytes += bytes;
     }
 
     /// Sends those that have a batch of this lease, which its next batch mustn't overtake.
     pub fn send_ahead_of(&mut self, lease: LeaseId, driver: &Arc<Driver>) {
         let is_ahead = |it: &mut Bundle| it.batches.iter().any(|batch| batch.request.lease == lease);
-        self.0.extract_if(.., is_ahead).for_each(|bundle| bundle.send(driver));
+        self.open.extract_if(.., is_ahead).for_each(|bundle| bundle.send(driver));
     }
 
     pub fn send_all(&mut self, driver: &Arc<Driver>) {
-        self.0.drain(..).for_each(|bundle| bundle.send(driver));
+        self.open.drain(..).for_each(|bundle| bundle.send(driver));
     }
 }
 

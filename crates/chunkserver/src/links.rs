@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use protocol::messages::heartbeat::{Cause, Close, Release};
 use protocol::messages::replication::{Confirm, Probe, Replicate};
 use protocol::{DiskId, Incarnation, Lease, LeaseId};
+use replication::Pipeline;
 use replication::primary::OWN;
 use replication::read_barrier::Round;
 use rpc::Connection;
 use runtime::{FailureDetector, Task};
 
-use crate::bundles::{BATCH_BYTES_MAX, Bundles, Outgoing};
+use crate::bundles::{Bundles, Outgoing};
 use crate::config::COORDINATOR_TIMEOUT;
 use crate::driver::Driver;
 use crate::peers::{Lane, Peer};
@@ -32,7 +32,6 @@ pub(crate) struct Links {
     connections: [Connection; 2],
     /// One for each connection.
     detectors: [FailureDetector; 2],
-    confirming: Option<Task>,
     closing: Option<Task>,
     ending: Option<Task>,
 }
@@ -50,7 +49,6 @@ impl Links {
             lane: Lane::SHARED,
             connections: secondaries.each_ref().map(|peer| peer.lane(Lane::SHARED)),
             detectors: [detector.clone(), detector],
-            confirming: None,
             closing: None,
             ending: None,
             secondaries,
@@ -58,14 +56,10 @@ impl Links {
     }
 
     /// Only while no batch is in flight, so that batches arrive in the order sent.
-    pub fn choose_lane(&mut self, has_small_records: bool) {
-        let is_light = || {
-            self.server.turn_interval().is_some()
-                && self.server.append_credits.held_bytes() < self.server.config.primary_queue_bytes / 4
-        };
+    pub fn choose_lane(&mut self, has_small_records: bool, is_for_crowd: bool) {
         let lane = match has_small_records {
             true => Lane::SHARED,
-            false if is_light() => Lane::CROWD,
+            false if is_for_crowd => Lane::CROWD,
             false => Lane::of(self.lease),
         };
         if lane != self.lane {
@@ -81,31 +75,36 @@ impl Links {
         request: Replicate,
         frames: Vec<Bytes>,
         round: Round,
-        is_alone: bool,
-        begins_chunk: bool,
+        pipeline: Pipeline,
         bundles: &mut Bundles,
     ) {
-        if !is_alone {
+        let is_bundled = bundles.takes(frames.iter().map(Bytes::len).sum(), pipeline);
+        if !is_bundled && !pipeline.is_empty() {
             bundles.send_ahead_of(self.lease, &self.driver);
         }
         for (nth, frames) in [frames.clone(), frames].into_iter().enumerate() {
             let batch = Outgoing { request: request.clone(), frames, round, slot: OWN + 1 + nth };
-            if is_alone && !begins_chunk && batch.bytes() <= BATCH_BYTES_MAX {
-                bundles.add(&self.connections[nth], self.disks[nth], batch);
+            if is_bundled {
+                bundles.add(&self.connections[nth], self.disks[nth], batch, &self.driver);
             } else {
                 batch.send_alone(&self.connections[nth], &self.driver);
             }
         }
     }
 
-    pub fn confirm(&mut self, request: &Confirm) {
-        let (lease, driver) = (self.lease, self.driver.clone());
-        let calls = self.secondaries.each_ref().map(|peer| peer.control().send(request, &[]));
-        self.confirming = Some(Task::spawn(async move {
-            for (slot, answer) in (OWN + 1..).zip(join_all(calls).await) {
-                driver.with(|shard| shard.handle_confirm(lease, slot, answer.is_ok()));
+    /// For a crowd, it shares a write with the turn's batches. Otherwise it mustn't queue behind any.
+    pub fn confirm(&self, request: &Confirm, is_for_crowd: bool) {
+        for (nth, (peer, lane)) in self.secondaries.iter().zip(&self.connections).enumerate() {
+            let is_shared = is_for_crowd && lane.is_established() && !lane.is_closed();
+            let connection = if is_shared { lane.clone() } else { peer.control() };
+            let (lease, slot, driver) = (self.lease, OWN + 1 + nth, self.driver.clone());
+            let handle_answer = move |answer: Result<(), _>| {
+                driver.with(|shard| shard.handle_confirm(lease, slot, answer.is_ok()))
+            };
+            if connection.send_then(request, 0, |_| {}, handle_answer).is_err() {
+                self.driver.with(|shard| shard.handle_confirm(lease, slot, false));
             }
-        }));
+        }
     }
 
     /// Closes a connection that has stopped answering, which fails its batches.

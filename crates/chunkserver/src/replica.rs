@@ -14,8 +14,6 @@ pub(crate) struct Replica {
     pub driver: Arc<Driver>,
     /// The lease's primary, unless this server is that.
     pub primary: Option<Arc<Peer>>,
-    /// Wakes the reads that wait at the primary.
-    pub readable: Notify,
     pub synced: Notify,
 }
 

@@ -14,7 +14,7 @@ use protocol::stats::ChunkserverStats;
 use protocol::{Addr, DiskId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal};
 use rpc::{Identity, MemoryBudget};
 use store::Store;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::authorizer::FileTokenAuthorizer;
 use crate::coding::state::CodingState;
@@ -70,6 +70,8 @@ pub(crate) struct Server {
     pub crowd: Mutex<CrowdMeter>,
     pub append_credits: Arc<Credits<LeaseId>>,
     pub batch_credits: Arc<Credits<DiskId>>,
+    /// For the replies to followers that share the caches' buffers.
+    pub sharing_permits: Arc<Semaphore>,
     /// The entries that its primaries' tables of writers can borrow.
     pub writer_table_pool: Arc<MemoryBudget>,
     pub pack_checker: crate::pack_checker::PackChecker,
@@ -108,6 +110,7 @@ impl Server {
             crowd: Mutex::new(CrowdMeter::new(options.config.turns, runtime::now())),
             append_credits: Credits::for_many(options.config.primary_queue_bytes),
             batch_credits: Credits::new(options.config.secondary_queue_bytes),
+            sharing_permits: Arc::new(Semaphore::new(crate::tail::SHARING_REPLIES)),
             pack_checker: Default::default(),
             writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
             newest_log_position: Mutex::new(disks.iter().filter_map(|store| store.log_position()).max()),
@@ -126,6 +129,13 @@ impl Server {
     /// How long a turn lasts, if the server is working in [turns](crate::crowd).
     pub fn turn_interval(&self) -> Option<Duration> {
         self.crowd.lock().turn_interval(runtime::now())
+    }
+
+    /// Whether it is working in turns, and keeping up. Its leases can then share connections and messages, since none has a
+    /// backlog for the others to wait behind.
+    pub fn is_keeping_up_with_crowd(&self) -> bool {
+        self.turn_interval().is_some()
+            && self.append_credits.held_bytes() < self.config.primary_queue_bytes / 8 * 3
     }
 
     pub fn stats(&self) -> ChunkserverStats {

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use protocol::messages::heartbeat::Progress;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, LeaseId, Offset};
 
-use crate::Instant;
 use crate::frames::Batch;
 use crate::prefix::LeasePrefix;
 use crate::read_barrier::Round;
+use crate::{Instant, Pipeline};
 
 #[derive(Debug)]
 pub struct Inflights {
@@ -52,6 +52,14 @@ impl Inflights {
     /// The chunk that the commit mark is in, and how much of it is committed.
     pub fn committed_chunk(&self) -> (ChunkIndex, ChunkDigest) {
         self.committed.open_chunk()
+    }
+
+    pub fn ahead_of(&self, batch: &Batch, now: Instant) -> Pipeline {
+        let (index, committed) = self.committed_chunk();
+        Pipeline {
+            oldest_wait: self.batches.front().map(|oldest| now - oldest.sent),
+            may_await_file: index < batch.index || committed.length == 0,
+        }
     }
 
     pub fn push(&mut self, round: Round, batch: &Batch, now: Instant) {

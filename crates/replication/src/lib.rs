@@ -27,6 +27,6 @@ pub mod window;
 mod writers;
 
 pub use crate::config::Config;
-pub use crate::output::{Action, Probe, Write};
+pub use crate::output::{Action, Pipeline, Probe, Write};
 pub use crate::shard::{Changes, Renewal, Shard};
 pub use crate::time::Instant;

@@ -1,6 +1,7 @@
 //! What a shard asks its driver to do.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::data::Appended;
@@ -40,10 +41,7 @@ pub enum Action<A> {
         frames: Vec<Bytes>,
         round: Round,
         has_small_records: bool,
-        /// No earlier batch is in flight, so this one may take another connection.
-        is_alone: bool,
-        /// Each replica has to create the chunk's file first.
-        begins_chunk: bool,
+        pipeline: Pipeline,
     },
     /// Ask both secondaries. Their answers go to [`Shard::handle_confirm`](crate::Shard::handle_confirm).
     Confirm(Confirm),
@@ -69,6 +67,22 @@ pub enum Action<A> {
 
     /// A coverage mark on a rare branch, for the simulator.
     Cover(&'static str),
+}
+
+/// What a batch may have to wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pipeline {
+    /// For how long its lease's oldest batch has been in flight, if any is.
+    pub oldest_wait: Option<Duration>,
+    /// Nothing in its chunk is committed, so a replica may have yet to create the chunk's file.
+    pub may_await_file: bool,
+}
+
+impl Pipeline {
+    /// No earlier batch is in flight, so this one may take another connection.
+    pub fn is_empty(self) -> bool {
+        self.oldest_wait.is_none()
+    }
 }
 
 /// Asks a replica that owes an answer whether its disk has fallen silent.

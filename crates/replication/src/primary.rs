@@ -330,8 +330,7 @@ impl<A> Primary<A> {
             frames: batch.frames.clone(),
             round,
             has_small_records: batch.has_small_records(),
-            is_alone: self.inflights.count() == 0,
-            begins_chunk: batch.position == 0,
+            pipeline: self.inflights.ahead_of(&batch, now),
         });
         self.inflights.push(round, &batch, now);
         out.writes.push_back(replica.take(batch, commit).expect("a primary's replica takes its batches"));

@@ -1,5 +1,6 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
+mod accepted;
 mod callee;
 mod coalesce;
 mod connection;
@@ -29,6 +30,7 @@ mod weak_map;
 
 use protocol::{Addr, Refusal};
 
+pub use accepted::Accepted;
 pub use callee::Callee;
 pub use coalesce::Coalescer;
 pub use connection::{Connection, Pending};

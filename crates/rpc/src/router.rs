@@ -1,7 +1,6 @@
 //! The table from method numbers to the handlers that answer them.
 
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +15,7 @@ use rustc_hash::FxHashMap;
 use crate::inbox::Inbox;
 use crate::incoming::{Dispatch, IncomingConnection};
 use crate::old_clients::OldClients;
-use crate::peer::Recheck;
-use crate::{Authorizer, Call, HttpConnection, Limits, Responder};
+use crate::{Accepted, Authorizer, Call, HttpConnection, Limits, Responder};
 
 /// How long a caller that has the wrong node is given to read that. Hanging up on its unread requests resets the connection.
 const WRONG_NODE_DELAY: Duration = Duration::from_secs(1);
@@ -124,6 +122,17 @@ impl Router {
         R: Request,
         F: Future<Output = Result<(R::Reply, Bytes), Refusal>> + Send + 'static,
     {
+        self.accept(service, move |service, accepted, payload| {
+            accepted.reply_in_task(|request, call| answer(service.clone(), request, payload, call));
+        })
+    }
+
+    /// Hands each `R` and its payload to `take`, on the connection's task. It is charged as if it had a task of its own.
+    pub fn accept<S: Send + Sync + 'static, R: Request>(
+        &mut self,
+        service: &Arc<S>,
+        take: impl Fn(&Arc<S>, Accepted<R>, Bytes) + Copy + Send + Sync + 'static,
+    ) -> &mut Self {
         let service = service.clone();
         self.add(
             R::METHOD,
@@ -142,16 +151,9 @@ impl Router {
                         responder.reply(Err(refusal));
                         return Ok(());
                     }
-                    let kept = recheck.is_needed().then(|| request.clone());
-                    // Boxed, since each async function that a future is passed to keeps room for two copies of it. The
-                    // task would be several times the size that its request is charged for.
-                    let answering = Box::pin(answer(service, request, payload.freeze(), responder.call()));
-                    let answering = if_authorized(kept, recheck, answering);
                     let scheduler = incoming.scheduler.clone();
-                    runtime::spawn(async move {
-                        let _reservation = reservation;
-                        scheduler.run(|| share, pin!(respond(answering, responder))).await;
-                    });
+                    let accepted = Accepted { request, recheck, responder, scheduler, share, reservation };
+                    take(&service, accepted, payload.freeze());
                     Ok(())
                 })
             }),
@@ -266,43 +268,5 @@ impl Router {
         let reason =
             format!("this node doesn't answer method {}; is it the right kind of node?", envelope.method);
         incoming.refuse(envelope, Refusal::Invalid(reason)).await
-    }
-}
-
-/// Answers a token's request only if it is still authorized when its task gets a thread. A read may be a long poll, so
-/// its token must also outlast it. A change that has been made is reported as made.
-async fn if_authorized<R: Request, T>(
-    request: Option<R>,
-    recheck: Recheck,
-    answering: impl Future<Output = Result<T, Refusal>>,
-) -> Result<T, Refusal> {
-    let check = |request: &Option<R>| request.as_ref().map_or(Ok(()), |it| recheck.check(it.access()));
-    check(&request)?;
-    let answer = answering.await?;
-    if R::IS_READ_ONLY {
-        check(&request)?;
-    }
-    Ok(answer)
-}
-
-async fn respond<R: Request>(
-    answering: impl Future<Output = Result<(R::Reply, Bytes), Refusal>>,
-    responder: Responder<R>,
-) {
-    let mut answering = pin!(answering);
-    let answer = tokio::select! {
-        biased;
-        _ = responder.replies.closed.wait() => {
-            if !R::IS_CANCELLABLE {
-                let _orphan = responder.orphan();
-                drop(answering.await);
-            }
-            return;
-        }
-        answer = &mut answering => answer,
-    };
-    match answer {
-        Ok((reply, payload)) => responder.send(Ok(reply), &[payload]),
-        Err(refusal) => responder.reply(Err(refusal)),
     }
 }

@@ -22,6 +22,7 @@ use crate::bundles::BundleCall;
 use crate::credits::Credit;
 use crate::frame_lists::FrameLists;
 use crate::summaries::Summaries;
+use crate::tail::Follower;
 
 pub(crate) type Shard = replication::Shard<AppendCall, BatchCall>;
 
@@ -58,6 +59,8 @@ pub(crate) struct Driver {
     pub batch_lists: BatchLists,
     pub frame_lists: FrameLists,
     shard: Mutex<Shard>,
+    /// The requests for a commit mark that have come since the last step.
+    new_followers: Mutex<Vec<Follower>>,
     has_work: Notify,
 }
 
@@ -75,6 +78,7 @@ impl Driver {
             batch_lists: BatchLists::default(),
             frame_lists: FrameLists::default(),
             shard: Mutex::new(shard),
+            new_followers: Mutex::default(),
             has_work: Notify::new(),
         })
     }
@@ -91,6 +95,11 @@ impl Driver {
             self.has_work.notify_one();
         }
         result
+    }
+
+    pub fn add_follower(&self, follower: Follower) {
+        self.new_followers.lock().push(follower);
+        self.has_work.notify_one();
     }
 
     /// S4: a write joins the store's queue before the shard is unlocked, so no fence falls between its check and that.

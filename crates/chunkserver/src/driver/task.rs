@@ -13,11 +13,13 @@ use super::{AppendCall, Driver, now};
 use crate::bundles::Bundles;
 use crate::links::Links;
 use crate::server::Server;
+use crate::tail::Followers;
 
 impl Driver {
     pub async fn run(self: Arc<Self>, server: Arc<Server>) {
         let mut links = FxHashMap::default();
         let mut bundles = Bundles::default();
+        let (mut followers, mut new_followers) = (Followers::default(), Vec::new());
         let (mut actions, mut acks) = (Vec::new(), Vec::new());
         let (mut timer, mut armed_for) = (Fuse::terminated(), None);
         loop {
@@ -28,7 +30,9 @@ impl Driver {
                 returned = self.store.appended() => appended = returned,
                 () = self.has_work.notified() => {}
             }
-            let next_turn = server.turn_interval().map(|interval| runtime::now() + interval);
+            let turn = server.turn_interval();
+            let next_turn = turn.map(|interval| runtime::now() + interval);
+            std::mem::swap(&mut new_followers, &mut self.new_followers.lock());
             let timeout = {
                 let (shard, now) = (&mut *self.shard.lock(), now());
                 for Appended { handle, end, result } in &appended {
@@ -40,15 +44,26 @@ impl Driver {
                     );
                 }
                 shard.handle_timeout(now);
-                actions.extend(std::iter::from_fn(|| shard.poll_action(now)));
+                followers.step(&mut new_followers, turn, shard, now);
+                while let Some(action) = shard.poll_action(now) {
+                    match action {
+                        Action::WakeReads(lease) => followers.wake(lease, shard, now),
+                        action => actions.push(action),
+                    }
+                }
                 acks.extend(std::iter::from_fn(|| shard.poll_ack()));
                 self.queue_writes(shard);
-                shard.poll_timeout()
+                shard.poll_timeout().into_iter().chain(followers.poll_timeout()).min()
             };
             self.store.submit();
             acks.drain(..).for_each(|(call, answer)| call.answer(answer));
+            bundles.is_for_crowd = server.is_keeping_up_with_crowd();
             actions.drain(..).for_each(|action| self.perform(action, &server, &mut links, &mut bundles));
             bundles.send_all(&self);
+            followers.reply(&self.store, &server.sharing_permits);
+            if followers.has_delayed() {
+                self.has_work.notify_one();
+            }
             for replica in appended.iter().filter_map(|it| server.leases.get(it.handle.lease).ok()) {
                 replica.synced.notify_waiters();
             }
@@ -92,15 +107,15 @@ impl Driver {
                 call.responder.reply(answer);
             }
             Action::RefuseWaiting(lease) => server.append_credits.refuse_waiting(lease),
-            Action::WakeReads(lease) => drop(server.leases.get(lease).map(|it| it.readable.notify_waiters())),
-            Action::Replicate { request, frames, round, has_small_records, is_alone, begins_chunk } => {
+            Action::WakeReads(_) => unreachable!("the step has woken them"),
+            Action::Replicate { request, frames, round, has_small_records, pipeline } => {
                 let links = of(links, request.lease);
-                if is_alone {
-                    links.choose_lane(has_small_records);
+                if pipeline.is_empty() {
+                    links.choose_lane(has_small_records, bundles.is_for_crowd);
                 }
-                links.replicate(request, frames, round, is_alone, begins_chunk, bundles);
+                links.replicate(request, frames, round, pipeline, bundles);
             }
-            Action::Confirm(request) => of(links, request.lease).confirm(&request),
+            Action::Confirm(request) => of(links, request.lease).confirm(&request, bundles.is_for_crowd),
             Action::CheckConnections { lease, is_waiting } => of(links, lease).check_connections(is_waiting),
             Action::Probe(probe) => of(links, probe.lease).probe(probe),
             Action::Close(close) => of(links, close.lease).close(close),

@@ -41,7 +41,6 @@ impl Leases {
             }
             for entry in changes.forgotten.iter().filter_map(|lease| table.entries.remove(lease)) {
                 server.guide.note_served(entry.replica.lease.file);
-                entry.replica.readable.notify_waiters();
                 entry.replica.synced.notify_waiters();
             }
         }
@@ -56,7 +55,6 @@ impl Entry {
             chunk_size: renewal.chunk_size,
             driver: driver.clone(),
             primary: (!is_ours(0)).then(|| server.peers.get(lease.primary())),
-            readable: Notify::new(),
             synced: Notify::new(),
         });
         let mode = if is_ours(1) { KeepaliveMode::Always } else { KeepaliveMode::WhileInUse };

@@ -4,6 +4,7 @@
 //! a replica's last extents, which go from memory to its file in one long write.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -62,6 +63,18 @@ impl Replica {
         self.run.as_deref().filter(is_longer).map_or(&self.recent, |run| &run.pieces)
     }
 
+    /// Its bytes at these positions, as far as it goes, if they are in memory and make at most `pieces_max` pieces.
+    pub fn cached(&self, positions: Range<u32>, pieces_max: usize) -> Option<Vec<Bytes>> {
+        let (pieces, start, end) = (self.bytes_in_memory(), positions.start, positions.end.min(self.length));
+        let first = pieces.partition_point(|(at, _)| *at <= start).checked_sub(1)?;
+        let wanted = first..pieces.partition_point(|(at, _)| *at < end);
+        let cut = |(at, piece): &(u32, Bytes)| {
+            piece.slice(start.saturating_sub(*at) as usize..piece.len().min((end - at) as usize))
+        };
+        (self.hidden_end <= start && start < end && wanted.len() <= pieces_max)
+            .then(|| pieces.range(wanted).map(cut).collect())
+    }
+
     pub(super) fn count_extents_from(&self, position: u32) -> usize {
         self.extents().len() - self.extents().partition_point(|earlier| earlier.position < position)
     }
@@ -95,9 +108,13 @@ impl Replicas {
                     <= limits.extent_bytes
             });
         let mut position = extent.position;
-        for piece in frames.into_iter().filter(|piece| !piece.is_empty()) {
+        for mut piece in frames.into_iter().filter(|piece| !piece.is_empty()) {
             let (length, memory_bytes) = (piece.len(), memory_of(&piece));
             if joins_run {
+                if length > crate::SMALL_PIECE_BYTES {
+                    // It may be a slice of a message that has other replicas' bytes, which a run would keep for minutes.
+                    piece = Bytes::copy_from_slice(&piece);
+                }
                 let run = replica.run.get_or_insert_with(|| {
                     self.cache.runs.insert(handle);
                     Box::new(MemoryRun {
