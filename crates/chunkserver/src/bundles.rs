@@ -98,7 +98,7 @@ struct Bundle {
 impl Bundles {
     /// Whether a batch of this size, with this ahead of it, may share its answer.
     pub fn takes(&self, bytes: usize, pipeline: Pipeline) -> bool {
-        let is_prompt = match self.is_for_crowd {
+        let is_prompt = match self.is_for_crowd && runtime::knob!("K_BUNDLE", 1) == 1 {
             true => bytes <= BUNDLE_BYTES_MAX && pipeline.oldest_wait < Some(PROMPT_WAIT_MAX),
             false => bytes <= SHORT_BATCH_BYTES && pipeline.is_empty(),
         };

@@ -27,6 +27,10 @@ pub async fn keep_returning(budget_bytes: u64) -> Infallible {
     let mut purged_at = runtime::now();
     loop {
         runtime::sleep(CHECK_INTERVAL).await;
+        if runtime::knob!("K_KEEP", 0) == 1 {
+            mimalloc::option_set(mi_option_purge_delay, -1);
+            continue;
+        }
         let is_past_budget = monitor::resident_bytes().is_some_and(|bytes| bytes > budget_bytes);
         IS_PAST_BUDGET.store(is_past_budget, Ordering::Relaxed);
         if is_past_budget || purged_at.elapsed() >= PURGE_INTERVAL {

@@ -131,7 +131,7 @@ impl Load {
             self.busy.store(0, Relaxed);
         }
         let time = nanoseconds(ended - began);
-        if self.busy.fetch_add(time, Relaxed) + time > nanoseconds(BUSY_TIME_MAX) {
+        if self.busy.fetch_add(time, Relaxed) + time > crate::knob!("K_BUSY", BUSY_TIME_MAX.as_millis() as u64) * 1_000_000 {
             self.overflows_until.store(now + nanoseconds(RETURN_DELAY), Relaxed);
         }
     }
