@@ -33,7 +33,7 @@ impl Default for TurnLimits {
     fn default() -> Self {
         Self {
             frames_per_second_min: 3000,
-            interval_max: Duration::from_millis(2),
+            interval_max: Duration::from_micros(runtime::knob!("K_TURN", 2000)),
             interval_min: Duration::from_micros(400),
             turns_per_frame_min: 48,
         }

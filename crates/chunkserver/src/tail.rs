@@ -86,7 +86,7 @@ impl Followers {
                 self.poll(follower, shard, now);
             }
         }
-        let delay = FOLLOWER_TURNS * turn.unwrap_or_default();
+        let delay = runtime::knob!("K_FOLLOW", FOLLOWER_TURNS.into()) as u32 * turn.unwrap_or_default();
         while let Some(follower) = self.delayed.pop_front_if(|it| it.arrived + delay <= now) {
             self.poll(follower, shard, now);
         }

@@ -40,7 +40,7 @@ pub async fn keep_returning(budget_bytes: u64) -> Infallible {
         let is_past_budget = monitor::resident_bytes().is_some_and(|bytes| bytes > budget_bytes);
         IS_PAST_BUDGET.store(is_past_budget, Ordering::Relaxed);
         let earlier_cpu_time = std::mem::replace(&mut cpu_time, runtime::cpu_time());
-        if !is_past_budget && cpu_time - earlier_cpu_time >= BUSY_CPU_TIME {
+        if !is_past_budget && cpu_time - earlier_cpu_time >= BUSY_CPU_TIME && runtime::knob!("K_HUGE", 1) == 1 {
             purged_at = runtime::now();
             mimalloc::option_set(mi_option_purge_delay, BUSY_PURGE_DELAY_MS);
             if !moving.as_mut().is_some_and(Task::is_running) {

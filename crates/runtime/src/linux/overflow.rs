@@ -206,10 +206,11 @@ impl Load {
         }
         let other = self.busy[usize::from(!is_aside)].0.load(Relaxed);
         let until = now + nanoseconds(RETURN_DELAY);
-        if own + other > nanoseconds(BUSY_TIME_MAX) {
+        if own + other > crate::knob!("K_BUSY", 30) * 1_000_000 {
+ if crate::knob!("K_POOL", 0) == 1 { self.overflows_until.store(until, Relaxed); }
             self.divides_until.store(until, Relaxed);
         }
-        let is_lopsided = own > nanoseconds(BUSY_TIME_MAX) && own > IMBALANCE_MAX * other;
+        let is_lopsided = own > nanoseconds(BUSY_TIME_MAX) && own > IMBALANCE_MAX * other && crate::knob!("K_POOL", 0) != 2;
         if is_lopsided || self.has_more_threads && own > nanoseconds(LOOP_TIME_MAX) {
             self.overflows_until.store(until, Relaxed);
         }
