@@ -3016,8 +3016,6 @@ These have had no independent check. They pinned the fixed number of turns, whic
 
 ## Held polls
 
-## An acknowledgement that was delivered after all
-
 This has had no independent check.
 
 | Test | Change |
@@ -3025,4 +3023,10 @@ This has had no independent check.
 | `the_followers_of_a_file_share_one_watch_of_the_leader` | It demanded 5 to 12 polls of the leader in 10 s. [A held poll](storms-of-handshakes.md#quiet-files-and-their-consumers) lasts longer, so it counts both kinds, and demands 1 to 4 |
 | The simulator's plain settings | A quiet file's lease is given back after 67.5 idle seconds and not 600, so that the check of recovery still sees every lease end |
 
+## An acknowledgement that was delivered after all
+
+This has had no independent check.
+
+| Test | Change |
+|---|---|
 | `an_acknowledgement_that_its_primary_exits_before_delivering_costs_at_most_a_marked_duplicate` | It demands a duplicate at level 2, which needs the held acknowledgement to be lost. But the simulator closes a connection of a process that exits in good order half of the time, and then delivers what was held. The record was then rightly stored once. The story now resets the primary's connections just before it exits. Its seeds and its demands are the same |
