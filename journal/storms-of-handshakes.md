@@ -30,6 +30,19 @@ The changes were measured only together, and other changes came between the two 
 
 The limit on a pass was tested by itself, with a stand-in for TLS that takes 300 µs, on one thread whose other task takes 3 ms. It made 325 handshakes a second with 400 µs, and 995 with 2 ms, in one unoptimised run each.
 
+## Other scenarios
+
+These are single runs on the same four cores, which others were using too, without the rows about a busy server's pass and a waiting client's closed connection. None lost a record.
+
+| Scenario | Result |
+|---|---|
+| `large/crowd-12000`, which used to collapse | It passed. The p99 was 10 ms, and the longest append 227 ms at a primary's death and 461 ms at the leader's. The leader held at most 81 descriptors until then |
+| `large/crowd-overload` | **Missed.** There was no failover, but 10 s after the flood the p99 was 103 ms, against 30 before it |
+| `large/starved-writers` | **Missed.** No file was left without a lease, but the longest append took 25 s, of which the clients were starved for 15 |
+| `large/quiet-files`, before failovers were paced | **Missed.** The quiet files' p99 was 111 ms while many still took their first record, their consumers' lag 50 ms, and a server's death stalled them for 1.6 s |
+| `wide/lone-small-records` | It passed, with a width of 3 and a p99 of 27 ms |
+| `placement/noisy-lasting` | It passed, with a p99 of 27.7 ms |
+
 ## What failed
 
 - **A budget for hedges alone** left 4.3 connections for each client in the story `cold_starts`, where the knock leaves 1.3 handshakes. A coordinator that is behind answers a new connection at once, since that has a queue of its own. So every hedge looked like a success, and clients went round the members.

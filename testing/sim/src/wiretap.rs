@@ -103,7 +103,10 @@ impl Stream {
         if !self.greeted {
             let preamble_bytes = self.preamble_bytes();
             let hello = self.buffer.get(preamble_bytes..)?.first_chunk()?;
-            Hello::decode(hello).expect("a connection starts with a hello");
+            // That is how a secured node answers a knock, and it then hangs up.
+            if *hello != Hello::tls_required() {
+                Hello::decode(hello).expect("a connection starts with a hello");
+            }
             self.buffer.advance(preamble_bytes + Hello::BYTES);
             self.greeted = true;
         }
