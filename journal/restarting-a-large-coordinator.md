@@ -63,3 +63,13 @@ Every seventh snapshot used to merge all the layers above the first, which can b
 
 Five coordinators and 4,000 fake servers can't share four cores. There were 20 elections in two and a half minutes while the table was being filled, before any restart.
 Each election sends every server looking for the leader, and Raft's own tasks wait for a thread behind those calls, which take no turns as clients' do. That is the next thing to fix.
+
+## The full size is still unmeasured
+
+One run on 32 quiet cores had five coordinators and 4,000 fake servers with twelve disks each. It had no election and no missed heartbeat, but it was stopped after 470 s, before any restart.
+Each member's directory then held 2.2 GB, or about 130 million chunks. So filling the table takes about 18 minutes, and the next run must allow for that:
+
+    tallyfs-lab scale table --chunks 300000000 --chunk-mib 4 --disks 12 --leases 20000 restart restart restart
+
+The largest fleet that has been restarted had five coordinators, 500 fake servers, 2,000 leases and 5 million chunks, on four busy cores and without stays.
+A new client appended after 2.0 s, no lease failed over, and the longest append took 29 ms, in one run.
