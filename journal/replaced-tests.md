@@ -3030,3 +3030,49 @@ This has had no independent check.
 | Test | Change |
 |---|---|
 | `an_acknowledgement_that_its_primary_exits_before_delivering_costs_at_most_a_marked_duplicate` | It demands a duplicate at level 2, which needs the held acknowledgement to be lost. But the simulator closes a connection of a process that exits in good order half of the time, and then delivers what was held. The record was then rightly stored once. The story now resets the primary's connections just before it exits. Its seeds and its demands are the same |
+
+## An independent review of the changes up to 183f7d2a
+
+Somebody who wrote none of them read each old test beside the new one, and ran nothing. The verdicts are model-made. The review covers every entry from "Stories begin once the cluster has formed" to here,
+whatever those say of having had no check, and every change to an existing test, checker, scenario or mutant since 87badf3f.
+
+### Looser
+
+| Test | What it no longer shows | What would make it strict |
+|---|---|---|
+| `an_id_from_no_block_stays_with_its_first_token…` | The old story had the stranger go first. That now stops the producer, by design, and no story has it | A case that demands the producer's refusal, no second copy, and success with a new id |
+| The excuse for `MayRepeat` after a trim of a skipped lease, and its twin in `commit_once` | One such leap excuses every later stop in its file at a resend whose bound is below the start, even after an orderly trim | Noting the lease's range at its trim, and requiring the bound to lie below that range's end |
+| The mutant `code-without-giving-way` | Its test checks only the arithmetic of the pauses | A test of the store in which a conversion beside appends takes as long as its pauses |
+| `a_paused_holder_or_a_hung_disk…` | Its fault was narrowed after it failed, and the marked twin has only a paused primary | Running the marked story with the holder in each slot |
+| `an_append_across_the_kill_of_its_primary_waits_for_eight_syncs` | Its timing was changed after it failed, so nothing bounds a failover that meets an entry of progress | The old timing beside the new, with one more sync allowed |
+| The workload's Kafka consumers | A port that gives a backlog one batch at a time passes | Their rest, put back now that the port's reading has been rewritten |
+| The check that a spinning disk's log is drained | A segment that three or more files share equally may stay. One story has four such files | Failing any segment in which no file has over half of the live bytes |
+| The lab's `follow` | It lifts retention while a follower is behind, so a run can pass with none. It says so only in its log. A chunk that is dropped unread still fails the run | Reporting the share of the run that had retention, with a least value |
+
+### As strict, or stricter
+
+| Changes | Verdict |
+|---|---|
+| `bad_input.rs`, `test_snapshots.py` and `test_gateway_http.py` | As strict. A directory can now be read, so each demands the same refusal of a read at an offset. `test_directories.py` demands the exact records from `cat`, `tail` and the gateway. No test reads a directory in a snapshot with `cat` |
+| `test_rotated_files.py` | As strict. A partition now holds several splits, and it reads them all |
+| `test_deployment.py` | As strict. It backs up with the certificate that the shipped unit now has. The check of the promises still backs up as an operator |
+| The access matrix, and `security.rs` | Stricter. The backup's role must be refused all but two methods, and held polls need the rights of the polls that they hold |
+| The chunkserver's `crowd.rs` | As strict. Its exact times follow a default that was halved, and it also checks when small records are sent at once |
+| The store's tests of pacing | As strict. A light load now has the shortest pause, so they offer more bytes, and a new test has the light load |
+| The spinning disks' 50 ms, the chunk table's bytes for a row, and the marks of H191, H316, H861, H1066, H1101 and BP3 | Stricter |
+| The simulator's view of what is durable | As strict. It counts only what a start would find, from the durable mark and the durable extents |
+| The turns of failovers, and inherited leases | They follow the design, and demand the new counts and calls exactly |
+| Held polls | Stricter. The limit that matters fell from 12 to 4 |
+| The idle time of a quiet file's lease, in the plain settings and in `limits.rs` | As strict. The story's counts are the same, though idleness now ends its lease where age did. No story has the shipped 600 s |
+| `a_trim_of_a_skipped_lease…` | As strict. It asserts the premise that it had left to chance |
+| The refusals of Kafka's configs, and `test_a_batch_whose_servers_were_all_forgotten…` | They follow the design, and demand the new outcomes exactly |
+| `an_acknowledgement_that_its_primary_exits_before_delivering…` | As strict. It forces the loss that it is about, though by a reset and no longer by the exit |
+| The wiretap's hello | It accepts one more exact message, a secured node's answer to a knock |
+| `one_primary` | As strict. For a new record the secondaries take its bytes after it was sent, so only repeats are judged differently |
+| `one_number` | Stricter |
+| `readers_agree`, the scans across a lost history, the read with only a start, the Kafka checker's native reader, and the excuse for `WindowTrimmed` | They follow the design. Each excuse needs its cause in what the wiretap or a catalog has seen |
+| The start of every story, the stories of `nothing_is_copied_while_…`, H861 and H1030, the consumer of a wide file, and the alarm's own entry | As strict. Each forces or awaits what it had left to chance |
+| The tests of a lease's age, of a record's buffer, of a drained spinning disk, and of the group that times a sync | As strict. They set up the old state under the new rule |
+| The tests of guides | As strict, and the crowd's is stricter |
+| The scenarios of 50,000 clients | Stricter. Each old limit stands, with four times the clients and more load |
+| The other mutants | Two follow their code, and eleven are new. The review didn't check that they are caught |
