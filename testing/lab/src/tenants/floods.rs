@@ -19,6 +19,7 @@ use protocol::messages::consumers::{
     GetCommittedRecords, GetConsumer, ListConsumers, RenewClaim,
 };
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
+use protocol::messages::held::Held;
 use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, ListTrashFiles, LocateInTrash, MeasureTrashFromAbove,
     PreviewDrop, Retention, TrimTo, Undelete,
@@ -67,6 +68,9 @@ type SetCoding = Once<coding::SetCoding>;
 type SetRetention = Once<housekeeping::SetRetention>;
 type SetWidth = Once<width::SetWidth>;
 type Trim = TrimTo;
+
+type HeldRuns = Held<AwaitRuns>;
+type HeldWatch = Held<Watch>;
 
 #[derive(Clone)]
 pub struct Flood {
@@ -165,6 +169,11 @@ pub fn all() -> Result<Vec<Flood>> {
         ListAmendments => it.call(ListAmendments { file: data_file(it), added: Default::default() }).await;
         ListRuns => it.call(runs_from(it, 0)).await;
         AwaitRuns => it.call(AwaitRuns(runs_from(it, 0), Version(0))).await;
+        HeldRuns => {
+            let request = AwaitRuns(runs_from(it, 0), Version(0));
+            let last = it.call(request.clone()).await?;
+            it.call(Held::new(request, &last)).await
+        };
         AwaitNumbered => {
             it.call(AwaitNumbered { added: Default::default(), file: data_file(it), version: Version(0), marks: Vec::new() }).await
         };
@@ -226,6 +235,7 @@ pub fn all() -> Result<Vec<Flood>> {
             it.call(DeclareRetryTime { added: Default::default(), file: data_file(it), time: Duration::MAX }).await
         };
         Watch => it.call(Watch { file: data_file(it), past: Version(0) }).await;
+        HeldWatch => it.call(Held::new(Watch { file: data_file(it), past: Version(0) }, &Version(0))).await;
         CannotReach => {
             let offer = it.call(AwaitLease { file: any_file(it), past: Version(0) }).await?.pop()?;
             it.call(CannotReach { lease: offer.lease.id, commit: None }).await
