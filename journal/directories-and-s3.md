@@ -11,12 +11,19 @@ One `FileSet` serves readers and consumers, and so the command line, the gateway
 | Is `/a[1]` a pattern? | Only if nothing has that path, since names may hold any character | A flag or a prefix, which every interface would need |
 | How is a backlog bounded? | Each file is first read to its end, sixteen at a time, and only then followed | Following all at once, which holds 8 MiB of read-ahead for each |
 | A file is moved out | Read it to its end, and drop it | Following it for ever, as Spark's stream does. A rotating log would reach any limit on files |
-| A file is removed under a follower | A warning | An error. Nothing shows whether it had unread records, so every routine `rm` would stop the follower |
+| A file is removed under a follower | An error, unless gaps are allowed, as for one file. Nothing shows whether it had unread records, so a routine `rm` stops the follower too | A warning, which was built first. It turned "unknown" into a read that succeeded |
 | A consumer's read-ahead | None | A pool's worker waits for the others at a file's end, and two that held claims on each other's next file would wait for ever |
 | The library for patterns | `glob`, name by name | `globset`, whose `?` matches one byte, and so would silently miss names that aren't ASCII |
 
-A directory's cursor has the cluster's next move, so `ListDepartures` finds a file that came and went between two looks. The catalog keeps no rename within a directory, and a departure has no name.
-So a pattern can't do the same, which the manual says. `consume` has nowhere to keep that number between runs either.
+A directory's cursor has the cluster's next move, so `ListDepartures` finds a file that came and went between two looks.
+
+At first that left two silent misses: a file that matched a pattern only between two looks, and one that left while no worker of `consume` ran. No client alone could close either.
+Level 2 keeps no rename within a directory, so a new `a.log.1` looks the same whether or not it was ever `a.log`. The choices were to refuse every pattern, or to stop at every new file that didn't match.
+So level 3 remembers all renames, in the same stored form, and a departure gives the path that its file had. A move's number is now its entry's index, as a consumer's id is.
+The oldest id among a consumer's files then says which moves it is owed, and nothing new is stored. A mark in commits' metadata was rejected, since a pool that has committed nothing can't write one.
+
+- Each start of `consume` asks about every file that has left the directory, as far back as the cluster remembers. That hasn't been timed.
+- A removal isn't a move, so a file that is made and removed between two looks leaves no trace that a reader's token can see.
 
 A first draft applied `--since` to the files that had come since a cursor was saved. A nightly `cat --since 2h --cursor` would then have skipped most of each new file, so a cursor now overrides the start for those too.
 Reading a window also showed an older gap: a directory's splits listed the files and then waited for the window's end, and so missed any that were made meanwhile.
@@ -35,6 +42,7 @@ A record takes its appended size and a newline, so a recorded chunk's size follo
 - A lost chunk was first listed as its own first byte. If the chunk had come back before the read, that would have been a 200 with one byte. Its key now has a length of zero, which never reads.
 - An object's time is its first frame's stamp, at the cost of reading one header. The file's creation is free, but Spark's streaming source ignores objects that are a week older than the newest, and the present time would make `sync` copy everything again.
 - A listing of version 1 can't carry the hash that detects a rename, so its second page is refused.
+- A trim between two pages left a silent hole for a client that had already read the first page's objects. The next page now fails.
 - The last bytes of an object wait until its reader has ended, since a client takes a reply with all its bytes for whole.
 
 ## Dead letters

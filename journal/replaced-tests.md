@@ -3076,3 +3076,13 @@ whatever those say of having had no check, and every change to an existing test,
 | The tests of guides | As strict, and the crowd's is stricter |
 | The scenarios of 50,000 clients | Stricter. Each old limit stands, with four times the clients and more load |
 | The other mutants | Two follow their code, and eleven are new. The review didn't check that they are caught |
+
+## Files that leave a directory
+
+This has had no independent check. Each of these accepted [a miss](directories-and-s3.md#a-set-of-files) that is now a record or an error.
+
+| Test | Change |
+|---|---|
+| `a_cursor_gets_the_files_that_have_left_or_passed_through_and_says_which_were_removed`, `a_follower_gets_each_record_once_through_rotations_crashes_and_its_own_restarts`, `test_a_directorys_cursor_is_the_same_in_every_interface` | A removed file must stop the read, and gives its warning only with gaps allowed |
+| `a_read_fails_and_names_a_file_that_is_removed_before_its_turn_or_trimmed_before_it_is_found` | Its second half has a cursor that doesn't name the removed file, which would now stop it before the trim |
+| `test_a_stream_of_one_file_fails_at_a_rotation_and_goes_on_from_its_directory` | With gaps allowed, the stream must also give the file that had the path in between |

@@ -62,6 +62,8 @@ def test_a_directorys_cursor_is_the_same_in_every_interface(cluster, day, tmp_pa
     assert cluster.gateway.get(f"{day}?cursor={last['cursor']}").read() == b""
     cluster.run("rm", f"{day}/notes")
     ended = attempt(cluster, "cat", day, "--cursor", cursor)
+    assert (ended.returncode, ended.stdout) == (1, "") and "a file has been removed" in ended.stderr
+    ended = attempt(cluster, "cat", day, "--cursor", cursor, "--allow-gaps")
     assert (ended.returncode, ended.stdout) == (0, "f\ng\n") and "a file that has gone" in ended.stderr
 
 

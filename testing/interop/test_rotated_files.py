@@ -116,8 +116,18 @@ def test_a_stream_of_one_file_fails_at_a_rotation_and_goes_on_from_its_directory
     fill(fs, app, [7])
     with pytest.raises(tallyfs.NotFound, match="has been rotated"):
         plan(stream(cluster, app), first)
-    for reader, expected in [(stream(cluster, path), [5, 6, 7]), (stream(cluster, app, allow_gaps="true"), [5, 7])]:
-        assert batch(reader, first, plan(reader, first)) == expected
+    for reader in [stream(cluster, path), stream(cluster, app, allow_gaps="true")]:
+        assert batch(reader, first, plan(reader, first)) == [5, 6, 7]
+
+
+def test_a_stream_of_a_pattern_has_a_file_that_matched_only_between_two_triggers(cluster, fs, path):
+    fill(fs, f"{path}/a.log", [0])
+    first = plan(stream(cluster, f"{path}/*.log"))
+    for number, name in enumerate(["b.log", "c.txt"], 1):
+        fill(fs, f"{path}/{name}", [number])
+        fs.mv(f"{path}/{name}", f"{path}/{name}.1")
+    reader = stream(cluster, f"{path}/*.log")
+    assert batch(reader, first, plan(reader, first)) == [1]
 
 
 def test_a_stream_of_one_file_fails_at_a_rotation_that_has_replaced_its_old_file(cluster, fs, path):

@@ -119,6 +119,19 @@ def test_a_listing_fails_if_a_file_is_renamed_between_its_pages_but_not_if_one_i
     assert "between two pages" in refusal(next, listing)[1]
 
 
+def test_a_listing_fails_if_a_trim_between_its_pages_would_leave_a_hole(cluster, path):
+    s3 = connect(cluster)
+    cluster.run("append", path, input=lines(30_000))
+    keys = [it["Key"] for it in listed(s3, f"{path}.")]
+    eventually("three chunks are recorded", lambda: len(listed(s3, f"{path}.", bucket="finished")) >= 3)
+    listing = iter(pages(s3, f"{path}.", PaginationConfig={"PageSize": 1}))
+    next(listing)
+    cluster.run("trim", path, "--before", str(1 << 20), "--yes")
+    assert next(listing)["Contents"][0]["Key"] == keys[1]
+    cluster.run("trim", path, "--before", str(3 << 20), "--yes")
+    assert "trimmed between two pages" in refusal(next, listing)[1]
+
+
 def test_what_is_unsupported_or_cant_be_a_line_is_refused_and_never_served_short(cluster, path):
     s3 = connect(cluster)
     cluster.run("append", path, input=lines(4000))

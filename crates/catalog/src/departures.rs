@@ -1,5 +1,6 @@
 //! The latest moves, so that whoever polls a directory can find a file that came and went between two of its listings.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use consensus::{BadPart, PartId};
@@ -9,14 +10,15 @@ use protocol::messages::namespace::{Departure, DeparturePage, ListDepartures};
 use protocol::{ClusterId, FileId, FilePath, Refusal};
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
 use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
 use super::snapshot::MOVE;
+use super::{Catalog, NodeLocation};
 
 /// With paths of four names and 80 bytes, this is about 100,000 moves.
 const MOVES_BYTES_MAX: usize = 16 << 20;
 const MOVE_OVERHEAD_BYTES: usize = 56;
 const DEPARTURES_PER_PAGE: usize = 1000;
+const PATH_BYTES_PER_PAGE: usize = 256 << 10;
 const VISITS_PER_PAGE: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +32,7 @@ struct PastMove {
     directories: Vec<FileId>,
     /// No node with a higher id existed yet, so none of those left with it.
     newest_node: FileId,
-    /// The number after the previous move's. It is this move's own, unless a loss of history was accepted between them.
+    /// The number after the previous move's. No move has a number from this one up to this move's own.
     follows: u64,
 }
 
@@ -88,9 +90,12 @@ impl Catalog {
     /// To be called just before `node` goes to `new_directory`.
     pub(super) fn remember_move(&mut self, node: FileId, from: &FilePath, new_directory: FileId) {
         let directories = Vec::from_iter(self.ancestors(node).skip(1));
-        if self.has(Feature::Departures) && (self.file(node).is_none() || directories[0] != new_directory) {
+        let changes_directories = self.file(node).is_none() || directories[0] != new_directory;
+        if self.has(Feature::Renames) || (self.has(Feature::Departures) && changes_directories) {
+            // A consumer's id is an index too, and so shows which moves have come since it was made.
+            let index = if self.has(Feature::Renames) { self.head.applied.0 } else { 0 };
             self.moves.push(
-                self.next_move(),
+                self.next_move().max(MoveNumber(index)),
                 PastMove {
                     node,
                     from: from.clone(),
@@ -119,9 +124,10 @@ impl Catalog {
             departures: Vec::new(),
             next: None,
             remembered: self.moves.remembered().start..self.next_move().0,
+            paths: Vec::new().into(),
         };
         let Some(from) = list.from else { return Ok(page) };
-        let mut visits = 0;
+        let (mut visits, mut path_bytes) = (0, 0);
         for (&MoveNumber(move_number), past) in self.moves.by_number.range(MoveNumber(from.move_number)..) {
             if visits >= VISITS_PER_PAGE {
                 return Ok(DeparturePage { next: Some(Departure { move_number, file: FileId(0) }), ..page });
@@ -135,13 +141,17 @@ impl Catalog {
             let nodes =
                 EarlierTree::new(self, later_moves.map(|(_, later)| later)).taken_from(&list.path, past);
             visits += nodes.len();
-            let files = nodes.into_iter().filter(|id| *id <= past.newest_node && self.live_file(*id).is_ok());
-            page.departures
-                .extend(files.map(|file| Departure { move_number, file }).filter(|it| from <= *it));
-            page.next = page.departures.get(DEPARTURES_PER_PAGE).copied();
-            if page.next.is_some() {
-                page.departures.truncate(DEPARTURES_PER_PAGE);
-                break;
+            for (file, path) in nodes {
+                let departure = Departure { move_number, file };
+                if departure < from || past.newest_node < file || self.live_file(file).is_err() {
+                    continue;
+                }
+                if page.departures.len() >= DEPARTURES_PER_PAGE || path_bytes >= PATH_BYTES_PER_PAGE {
+                    return Ok(DeparturePage { next: Some(departure), ..page });
+                }
+                path_bytes += path.as_str().len();
+                page.departures.push(departure);
+                page.paths.push(path);
             }
         }
         Ok(page)
@@ -175,20 +185,28 @@ impl<'a> EarlierTree<'a> {
         !self.placed.contains(node)
     }
 
-    /// The part of a moved tree that was within `path`.
-    fn taken_from(&self, path: &FilePath, past: &PastMove) -> BTreeSet<FileId> {
+    /// The part of a moved tree that was within `path`, and the paths that it had.
+    fn taken_from(&self, path: &FilePath, past: &PastMove) -> BTreeMap<FileId, FilePath> {
         // Of the nodes that have had a name, the others were made after the first had left it.
         let child = |directory, name| {
             let placed = self.placed_in(directory).filter(|it| it.0 == name).map(|it| it.1);
             placed.chain(self.catalog.child(directory, name).filter(|it| self.has_stayed(it))).min()
         };
-        let mut unvisited =
-            Vec::from_iter(path.names().skip(past.from.names().count()).try_fold(past.node, child));
-        let mut nodes = BTreeSet::new();
-        while let Some(node) = unvisited.pop() {
-            if nodes.insert(node) {
-                unvisited.extend(self.catalog.children(node, None).filter(|it| self.has_stayed(it)));
-                unvisited.extend(self.placed_in(node).map(|it| it.1));
+        let top = path.names().skip(past.from.names().count()).try_fold(past.node, child);
+        let top_path = if past.from.is_within(path) { &past.from } else { path };
+        let mut unvisited = Vec::from_iter(top.map(|top| (top, top_path.clone())));
+        let mut nodes = BTreeMap::new();
+        while let Some((node, path)) = unvisited.pop() {
+            if let Entry::Vacant(entry) = nodes.entry(node) {
+                let stayed = self.catalog.children(node, None).filter(|it| self.has_stayed(it));
+                let stayed = stayed.filter_map(|id| match &self.catalog.namespace[id].location {
+                    NodeLocation::In { name, .. } => Some((&**name, id)),
+                    _ => None,
+                });
+                // A node whose path would have been too long wasn't there yet.
+                let children = stayed.chain(self.placed_in(node));
+                unvisited.extend(children.filter_map(|(name, id)| Some((id, path.join(name).ok()?))));
+                entry.insert(path);
             }
         }
         nodes

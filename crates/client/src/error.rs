@@ -77,9 +77,15 @@ pub enum Error {
          gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     WindowTrimmed,
-    /// A directory's cursor is older than the moves that the cluster remembers.
+    /// A file of a directory or a pattern has been removed since it was found, perhaps before all of it had been read.
     #[error(
-        "the cluster no longer knows which files have left the directory since the cursor was saved; to go on without any \
+        "a file has been removed, and may have had records that hadn't been read; undelete it, or to go on without it, read \
+         with gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
+    )]
+    RemovedMidway,
+    /// A directory's cursor or consumer is older than the moves that the cluster remembers.
+    #[error(
+        "the cluster no longer knows which files have left the directory since it was last read; to go on without any \
          that it never saw, read once with gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     ForgottenMoves,

@@ -3,9 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::level::Added;
 use protocol::messages::layout::Locate;
-use protocol::messages::namespace::{
-    Departure, DeparturePage, GetChunkSize, ListDepartures, ListFiles, Opened,
-};
+use protocol::messages::namespace::{DeparturePage, GetChunkSize, ListFiles, Opened};
 use protocol::{ChunkIndex, ChunkSize, FileId, FilePath};
 use serde::{Deserialize, Serialize};
 
@@ -88,21 +86,19 @@ impl Client {
         self.call(&GetChunkSize(Added)).await
     }
 
-    /// All the files that have left `path` by the moves from `first_move` on. Ask after listing the path, or a file that leaves
-    /// in between is in neither answer.
+    /// All the files that have left a path or a pattern by the moves from `first_move` on. Ask after listing it, or a file that
+    /// leaves in between is in neither answer.
     #[doc(hidden)]
     pub async fn list_departures(&self, path: &str, first_move: Option<u64>) -> Result<DeparturePage, Error> {
-        let from = first_move.map(|move_number| Departure { move_number, file: FileId(0) });
-        let mut request = ListDepartures { added: Added, path: path.parse()?, from };
-        let mut departures = Vec::new();
-        loop {
-            let mut page = self.call(&request).await?;
-            departures.append(&mut page.departures);
-            request.from = page.next;
-            if page.next.is_none() {
-                return Ok(DeparturePage { departures, ..page });
+        let pattern = self.stat(path).await.err().map(|error| Selection::instead_of(path, error));
+        let selection = match pattern {
+            Some(Ok(pattern)) => pattern,
+            None | Some(Err(Error::NotFound(_) | Error::NotADirectory(_))) => {
+                Selection::beneath(path.parse()?)
             }
-        }
+            Some(Err(error)) => return Err(error),
+        };
+        selection.departures(self, first_move).await
     }
 
     /// In order of path.

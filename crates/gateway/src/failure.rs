@@ -82,6 +82,7 @@ impl From<Error> for Failure {
             | Error::Undecodable { .. }
             | Error::NumberTrimmed { .. }
             | Error::WindowTrimmed
+            | Error::RemovedMidway
             | Error::ForgottenMoves
             | Error::Leapt { .. }
             | Error::Missed { .. }

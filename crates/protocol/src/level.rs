@@ -310,6 +310,10 @@ pub enum Feature {
     #[error("reading files as S3 objects")]
     Objects,
 
+    /// The catalog remembers renames within a directory too, and numbers each move by its entry of the log.
+    #[error("following files through renames")]
+    Renames,
+
     /// Only a lease with a window stores resends, and a later writer asks the leader.
     #[error("windows for resends")]
     ResendWindows,
@@ -427,6 +431,7 @@ impl Feature {
             | Self::RetentionAfterFinalSeals => Level(2),
             Self::Verdicts
             | Self::Objects
+            | Self::Renames
             | Self::ResendWindows
             | Self::FinalSeals
             | Self::LossRanges

@@ -32,9 +32,11 @@ pub fn raise(error: Error) -> PyErr {
             class::Invalid::new_err(message)
         }
         Error::AmbiguousOffset { .. } | Error::AmbiguousLast => class::AmbiguousOffset::new_err(message),
-        Error::NotFound(_) | Error::Removed | Error::Replaced(_) | Error::ForgottenMoves => {
-            class::NotFound::new_err(message)
-        }
+        Error::NotFound(_)
+        | Error::Removed
+        | Error::RemovedMidway
+        | Error::Replaced(_)
+        | Error::ForgottenMoves => class::NotFound::new_err(message),
         Error::AppenderFailed(_) => class::AppenderFailed::new_err(message),
         Error::NoConsumer { .. } => class::NotFound::new_err(message),
         Error::Fenced => class::Fenced::new_err(message),

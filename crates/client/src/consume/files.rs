@@ -6,6 +6,7 @@ use futures::future::join_all;
 use protocol::FilePath;
 use protocol::messages::consumers::ConsumerName;
 
+use super::departed::left_unfinished;
 use super::manage::{NamedConsumer, parse_name};
 use super::{Batch, ConsumeOptions, Consumer};
 use crate::file_set::{FileSet, Plan, Selection, Source};
@@ -14,8 +15,8 @@ use crate::{Client, Error, FoundFile};
 /// Gives batches from a file, from all the files beneath a directory, or from those that a pattern matches. Each file has its
 /// own [`Consumer`] of the one name, and each batch is from one file.
 ///
-/// It takes the files in the order that a [`FilesReader`](crate::FilesReader) does. The cluster keeps no place for a
-/// directory, so a file that leaves while no consumer is running is left as it is. [`Client::consume_files`] makes one.
+/// It takes the files in the order that a [`FilesReader`](crate::FilesReader) does, and so first finishes those
+/// that have left while no consumer was running. [`Client::consume_files`] makes one.
 pub struct FilesConsumer(Files);
 
 enum Files {
@@ -40,7 +41,7 @@ impl Client {
             Ok(consumer) => return Ok(FilesConsumer(Files::One(Box::new(consumer)))),
             Err(error) => Selection::instead_of(path, error)?,
         };
-        let plan = Plan {
+        let plan = Plan::<FileConsumer> {
             client: self.clone(),
             selection,
             follows: options.follow,
@@ -48,7 +49,8 @@ impl Client {
             on_gap: options.on_gap.clone(),
             options: (parse_name(name)?, options),
         };
-        Ok(FilesConsumer(Files::Many(Box::new(FileSet::open(plan, (), None).await?))))
+        let saved = left_unfinished(&plan, &plan.options.0).await?;
+        Ok(FilesConsumer(Files::Many(Box::new(FileSet::open(plan, (), saved).await?))))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod batch;
 mod claim;
+mod departed;
 mod files;
 mod filling;
 mod lag;

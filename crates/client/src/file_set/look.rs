@@ -1,10 +1,10 @@
 //! Finding out which files a selection has gained, and opening them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::FileId;
+use protocol::{FileId, FilePath};
 
 use super::{Selection, Source};
 use crate::found_file::{FILES_AT_ONCE, Listed};
@@ -27,13 +27,16 @@ pub struct Plan<S: Source> {
     pub on_gap: OnGap,
 }
 
+/// Files that may have left the selection, each with a path that it had there, or else with the selection's own.
+pub type OldPaths = BTreeMap<FileId, FilePath>;
+
 /// What a set knows when it looks.
 #[derive(Clone, Default)]
 pub struct Known {
     pub open: BTreeSet<FileId>,
-    /// Those that a cursor names, which have to be read wherever they are now.
-    pub owed: BTreeSet<FileId>,
-    /// The first of the cluster's moves that it hasn't seen. It is `None` at the first look, and for a pattern.
+    /// Those that an earlier run left to this one, which have to be read wherever they are now.
+    pub owed: OldPaths,
+    /// The first of the cluster's moves that it hasn't seen. It is `None` at the first look, and in a snapshot.
     pub next_move: Option<u64>,
     /// This isn't the read's first look, so any file that it finds is new.
     pub has_looked: bool,
@@ -68,7 +71,8 @@ impl<S: Source> Plan<S> {
         // This comes after the listing, or a file that left in between would be in neither.
         let (next_move, departed) = self.departures(first_move).await?;
         let present = BTreeSet::from_iter(listed.iter().map(|file| file.id));
-        let mut new = self.unlisted(&(&departed | &known.owed) - &present).await?;
+        let left = known.owed.clone().into_iter().chain(departed).filter(|(id, _)| !present.contains(id));
+        let mut new = self.unlisted(left.collect()).await?;
         new.extend(listed);
         new.retain(|file| !known.open.contains(&file.id));
         self.check_count(known.open.len() + new.len())?;
@@ -78,29 +82,32 @@ impl<S: Source> Plan<S> {
         Ok(Look { present, opened: opened.into_iter().flatten().collect(), next_move })
     }
 
-    /// The cluster's next move, and the files that moves have taken out of the directory since `first_move`. It doesn't
-    /// keep the names that they had, so a pattern goes only by what is listed.
-    async fn departures(&self, first_move: Option<u64>) -> Result<(Option<u64>, BTreeSet<FileId>), Error> {
-        if self.selection.is_pattern() || self.client.snapshot.is_some() {
-            return Ok((None, BTreeSet::new()));
+    /// The cluster's next move, and the files that moves have taken from the selection since `first_move`.
+    async fn departures(&self, first_move: Option<u64>) -> Result<(Option<u64>, OldPaths), Error> {
+        if self.client.snapshot.is_some() {
+            return Ok((None, OldPaths::new()));
         }
-        let page = self.client.list_departures(self.selection.root.as_str(), first_move).await?;
+        let page = self.selection.departures(&self.client, first_move).await?;
         if first_move.is_some_and(|first| !(page.remembered.start..=page.remembered.end).contains(&first)) {
-            if !self.allows_gaps {
-                return Err(Gap::ForgottenMoves.into());
-            }
-            self.on_gap.report(&Gap::ForgottenMoves);
+            self.pass_forgotten_moves()?;
         }
-        Ok((Some(page.remembered.end), page.departures.iter().map(|it| it.file).collect()))
+        Ok((Some(page.remembered.end), page.departures.iter().map(|it| it.file).zip(page.paths.0).collect()))
     }
 
-    /// Nothing tells a file's path from its id, so one that has left goes by the selection's.
-    async fn unlisted(&self, ids: BTreeSet<FileId>) -> Result<Vec<Listed>, Error> {
-        if ids.is_empty() {
+    pub fn pass_forgotten_moves(&self) -> Result<(), Error> {
+        if !self.allows_gaps {
+            return Err(Gap::ForgottenMoves.into());
+        }
+        self.on_gap.report(&Gap::ForgottenMoves);
+        Ok(())
+    }
+
+    async fn unlisted(&self, files: OldPaths) -> Result<Vec<Listed>, Error> {
+        if files.is_empty() {
             return Ok(Vec::new());
         }
         let chunk_size = self.client.chunk_size().await?;
-        Ok(ids.into_iter().map(|id| Listed { id, path: self.selection.path.clone(), chunk_size }).collect())
+        Ok(files.into_iter().map(|(id, path)| Listed { id, path, chunk_size }).collect())
     }
 
     fn check_count(&self, files: usize) -> Result<(), Error> {
@@ -129,8 +136,7 @@ impl<S: Source> Plan<S> {
         };
         match opening.await {
             Ok(opened) => Ok(Some(opened)),
-            Err(error) if self.passes_loss_of(path.as_str(), &error, known.owed.contains(&id)) => Ok(None),
-            Err(error) => Err(error.in_file(path.as_str())),
+            Err(error) => self.pass_loss_of(path.as_str(), error).map(|()| None),
         }
     }
 
@@ -140,19 +146,16 @@ impl<S: Source> Plan<S> {
         self.client.config().reader_memory.as_ref().map(|it| it.reserve(bytes).map_err(refuse)).transpose()
     }
 
-    /// Whether the read goes on without the rest of a file that has given this error, in which case it says so.
-    ///
-    /// Old files are removed as a matter of course, and nothing shows whether one had been read to its end. So that doesn't
-    /// stop a follower, or a read whose cursor names the file.
-    pub fn passes_loss_of(&self, path: &str, error: &Error, was_read: bool) -> bool {
-        let passes = match error {
-            Error::Removed => self.follows || was_read || self.allows_gaps,
-            Error::Forbidden(_) => self.allows_gaps,
-            _ => false,
-        };
-        if passes {
-            self.on_gap.in_file(path).report(&Gap::Removed);
+    /// Says so if the read goes on without the rest of a file that has given this error, and otherwise gives the error that it
+    /// stops with. Nothing shows whether a removed file had been read to its end.
+    pub fn pass_loss_of(&self, path: &str, error: Error) -> Result<(), Error> {
+        match error {
+            Error::Removed | Error::Forbidden(_) if self.allows_gaps => {
+                self.on_gap.in_file(path).report(&Gap::Removed);
+                Ok(())
+            }
+            Error::Removed => Err(Error::from(Gap::Removed).in_file(path)),
+            error => Err(error.in_file(path)),
         }
-        passes
     }
 }

@@ -7,7 +7,7 @@
 mod look;
 mod selection;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +18,8 @@ use protocol::FileId;
 use runtime::Task;
 use tokio::sync::watch;
 
-pub use self::look::Plan;
 use self::look::{Known, Look, OpenedFile};
+pub use self::look::{OldPaths, Plan};
 pub use self::selection::Selection;
 use crate::consume::is_passing;
 use crate::{Error, FoundFile};
@@ -148,11 +148,11 @@ impl<S: Source> Entry<S> {
 }
 
 impl<S: Source, O: Observer<S>> FileSet<S, O> {
-    /// `saved` is what a cursor has: its files, and the first move that it hasn't seen.
+    /// `saved` is what an earlier run has left: the files that are owed, and the first move that it hasn't seen.
     pub async fn open(
         plan: Plan<S>,
         observer: O,
-        saved: Option<(BTreeSet<FileId>, Option<u64>)>,
+        saved: Option<(OldPaths, Option<u64>)>,
     ) -> Result<Self, Error> {
         let (plan, has_looked) = (Arc::new(plan), saved.is_some());
         let (owed, next_move) = saved.unwrap_or_default();
@@ -206,15 +206,20 @@ impl<S: Source, O: Observer<S>> FileSet<S, O> {
         while let Some((entry, waited)) = self.next_waited().await? {
             let FoundFile { path, opened } = entry.file();
             self.observer.note(opened.file, entry.source());
-            match waited {
-                Ok(false) => self.handle_end(entry),
-                Err(error) if self.plan.passes_loss_of(path, &error, false) => self.forget(opened.file),
-                waited => {
-                    let waited = waited.map_err(|error| error.in_file(path));
-                    self.current = Some(entry);
-                    return waited;
+            let outcome = match waited.map_err(|error| self.plan.pass_loss_of(path, error)) {
+                Ok(false) => {
+                    self.handle_end(entry);
+                    continue;
                 }
-            }
+                Err(Ok(())) => {
+                    self.forget(opened.file);
+                    continue;
+                }
+                Ok(true) => Ok(true),
+                Err(Err(error)) => Err(error),
+            };
+            self.current = Some(entry);
+            return outcome;
         }
         Ok(false)
     }

@@ -1,7 +1,9 @@
 //! Which files a directory or a pattern stands for.
 
 use glob::Pattern;
-use protocol::FilePath;
+use protocol::level::{Added, Feature};
+use protocol::messages::namespace::{Departure, DeparturePage, ListDepartures};
+use protocol::{FileId, FilePath};
 
 use crate::found_file::Listed;
 use crate::{Client, Error};
@@ -25,10 +27,14 @@ impl Selection {
     pub fn instead_of(path: &str, error: Error) -> Result<Self, Error> {
         let path: FilePath = path.parse()?;
         match error {
-            Error::IsADirectory(_) => Ok(Self { root: path.clone(), path, names: Vec::new() }),
+            Error::IsADirectory(_) => Ok(Self::beneath(path)),
             Error::NotFound(_) if path.as_str().contains(WILDCARDS) => Self::of_pattern(path).ok_or(error),
             error => Err(error),
         }
+    }
+
+    pub(crate) fn beneath(path: FilePath) -> Self {
+        Self { root: path.clone(), path, names: Vec::new() }
     }
 
     fn of_pattern(path: FilePath) -> Option<Self> {
@@ -73,6 +79,34 @@ impl Selection {
             Err(Error::NotFound(self.path.clone()))
         } else {
             Ok(files)
+        }
+    }
+
+    /// Every move from `first_move` on that took a file from a path which is selected, in one page.
+    pub(crate) async fn departures(
+        &self,
+        client: &Client,
+        first_move: Option<u64>,
+    ) -> Result<DeparturePage, Error> {
+        if self.is_pattern() {
+            client.known_level().require(Feature::Renames)?;
+        }
+        let from = first_move.map(|move_number| Departure { move_number, file: FileId(0) });
+        let mut request = ListDepartures { added: Added, path: self.root.clone(), from };
+        let (mut departures, mut paths) = (Vec::new(), Vec::new());
+        loop {
+            let page = client.call(&request).await?;
+            for (nth, departure) in page.departures.iter().enumerate() {
+                let path = page.paths.get(nth);
+                if path.is_none_or(|path| self.takes(path)) {
+                    departures.push(*departure);
+                    paths.push(path.unwrap_or(&self.path).clone());
+                }
+            }
+            request.from = page.next;
+            if page.next.is_none() {
+                return Ok(DeparturePage { departures, paths: paths.into(), ..page });
+            }
         }
     }
 }

@@ -106,7 +106,9 @@ impl Client {
             // A cursor overrides the start, for the files that have come since it was saved too.
             read.from = Start::Beginning;
         }
-        let known = saved.as_ref().map(|it| (it.cursors.keys().copied().collect(), it.next_move));
+        let owed =
+            |saved: &ManyPlaces| saved.cursors.keys().map(|id| (*id, selection.path.clone())).collect();
+        let known = saved.as_ref().map(|it| (owed(it), it.next_move));
         let saved = saved.map(|it| it.all_cursors()).unwrap_or_default();
         let plan = Plan {
             client: self.clone(),
@@ -261,7 +263,7 @@ impl FilesReader {
     }
 
     /// The path that the last record's file had when it was found, unless this reads a single file. A file that had already
-    /// left has the directory's or the pattern's.
+    /// left has one that it had before, or else the directory's or the pattern's.
     #[inline]
     pub fn path(&self) -> Option<&str> {
         match &self.0 {

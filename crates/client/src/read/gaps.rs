@@ -33,12 +33,11 @@ pub enum Gap {
     /// See [`Error::WindowTrimmed`].
     #[error("passed the part of the window of time that may have been trimmed")]
     TrimmedWindow,
-    /// A file of a directory or a pattern has been removed, or is beyond the token's rights. A follower passes a removed one even if
-    /// it doesn't allow gaps, and so does a read whose cursor names it.
+    /// A file of a directory or a pattern has been removed, or is beyond the token's rights. See [`Error::RemovedMidway`].
     #[error("passed a file that has gone, with any records of it that hadn't been read")]
     Removed,
     /// See [`Error::ForgottenMoves`].
-    #[error("passed any files that have come to the directory and left it since the cursor was saved")]
+    #[error("passed any files that have come to the directory and left it since it was last read")]
     ForgottenMoves,
     /// A gap in one of several files.
     #[error("{0}: {1}")]
@@ -53,7 +52,7 @@ impl From<Gap> for Error {
             Gap::Leap(numbers, cause) => Self::Leapt { from: numbers.start, to: numbers.end, cause },
             Gap::TrimmedNumbers(numbers) => Self::NumberTrimmed { first: numbers.end },
             Gap::TrimmedWindow => Self::WindowTrimmed,
-            Gap::Removed => Self::Removed,
+            Gap::Removed => Self::RemovedMidway,
             Gap::ForgottenMoves => Self::ForgottenMoves,
             Gap::InFile(path, gap) => Self::from(*gap).in_file(&path),
         }

@@ -135,6 +135,7 @@ pub async fn handle(
             "a file was moved or removed between two pages of this listing; list it again",
         ));
     }
+    let resumed = seen.and_then(|_| Key::parse(&after));
     let seen = seen.unwrap_or_else(|| Seen::of(&names));
     let items = items_of(session.client.clone(), names, &after, target.is_finished_only());
     let floor = if Key::parse(&after).is_some() { "" } else { &after };
@@ -142,6 +143,9 @@ pub async fn handle(
         items.try_filter(|item| ready(item.text().starts_with(prefix) && item.text() > floor)).boxed();
     let (items, is_truncated) =
         deadline.run("measuring the objects", take_page(items, max_keys, soon)).await?;
+    if let Some(last) = resumed {
+        deadline.run("looking for trims", check_untrimmed(&session.client, &last)).await?;
+    }
 
     let encoding_type = given("encoding-type").filter(|it| *it == "url");
     let encode = |text: &str| {
@@ -172,6 +176,19 @@ pub async fn handle(
         }
     }
     Ok(to_xml(&reply))
+}
+
+/// The caller may have read the earlier pages' objects already, and so would never learn of a hole after the `last` of them.
+async fn check_untrimmed(client: &Client, last: &Key) -> Result<(), Failure> {
+    let opened = client.open_for_reading(last.file, client.chunk_size().await?).await?;
+    let first_kept = opened.chunk_size.index_of(client.start_offset_of(opened.clone()).await?);
+    if first_kept.0 > last.index.0.saturating_add(1) {
+        return Err(Failure::bad(format!(
+            "{} was trimmed between two pages of this listing; list it again",
+            last.path
+        )));
+    }
+    Ok(())
 }
 
 fn token(Seen { newest, hash }: Seen, after: &str) -> String {

@@ -162,7 +162,8 @@ pub struct FilesPage {
     pub short_seals: BTreeMap<FileId, (ChunkIndex, Addr)>,
 }
 
-/// The files that moves have taken out of a directory, a page at a time. The cluster numbers its moves from 0.
+/// The files that moves have taken from their paths beneath a directory, a page at a time. From level 3 a move's number is the
+/// index of its entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListDepartures {
     pub added: Added<2>,
@@ -183,8 +184,10 @@ pub struct DeparturePage {
     pub departures: Vec<Departure>,
     /// Where to ask from next, unless this is the last page.
     pub next: Option<Departure>,
-    /// The moves that are still remembered. The next one will have the number at its end.
+    /// The moves that are still remembered. No later one will have a number below its end.
     pub remembered: std::ops::Range<u64>,
+    /// For each of the departures, the path that its file had until then.
+    pub paths: Hint<3, Vec<FilePath>>,
 }
 
 /// Makes a directory and those above it. It is no error if it is already there.

@@ -24,7 +24,7 @@ from ._options import Options
 _T = TypeVar("_T")
 _FILES_AT_ONCE = 32
 _RECHECK_SECONDS = 60
-# A quiet stream makes an empty batch after this many of the cluster's moves, long before the cluster forgets them.
+# A quiet stream makes an empty batch once the moves' numbers have risen this far, long before the cluster forgets them.
 _UNSAVED_MOVES_MAX = 1000
 
 

@@ -103,6 +103,9 @@ fn a_cursor_gets_the_files_that_have_left_or_passed_through_and_says_which_were_
         client.remove("/d/old", false).await.unwrap();
         runtime::sleep(3 * SECOND).await;
         let options = ReadOptions { from: Start::Time(runtime::wall_time()), ..options };
+        let refused = client.read_files("/d", options.clone(), saved(&reader)).await;
+        assert_eq!(*refused.unwrap_err().cause(), Error::RemovedMidway);
+        let options = ReadOptions { allow_gaps: true, ..options };
         for expected in [&["c", "d", "e"][..], &[]] {
             reader = client.read_files("/d", options.clone(), saved(&reader)).await.unwrap();
             assert_eq!(drain(&mut reader).await, expected);
@@ -127,9 +130,11 @@ fn a_read_fails_and_names_a_file_that_is_removed_before_its_turn_or_trimmed_befo
         assert_eq!(text(&reader.next().await.unwrap().unwrap()), "a");
         assert_eq!(
             reader.next().await,
-            Err(Error::InFile { path: "/d/b".to_owned(), cause: Error::Removed.into() })
+            Err(Error::InFile { path: "/d/b".to_owned(), cause: Error::RemovedMidway.into() })
         );
 
+        let mut reader = client.read_files("/d", ReadOptions::default(), None).await.unwrap();
+        assert_eq!(drain(&mut reader).await, ["a"]);
         put(client, "/d/c", &vec!["x".repeat(1000); 100].join(" ")).await;
         runtime::sleep(3 * SECOND).await;
         assert_ne!(client.trim("/d/c", &Stop::Offset(Offset(1 << 40))).await, Ok(Offset(0)));
@@ -193,10 +198,12 @@ fn a_follower_gets_each_record_once_through_rotations_crashes_and_its_own_restar
         );
         assert_eq!((drain(&mut reader).await, gaps.lock().len()), (Vec::new(), 0));
 
-        client.remove("/d/log.3", false).await.unwrap();
         put(client, "/archive/1", "gone").await;
         put(client, "/d/log.6", "still").await;
-        assert_eq!((drain(&mut reader).await, gaps.lock().len()), (vec!["still".to_owned()], 1));
+        assert_eq!((drain(&mut reader).await, gaps.lock().len()), (vec!["still".to_owned()], 0));
+        client.remove("/d/log.3", false).await.unwrap();
+        let stopped = runtime::timeout(60 * SECOND, reader.next()).await.unwrap();
+        assert_eq!(*stopped.unwrap_err().cause(), Error::RemovedMidway);
     });
 }
 
@@ -254,4 +261,75 @@ fn a_pool_shares_a_directorys_files_and_takes_up_new_ones() {
         );
         assert!(alone.next().await.unwrap().is_none());
     });
+}
+
+/// Files pass through `/d/*/*.log` in every way, and others only pass it by. Gives the records of the first kind.
+async fn rotate_through_pattern(client: &Client) -> [&'static str; 4] {
+    for (record, paths) in [
+        ("1", &["/d/x/a.log", "/d/x/a.log.1", "/d/x/a.log.2"][..]),
+        ("2", &["/d/x/b.tmp", "/d/x/b.log", "/d/x/b.done"]),
+        ("3", &["/d/x/c.log", "/c"]),
+        ("no", &["/d/x/e.txt", "/d/x/e.txt.1", "/e"]),
+    ] {
+        put(client, paths[0], record).await;
+        for pair in paths.windows(2) {
+            client.rename(pair[0], pair[1], false).await.unwrap();
+        }
+    }
+    put(client, "/d/y/f.log", "4").await;
+    put(client, "/d/y/g.txt", "no").await;
+    for (from, to) in [("/d/y", "/y"), ("/y/f.log", "/y/f.txt"), ("/y/g.txt", "/y/g.log")] {
+        client.rename(from, to, false).await.unwrap();
+    }
+    ["1", "2", "3", "4"]
+}
+
+#[test]
+fn a_pattern_gets_the_files_that_matched_it_only_between_two_looks() {
+    on_cluster(async |cluster| {
+        let (client, pattern) = (&cluster.client, "/d/*/*.log");
+        put(client, "/d/x/first.log", "0").await;
+        let mut follower = client.read_files(pattern, noting_gaps(true).0, None).await.unwrap();
+        assert_eq!(drain(&mut follower).await, ["0"]);
+        let cursor = saved(&follower);
+        let passed = rotate_through_pattern(client).await;
+        assert_eq!(sorted(drain(&mut follower).await), passed);
+        let mut reader = client.read_files(pattern, ReadOptions::default(), cursor).await.unwrap();
+        assert_eq!(drain(&mut reader).await, passed);
+        assert_eq!(client.list_departures(pattern, Some(0)).await.unwrap().departures.len(), passed.len());
+
+        client.rename("/d/x/a.log.2", "/d/x/a.log.3", false).await.unwrap();
+        let mut reader = client.read_files(pattern, ReadOptions::default(), saved(&reader)).await.unwrap();
+        assert_eq!((drain(&mut follower).await, drain(&mut reader).await), (Vec::new(), Vec::new()));
+    });
+}
+
+#[test]
+fn a_consumer_gets_the_files_that_have_left_since_it_began_while_no_worker_ran() {
+    for shared in [false, true] {
+        on_cluster(async move |cluster| {
+            let client = &cluster.client;
+            let consume = async |name, path| {
+                let options = ConsumeOptions { shared, ..ConsumeOptions::default() };
+                let (mut consumer, mut texts) =
+                    (client.consume_files(name, path, options).await.unwrap(), Vec::new());
+                while let Some(batch) = consumer.next().await.unwrap() {
+                    texts.extend(batch.records.iter().map(text));
+                    batch.commit().await.unwrap();
+                }
+                texts.join(" ")
+            };
+            let consume_both = async || [consume("whole", "/d").await, consume("some", "/d/*/*.log").await];
+            put(client, "/d/x/first.log", "a").await;
+            put(client, "/d/x/early.log", "early").await;
+            client.rename("/d/x/early.log", "/early", false).await.unwrap();
+            assert_eq!(consume_both().await, ["a", "a"]);
+
+            put(client, "/d/x/first.log", "b").await;
+            client.rename("/d/x/first.log", "/first", false).await.unwrap();
+            rotate_through_pattern(client).await;
+            assert_eq!(consume_both().await, ["b 3 no 4 no 1 2", "b 1 2 3 4"]);
+            assert_eq!(consume_both().await, ["", ""]);
+        });
+    }
 }
