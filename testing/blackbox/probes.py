@@ -66,8 +66,10 @@ def bad_records(c, _rng):
     exits(c, 1, "append", "/json", "--format", "json", stdin=b'{"data":"YQ=="}\n{"data":"!"}\n')
     exits(c, 0, "append", "/copy", "--format", "json", stdin=exits(c, 0, "cat", "/json", "--format", "json"))
     expect("append takes back what cat gives", exits(c, 0, "cat", "/copy"), b"a\n")
-    for args in (["cat", "/none"], ["append", "/none", "--no-create"], ["append", "/max/x"], ["cat", "/"]):
+    for args in (["cat", "/none"], ["append", "/none", "--no-create"], ["append", "/max/x"], ["cat", "/", "--from", "0"]):
         exits(c, 1, *args, stdin=b"a\n")
+    whole = b"a\n" + b"a\nb\n" + b"a\n" + b"a\nb\n" + b"x" * MAX_RECORD + b"\n"
+    expect("a directory gives its files in order of path", exits(c, 0, "cat", "/"), whole)
     for args in (["cat", "/a/../b"], ["cat", ""], ["mkdir", "/" + "n" * 70000], ["cat", "/max", "--from", "-1"]):
         exits(c, 2, *args)
     for offset in (10**15, 2**63, 2**64 - 1):

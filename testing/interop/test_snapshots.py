@@ -71,6 +71,9 @@ def test_the_guides_commands_run_and_mistakes_get_clear_errors(cluster, fs):
     cluster.run(*create)
     for command, shown in zip(reads, [b"one", b"/snapshot-guide/clicks", b"nightly"], strict=True):
         assert shown in cluster.run(*command)
+    append(fs, "/snapshot-guide/clicks", ["two"])
+    append(fs, "/snapshot-guide/later", ["three"])
+    assert cluster.run("cat", "/snapshot-guide", "--snapshot", "nightly") == b"one\n"
     for command, message in [
         (create, "already has a snapshot named nightly"),
         (["cat", "/snapshot-guide/clicks", "--snapshot", "weekly"], "no snapshot named weekly"),
