@@ -3040,7 +3040,7 @@ whatever those say of having had no check, and every change to an existing test,
 
 | Test | What it no longer shows | What would make it strict |
 |---|---|---|
-| `an_id_from_no_block_stays_with_its_first_token…` | The old story had the stranger go first. That now stops the producer, by design, and no story has it | A case that demands the producer's refusal, no second copy, and success with a new id |
+| `an_id_from_no_block_stays_with_its_first_token…` | The old story had the stranger go first. That now stops the producer, by design, and no story had it | A case that demands the producer's refusal, no second copy, and success with a new id. `a_producer_whose_id_from_no_block_another_token_used_first…` now does |
 | The excuse for `MayRepeat` after a trim of a skipped lease, and its twin in `commit_once` | One such leap excuses every later stop in its file at a resend whose bound is below the start, even after an orderly trim | Noting the lease's range at its trim, and requiring the bound to lie below that range's end |
 | The mutant `code-without-giving-way` | Its test checks only the arithmetic of the pauses | A test of the store in which a conversion beside appends takes as long as its pauses |
 | `a_paused_holder_or_a_hung_disk…` | Its fault was narrowed after it failed, and the marked twin has only a paused primary | Running the marked story with the holder in each slot |
@@ -3086,3 +3086,11 @@ This has had no independent check. Each of these accepted [a miss](directories-a
 | `a_cursor_gets_the_files_that_have_left_or_passed_through_and_says_which_were_removed`, `a_follower_gets_each_record_once_through_rotations_crashes_and_its_own_restarts`, `test_a_directorys_cursor_is_the_same_in_every_interface` | A removed file must stop the read, and gives its warning only with gaps allowed |
 | `a_read_fails_and_names_a_file_that_is_removed_before_its_turn_or_trimmed_before_it_is_found` | Its second half has a cursor that doesn't name the removed file, which would now stop it before the trim |
 | `test_a_stream_of_one_file_fails_at_a_rotation_and_goes_on_from_its_directory` | With gaps allowed, the stream must also give the file that had the path in between |
+
+## Late failures of the Python tests
+
+These have had no independent check.
+
+| Test | Why, and what replaces it |
+|---|---|
+| The black-box probe `bad_records` | It demanded that `cat /` fail, but a directory can now be read. It demands that refusal of `cat / --from 0`, and exactly the five files' records, in order of path, from `cat /` |

@@ -145,6 +145,30 @@ fn an_id_from_no_block_stays_with_its_first_token_and_no_other_stops_it_or_store
 }
 
 #[test]
+fn a_producer_whose_id_from_no_block_another_token_used_first_is_refused_until_it_takes_a_new_id() {
+    for (first, stored) in [(foreign_batch(7, 0, 0), "Xz"), (batch("a"), "az")] {
+        tell_with_old_tokens(async move |cluster, client, [own, foreign]| {
+            let mut producer = log_in(cluster, 0, own).await;
+            let mut rival = log_in(cluster, 1, foreign).await;
+            assert_eq!(rival.produce(first).await, at(0));
+            for _ in 0..2 {
+                for batch in [batch("a"), restamped(&batch("a")), batch("b")] {
+                    assert_eq!(producer.produce(batch).await, Err(ClusterAuthorizationFailed));
+                }
+                sleep(150 * SECOND).await;
+            }
+            let Producer(id) = Producer::begin(&mut producer).await;
+            assert_eq!(rival.produce(foreign_batch(id, 0, 0)).await, Err(ClusterAuthorizationFailed));
+            let renewed = letters(KafkaClaim { id, epoch: 0, sequence: 0 }, "z");
+            for _ in 0..2 {
+                assert_eq!(producer.produce(renewed.clone()).await, at(1));
+            }
+            expect_stored(&client, stored).await;
+        });
+    }
+}
+
+#[test]
 fn a_first_batch_from_no_block_that_is_on_its_way_is_not_stored_under_two_tokens() {
     for delay_ms in (0..1200).step_by(100) {
         tell_with_old_tokens(async move |cluster, client, [old, new]| {
