@@ -30,11 +30,13 @@ heavy_scenarios! {
     sustained_slow_few_files: "disk/sustained-slow-few-files" at "1",
     sustained_slow_many_files: "disk/sustained-slow-many-files" at "1",
     alone_1000_servers: "large/1000-servers" at "0.25",
+    every_node_restarts: "large/every-node-restarts" at "0.25",
     ladder: "large/ladder" at "0.25",
     one_file: "large/one-file" at "0.25",
     orchard_even: "large/orchard-even" at "0.25",
     orchard_minute: "large/orchard-minute" at "0.25",
     orchard_zipf: "large/orchard-zipf" at "0.25",
+    quiet_files: "large/quiet-files" at "0.25",
     alone_rack_of_40: "large/rack-of-40" at "0.25",
     rack_then_leader: "large/rack-then-leader" at "0.25",
     rack_under_idle_leases: "large/rack-under-idle-leases" at "0.25",
@@ -68,6 +70,7 @@ const NOT_RUN: &[(&str, &str)] = &[
     ("large/12000-clients", "its clients' handshakes alone need all 32 cores"),
     ("large/5000-files-followed", "it needs four idle cores, and on starved ones its files never all open"),
     ("large/20000-files", "its coordinators keep their quorum only on an idle machine of 32 cores"),
+    ("large/20000-files-rack", "it has as many files, and needs the same idle machine"),
     ("large/20000-files-three-deaths", "it needs the same idle machine, and misses its limits even there"),
     (
         "large/47-million-chunks",
@@ -82,6 +85,7 @@ const NOT_RUN: &[(&str, &str)] = &[
     ("large/50000-clients-short", "it needs the same machines"),
     ("large/crowd-12000", "it has as many secured clients as large/12000-clients"),
     ("large/crowd-50000", "it takes over four minutes, with four times as many"),
+    ("large/crowd-at-once", "it has nearly as many as large/12000-clients, and all start within a second"),
     ("speed/long-overload", "it takes over ten minutes, which is its purpose"),
 ];
 
