@@ -41,8 +41,11 @@ A log in the catalog would survive crashes, but needs a format, a bound and a co
 One secured `append` in 277 had aborted after its last message. AWS-LC seeds each thread's generator from a global one, which measures the processor's jitter. A destructor frees that at exit,
 and a thread that draws its first random bytes afterwards calls `abort`. A command that gives up on its cluster exits while its threads are still connecting.
 
-A program that exits while new threads draw random bytes aborted in 12 runs of 100. Built with `AWS_LC_SYS_NO_JITTER_ENTROPY`, the library seeds from the kernel, and `crates/tls/tests/exit.rs` runs that program 200 times with no abort.
-Calling `_exit` would have mended only the command, and not Python. A Rust program that links the client should set the same variable.
+A program that exits while new threads draw random bytes aborted in 12 runs of 100. Built with `AWS_LC_SYS_NO_JITTER_ENTROPY`, the library seeds from the kernel. We took that for the cure, but 9 runs in 7,200 still aborted.
+A second destructor locks every generator for good, and a thread that makes its own afterwards tries to lock that twice.
+
+So `crates/tls/src/exit.rs` makes each thread's first draw ahead of its first handshake. An exit waits for those draws, and later handshakes on other threads fail. None of 7,200 runs then aborted, and the variable now only saves time.
+`crates/tls/tests/exit.rs` lingers after the destructors, and without the fix it aborted in 30 runs of 30. Calling `_exit` would have mended only the command, and not Python.
 
 ## Hashes that are stored
 

@@ -3094,3 +3094,11 @@ These have had no independent check.
 | Test | Why, and what replaces it |
 |---|---|
 | The black-box probe `bad_records` | It demanded that `cat /` fail, but a directory can now be read. It demands that refusal of `cat / --from 0`, and exactly the five files' records, in order of path, from `cat /` |
+
+## The abort at exit
+
+This has had no independent check.
+
+| Test | Change |
+|---|---|
+| `a_process_that_exits_during_a_threads_first_handshake_keeps_its_exit_code` | Its threads drew from aws-lc directly, which [no code of ours can make safe](certificates-and-the-audit-log.md#the-abort-at-exit). They now begin real handshakes, and the process lingers after its destructors. Without the fix, 30 runs of 30 abort, so it makes 40 and not 200 |

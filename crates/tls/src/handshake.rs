@@ -94,6 +94,7 @@ pub async fn shake_hands(
     let mut received = Received::default();
     loop {
         let mut answer = Vec::new();
+        crate::exit::prepare_thread()?;
         let processed = process(end, &mut received, &mut answer);
         // After an error, the answer is an alert that says why.
         let sent = async { writer.write_all(&answer).await.and(writer.flush().await) }.await;

@@ -5,6 +5,7 @@
 
 mod authority;
 mod certificate;
+mod exit;
 mod handshake;
 mod keys;
 mod pinned_authority;

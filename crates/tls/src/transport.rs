@@ -65,6 +65,7 @@ pub fn client_config_for(
 
 impl Tls {
     pub fn new(mut client_config: ClientConfig, mut server_config: Option<ServerConfig>) -> Self {
+        crate::exit::watch_for_exit();
         client_config.resumption = Resumption::disabled();
         client_config.enable_secret_extraction = true;
         server_config.iter_mut().for_each(|config| config.enable_secret_extraction = true);
@@ -83,6 +84,7 @@ impl Tls {
 impl TransportSecurity for Tls {
     fn connect(&self, stream: Stream, callee: Role) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
+            crate::exit::prepare_thread()?;
             let end = UnbufferedClientConnection::new(self.client_config.clone(), name_of(callee));
             let mut end = end.map_err(broken)?;
             let stream = shake_hands(&mut end, stream).await.map_err(|error| explain(error, callee))?;
