@@ -3031,6 +3031,15 @@ This has had no independent check.
 |---|---|
 | `an_acknowledgement_that_its_primary_exits_before_delivering_costs_at_most_a_marked_duplicate` | It demands a duplicate at level 2, which needs the held acknowledgement to be lost. But the simulator closes a connection of a process that exits in good order half of the time, and then delivers what was held. The record was then rightly stored once. The story now resets the primary's connections just before it exits. Its seeds and its demands are the same |
 
+## A seal that waited behind an entry of stamps
+
+`an_append_across_the_kill_of_its_primary_waits_for_eight_syncs` took 184 ms on seed 2 from 50f5ea32 on. Stays were suspected, but they only redrew the seed. The trace shows an entry of
+disks' stamps, proposed at 4.570 s, which was being synced when the seal was proposed at 4.573 s. The story took any entry for the primary's progress, and expected a second's quiet after it.
+But the leader also logs stamps, a quarter of a second apart, and the story's wait put the failover just where the next batch goes. The product is as designed.
+
+The story no longer steps round other entries. It kills at three timings on each of its three seeds, including both timings that it has had, and counts the entries from the kill to the seal.
+With only the failover's two, the limit is eight syncs as before, and at least three runs must be like that. **With another entry the limit is nine syncs**, as the review below asked.
+
 ## An independent review of the changes up to 183f7d2a
 
 Somebody who wrote none of them read each old test beside the new one, and ran nothing. The verdicts are model-made. The review covers every entry from "Stories begin once the cluster has formed" to here,

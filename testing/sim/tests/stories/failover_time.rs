@@ -16,30 +16,60 @@ use crate::hidden_losses::story::{PATH, SECOND, append};
 const SYNC: Duration = Duration::from_millis(20);
 
 /// One ends the lease, one seals it, two witness its successor, one names the new replicas' files, and a disk's first commit group takes three.
+/// A ninth is allowed only if the log shows another entry, of progress or of stamps, that the failover's two could have waited behind.
 #[test]
 fn an_append_across_the_kill_of_its_primary_waits_for_eight_syncs() {
+    let mut undisturbed = 0;
+    for seed in 0..3 {
+        // Stamps are logged a quarter of a second apart, so the last of these tends to meet them.
+        for after_entry in [None, Some(2 * SYNC), Some(10 * SYNC)] {
+            let (took, entries) = append_across_a_kill(seed, after_entry);
+            let limit = if entries == 2 { 9 * SYNC } else { 10 * SYNC };
+            assert!(
+                took < limit,
+                "seed {seed}, {after_entry:?}: the append took {took:?} and {entries} entries"
+            );
+            undisturbed += u32::from(entries == 2);
+        }
+    }
+    assert!(undisturbed >= 3, "only {undisturbed} failovers had the log to themselves");
+}
+
+/// Gives how long the append took, and how many entries were logged from the kill until the lease was sealed.
+fn append_across_a_kill(seed: u64, after_entry: Option<Duration>) -> (Duration, u64) {
     let mut settings = Settings::plain(1 << 20);
     settings.disk.sync = SYNC..=SYNC;
-    Story::on(settings).tell_each(0..3, async |cluster, client| {
+    Story::on(settings).seed(seed).tell(async move |cluster, client| {
         let (_, [primary, ..]) = append(cluster, &client, "a").await;
         let appender = client.appender(PATH).await.unwrap();
         for _ in 0..10 {
             sleep(SECOND / 3).await;
             cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
         }
-        // The failover's entries would wait behind one that records the primary's progress. That comes once a heartbeat.
-        let logged = || cluster.leaders_catalog().log_position();
-        let before = logged();
-        while logged() == before {
-            sleep(SYNC).await;
+        let logged = || cluster.leaders_catalog().log_position().index.0;
+        if let Some(delay) = after_entry {
+            let before = logged();
+            while logged() == before {
+                sleep(SYNC).await;
+            }
+            sleep(delay).await;
+            cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
         }
-        sleep(10 * SYNC).await;
-        cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
+        let lease = cluster.lease(cluster.files()[0].id).unwrap().id;
+        let (before, killed) = (logged(), runtime::now());
         primary.stop(Stop::Crash);
-        let killed = runtime::now();
-        cluster.append(&appender, "c".into()).await.unwrap().await.unwrap();
-        assert!(killed.elapsed() < 9 * SYNC, "the append took {:?}", killed.elapsed());
-    });
+        let appending = async {
+            cluster.append(&appender, "c".into()).await.unwrap().await.unwrap();
+            killed.elapsed()
+        };
+        let counting = async {
+            while cluster.leaders_catalog().lease(lease).is_some() {
+                sleep(SYNC / 10).await;
+            }
+            logged() - before
+        };
+        futures::join!(appending, counting)
+    })
 }
 
 /// The killed server is in about 1,800 leases, so most of them wait for their turn to be failed over.
