@@ -1,4 +1,4 @@
-//! Leaving a coordinator that is silent or that leads, and learning of new members.
+//! Leaving a coordinator that is silent, slow or the leader, and learning of new members.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -23,6 +23,12 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const LEAVE_DELAY: Duration = Duration::from_millis(100);
 /// An idle client would be lost only if the coordinators and the chunkservers that it knows were all replaced in this time.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// A front answers a check by itself, so one that takes this long is far away, crowded or starved of CPU.
+const SLOW_CHECK: Duration = Duration::from_millis(10);
+/// After this many of those in a row, the front is first compared with another follower.
+const SLOW_CHECKS_MIN: u32 = 4;
+/// How many times as quickly the other must answer.
+const RIVAL_ADVANTAGE: u32 = 4;
 
 enum Role {
     Leader,
@@ -37,8 +43,9 @@ impl Caller {
     /// Asks the front for the members while calls are being made. An idle client relies on the chunkservers that it has met
     /// to tell it of new members, and goes on asking only if it has met none.
     pub async fn keep_checking_front(self: Arc<Self>) {
+        let mut slow_checks = 0;
         loop {
-            let is_working = self.check_front().await;
+            let is_working = self.check_front(&mut slow_checks).await;
             runtime::sleep(runtime::jitter(MEMBERS_REFRESH_INTERVAL)).await;
             if is_working && self.servers.lock().knows_any() {
                 let _ = runtime::timeout(runtime::jitter(IDLE_CHECK_INTERVAL), self.calling.notified()).await;
@@ -46,10 +53,20 @@ impl Caller {
         }
     }
 
-    async fn check_front(&self) -> bool {
+    async fn check_front(&self, slow_checks: &mut u32) -> bool {
         let (front, began) = (self.front_route().0, runtime::now());
-        match self.ask_for_members(&front).await {
-            Some(Role::Follower { leader }) => self.front.lock().handle_hint(&front, Some(leader)),
+        let was_connected = self.pool.get(&front).is_established();
+        let role = self.ask_for_members(&front).await;
+        let took = began.elapsed();
+        *slow_checks = if was_connected && took >= SLOW_CHECK { *slow_checks + 1 } else { 0 };
+        match role {
+            Some(Role::Follower { leader }) => {
+                self.front.lock().handle_hint(&front, Some(leader.clone()));
+                // Each comparison costs a handshake, and all members may be as slow, so each waits twice as long as the last.
+                if *slow_checks >= SLOW_CHECKS_MIN && slow_checks.is_power_of_two() {
+                    self.leave_if_slower(&front, &leader, took).await;
+                }
+            }
             Some(Role::Leader) => self.leave_leader(&front).await,
             Some(Role::Stray) => {
                 self.front.lock().handle_refusal(&front, began, runtime::now());
@@ -79,6 +96,22 @@ impl Caller {
                 Some(Role::Stray) | None => {}
             }
             asked.push(member);
+        }
+    }
+
+    /// Moves to another follower, if that answers far sooner than the front, which `took` this long.
+    async fn leave_if_slower(&self, front: &Addr, leader: &Addr, took: Duration) {
+        let Some(rival) = self.members.lock().any(|it| it != front && it != leader) else { return };
+        // The first answer waits for the handshake.
+        if self.ask_for_members(&rival).await.is_none() {
+            return;
+        }
+        let began = runtime::now();
+        if let Some(Role::Follower { leader }) = self.ask_for_members(&rival).await
+            && began.elapsed() * RIVAL_ADVANTAGE < took
+        {
+            runtime::cover("a client leaves a slow front for a quick one");
+            self.front.lock().replace(front, rival, Some(leader));
         }
     }
 

@@ -157,11 +157,22 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
 #[test]
 #[should_panic(expected = "it took")] // Known bug H1030
 fn a_paused_holder_that_is_the_primary_and_a_hung_disk_cost_a_reader_only_a_moment() {
-    Story::on(twelve_servers()).tell(async |cluster, client| {
+    read_past_a_paused_holder_in_slot(0);
+}
+
+#[test]
+#[should_panic(expected = "it took")] // Known bug H1030
+fn a_paused_holder_that_is_a_secondary_and_a_hung_disk_cost_a_reader_only_a_moment() {
+    (1..3).for_each(read_past_a_paused_holder_in_slot);
+}
+
+/// The paused holder has this place among the replicas of the file's lease.
+fn read_past_a_paused_holder_in_slot(slot: usize) {
+    Story::on(twelve_servers()).tell(async move |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
         let (mut lease, _) = append(cluster, &client, "f").await;
-        while lease.primary().addr != holders[0].addr {
-            assert!(lease.id.version.0 < 1000, "the first holder never becomes the primary");
+        while lease.replicas[slot].addr != holders[0].addr {
+            assert!(lease.id.version.0 < 1000, "the first holder never takes slot {slot}");
             client.call(&FailOver { lease: lease.id }).await.unwrap();
             (lease, _) = append(cluster, &client, "f").await;
         }

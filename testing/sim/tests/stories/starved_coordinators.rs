@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use client::Client;
 use protocol::ChunkIndex;
 use protocol::messages::layout::Locate;
 use sim_runtime::CpuQuota;
@@ -16,9 +17,11 @@ fn look_ups_finish(starves_leader: bool) {
         let starved = cluster.coordinators.iter().find(|it| (it.addr == leader) == starves_leader).unwrap();
         starved.machine.set_cpu_quota(Some(CpuQuota { steps: 31, period: Duration::from_millis(100) }));
 
+        // A client that picked its front at random might never meet the starved follower.
+        let members = if starves_leader { cluster.coordinator_addrs() } else { vec![starved.addr.clone()] };
         let operator = cluster.operator.clone();
         let looking_up = operator.run(async move {
-            let (client, file) = (cluster.operator_client(), cluster.files()[0].id);
+            let (client, file) = (Client::new(members, Default::default()), cluster.files()[0].id);
             for _ in 0..2000 {
                 client.call(&Locate { file, from: ChunkIndex(0), limit: 1 }).await.unwrap();
             }
