@@ -24,3 +24,16 @@ so in three seeds of 113,000 (2310326, 2902217 and 3108295) it passed over every
 
 The cost is at most 250 ms of CPU time in each 25 s, and only on a leader whose timers are late. The simulator counts a step as 50 µs of CPU time for this, and for nothing else.
 It doesn't see a member whose CPU is merely slow, or one that is short of memory.
+
+## A starved front
+
+Since clients call through a follower, a starved follower slows its own clients. `a_starved_follower_does_not_hold_up_look_ups` showed that once its seed picked that follower: 1,580 look-ups in 120 s,
+and none slower than 100 ms, so the front never counted as silent. The story now always begins there.
+
+| Option | Verdict |
+|---|---|
+| The follower measures its CPU as the leader does, and refuses to relay | Not built. Each client that picks it would wait out its patience of 1.5 s, and one that can reach no other member would get nothing |
+| The client times its calls | Not built. A slow leader looks the same |
+| The client times its routine checks, which the front answers by itself | Chosen. After four slow ones in a row it times another follower, and moves if that is four times as quick. The wait doubles after each comparison, so a crowd or a distant client makes few handshakes |
+
+It hasn't been measured on real processes.

@@ -4,4 +4,4 @@
 - **How it shows.** One holder of a coded chunk is paused, and another's disk hangs. If the paused one is also the primary, the first record takes 595 ms, against the story's limit of 500. With a secondary it takes 505 ms, since the primary needs both secondaries to confirm its mark. The answer is right.
 - **Cause.** The read waits for [a failover and two hedges](../one-running-system.md). A reader asks for the commit mark before it reads recorded chunks, which it needn't.
 - **Why it is open.** No fix has been tried. Reading recorded chunks before the mark arrives should take the failover out of the wait.
-- **Test.** `a_paused_holder_that_is_the_primary_and_a_hung_disk_cost_a_reader_only_a_moment` is the original story, and is marked.
+- **Test.** `a_paused_holder_that_is_the_primary_and_a_hung_disk_cost_a_reader_only_a_moment` is the original story, and is marked. So is its twin with a secondary.
