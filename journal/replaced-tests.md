@@ -3040,6 +3040,8 @@ But the leader also logs stamps, a quarter of a second apart, and the story's wa
 The story no longer steps round other entries. It kills at three timings on each of its three seeds, including both timings that it has had, and counts the entries from the kill to the seal.
 With only the failover's two, the limit is eight syncs as before, and at least three runs must be like that. **With another entry the limit is nine syncs**, as the review below asked.
 
+Two other stories became stricter. The client of `a_starved_follower_does_not_hold_up_look_ups` now always begins at that follower, and H1030's marked story has a twin with a paused secondary.
+
 ## An independent review of the changes up to 183f7d2a
 
 Somebody who wrote none of them read each old test beside the new one, and ran nothing. The verdicts are model-made. The review covers every entry from "Stories begin once the cluster has formed" to here,
