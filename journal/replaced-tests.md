@@ -3113,3 +3113,15 @@ This has had no independent check.
 | Test | Change |
 |---|---|
 | `a_process_that_exits_during_a_threads_first_handshake_keeps_its_exit_code` | Its threads drew from aws-lc directly, which [no code of ours can make safe](certificates-and-the-audit-log.md#the-abort-at-exit). They now begin real handshakes, and the process lingers after its destructors. Without the fix, 30 runs of 30 abort, so it makes 40 and not 200 |
+
+## An independent review of the changes from 183f7d2a to 1d03cf3c
+
+It was made in the same way, and covers the three entries from "Files that leave a directory" on. None is looser.
+
+| Changes | Verdict |
+|---|---|
+| The tests of files that leave a directory | Stricter. A removal must now stop the read, the old demands are made with gaps allowed, and the stream owes one more record |
+| The probe `bad_records`, and `test_snapshots.py` | Stricter. They demand a directory's exact records, in a snapshot too |
+| The abort at exit | As strict for the product's handshakes. Its author found that every run aborts without the fix, so 40 are enough. It no longer covers a draw outside a handshake |
+| The story of a stranger who uses an id first | It restores that case, with the outcome that the design now has |
+| The lab's floods, and its list of heavy scenarios | Stricter. They have two more floods and two more scenarios. Two other new scenarios aren't run, each with a reason |
