@@ -60,6 +60,8 @@ fn every_request_is_fuzzed() {
     let mut fuzzed = tallyfs_fuzz::methods();
     // A guide's requests take their numbers from those that it passes on.
     fuzzed.retain(|method| *method < 20_000);
+    // A held poll takes its number from the poll that it holds, which the scan can't work out.
+    declared.extend([5202, 5231]);
     declared.sort();
     fuzzed.sort();
     assert_eq!(fuzzed, declared, "add the request to `visit_requests`");
