@@ -3021,6 +3021,7 @@ This has had no independent check.
 | Test | Change |
 |---|---|
 | `the_followers_of_a_file_share_one_watch_of_the_leader` | It demanded 5 to 12 polls of the leader in 10 s. [A held poll](storms-of-handshakes.md#quiet-files-and-their-consumers) lasts longer, so it counts both kinds, and demands 1 to 4 |
+| `a_client_with_two_slow_handshakes_waits_before_it_begins_a_third` | It counted every connection as a handshake. It now counts [knocks](storms-of-handshakes.md#what-fed-the-overload) apart, and allows two. Its limits on handshakes are the same |
 | The simulator's plain settings | A quiet file's lease is given back after 67.5 idle seconds and not 600, so that the check of recovery still sees every lease end |
 
 ## An acknowledgement that was delivered after all

@@ -46,6 +46,7 @@ These are single runs on the same four cores, which others were using too, witho
 ## What failed
 
 - **A budget for hedges alone** left 4.3 connections for each client in the story `cold_starts`, where the knock leaves 1.3 handshakes. A coordinator that is behind answers a new connection at once, since that has a queue of its own. So every hedge looked like a success, and clients went round the members.
+- **Sending all of a silent primary's writers to its first secondary** overloaded that too, when the servers were only short of CPU. Now only a broken connection does.
 - **Closing a connection to a coordinator after 3 idle seconds** made writers shake hands again in an overload of the servers.
 - **The leader doesn't shed handshakes.** It can't tell a client that knows no other address before the handshake, and such a crowd would come back for ever. So it takes a fifth of first contacts, each for as long as that client needs to move. It held up to 1,963 descriptors in the run above, and 71 afterwards.
 - **Sessions aren't resumed.** A ticket that any server takes needs a shared key, with which a chunkserver could pass for a coordinator.

@@ -165,6 +165,7 @@ impl Caller {
         let mut patience = self.hedges.lock().delay(runtime::now()) / 2;
         loop {
             until_silent(front, patience * 3 / 8).await;
+            runtime::cover("a client knocks at a silent front");
             if !matches!(
                 runtime::timeout_unpaused(patience * 5 / 8, rpc::knock(front.addr())).await,
                 Ok(Ok(()))

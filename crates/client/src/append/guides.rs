@@ -40,7 +40,7 @@ async fn ask_servers<R: Request>(
     let primary = sender.inspect(version, |it| it.connection.clone())?;
     let patience = |usual| sender.inspect(version, |it| it.route.patience(usual));
     let at_another = async {
-        let other = other_guide(sender, version)?;
+        let other = other_guide(sender, version, &primary)?;
         runtime::cover("a writer turns to another guide");
         // In an overload this guide is slow too, and the coordinators are the last who should get a crowd's handshakes.
         let patience = runtime::jitter(patience(2 * config.ping_interval));
@@ -60,8 +60,9 @@ async fn ask_servers<R: Request>(
 
 /// Until a new primary has answered, that is whoever offered the lease, since a second handshake would only slow the first.
 ///
-/// The leader makes the first secondary the next primary if it can, so a new connection to that is one that appends can use.
-fn other_guide(sender: &FileSender, version: Version) -> Option<Connection> {
+/// The leader makes the first secondary the next primary if it can, so a new connection to that is one that appends can use. But a
+/// primary that is only silent may be overloaded, and its writers' handshakes are then spread over both secondaries.
+fn other_guide(sender: &FileSender, version: Version, primary: &Connection) -> Option<Connection> {
     let Shared { control, appends, .. } = &*sender.client.shared;
     let has_other_files = sender.client.shared.senders.has_several();
     sender.inspect(version, |it| {
@@ -70,12 +71,16 @@ fn other_guide(sender: &FileSender, version: Version) -> Option<Connection> {
         if is_new && it.route.tagged_commit().is_none() {
             return it.offered_by.clone();
         }
-        let first = &lease.secondaries()[0].addr;
+        let is_broken = primary.is_closed() || !primary.is_established();
+        let asked_before =
+            lease.secondaries().into_iter().find(|secondary| !is_broken && appends.has(&secondary.addr));
+        let drawn = || lease.secondaries()[if is_broken { 0 } else { runtime::random_below(2) as usize }];
+        let other = &asked_before.unwrap_or_else(drawn).addr;
         Some(match lease.secondaries().iter().find(|secondary| control.has(&secondary.addr)) {
             Some(known) => control.get(&known.addr),
             // Other files' appends may be holding that connection up.
-            None if appends.has(first) && has_other_files => control.get(first),
-            None => appends.get(first),
+            None if appends.has(other) && has_other_files => control.get(other),
+            None => appends.get(other),
         })
     })
 }

@@ -382,18 +382,24 @@ fn a_slow_primary_sends_no_client_to_a_second_coordinator() {
 /// To a client, a paused coordinator is like one that is far behind with a crowd's handshakes.
 #[test]
 fn a_client_with_two_slow_handshakes_waits_before_it_begins_a_third() {
-    let connections = |pause| {
+    let handshakes = |pause| {
         sim_runtime::run(0, move |world| async move {
             let crowd = Crowd::without_clients(&world).await;
             crowd.coordinators.iter().for_each(Machine::pause);
+            let knocks =
+                || world.coverage().get("a client knocks at a silent front").map_or(0, |it| *it as usize);
+            let knocks_before = knocks();
             let calling = async move {
                 let client = Client::new(crowd.members(), client::Config::default());
                 assert!(runtime::timeout(pause, client.stat("/")).await.is_err());
             };
-            connections_to_coordinators(&world, calling).await
+            let connections = connections_to_coordinators(&world, calling).await;
+            let knocks = knocks() - knocks_before;
+            assert!(knocks <= 2, "{knocks} knocks");
+            connections - knocks
         })
     };
-    assert_eq!([connections(2 * SECOND), connections(4 * SECOND)], [2, 3]);
+    assert_eq!([handshakes(2 * SECOND), handshakes(4 * SECOND)], [2, 3]);
 }
 
 /// Kills one of six servers while so many files are open. Gives the server's leases, and the failovers in the next 20 s if there
