@@ -3126,3 +3126,10 @@ It was made in the same way, and covers the three entries from "Files that leave
 | The abort at exit | As strict for the product's handshakes. Its author found that every run aborts without the fix, so 40 are enough. It no longer covers a draw outside a handshake |
 | The story of a stranger who uses an id first | It restores that case, with the outcome that the design now has |
 | The lab's floods, and its list of heavy scenarios | Stricter. They have two more floods and two more scenarios. Two other new scenarios aren't run, each with a reason |
+
+## An independent review of the changes from 1d03cf3c to c88a1763
+
+| Changes | Verdict |
+|---|---|
+| `every_request_is_fuzzed` | As strict. It names the two held polls, and still demands the exact list |
+| `a_client_with_two_slow_handshakes…` | It follows the design. Its counts of handshakes are the same. It allows two more connections, which are knocks in plain text, and takes the client's word for which those are |
