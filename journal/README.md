@@ -97,6 +97,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [One sync for each group](one-sync-for-each-group.md): recycled segments, whose old sectors are known by their checksums.
 - [The cost of a batch](the-cost-of-a-batch.md): hash tables, and a profile with no peak.
 - [Working in turns](turns.md): under a crowd a server sleeps between steps, and short batches share a message.
+- [The engine benchmark](the-engine-benchmark.md): whole minutes on tmpfs and twelve cores, beside 0.3.0, BookKeeper and Kafka.
 - [The engine's limit](engine.md): where a record's CPU goes beside the skeleton's, and what followers with no task, huge pages and shorter turns gained.
 - [What a server spends on waking threads](wake-ups.md), and why small records were slower.
 - [Lone records again](lone-records.md): a third try at small records and at a lone append, which gained nothing on a quiet machine.
