@@ -25,7 +25,7 @@ The host grew busy after the third run. Each later run was worse than its build'
 
 Two of our choices were wrong.
 
-- **A warm-up of 8 s is too short for today's log,** which is cleaned only when space is short. It grew during the first minute, so 1,000 MB/s wasn't `steady` in any run. It was level in the next minute, at a higher rate.
+- **A warm-up of 8 s is too short for today's log.** It grew during the first minute, so 1,000 MB/s wasn't `steady` in any run. It was level in the next minute, at a higher rate.
 - **We chose the rates from [short steps](engine.md), and they don't bracket the limit.** The one undisturbed run had a p99 of 22 ms at 1,150 MB/s, and used under nine of its twelve cores. The next sitting should try 1,150 and 1,300.
 
 ## The peers
