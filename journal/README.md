@@ -160,6 +160,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table, which now stays packed.
 - [Stays](stays.md): coordinators with no leader keep leases live, and how a leader learns of that.
 - [The control plane on VMs](the-control-plane-on-vms.md): what 50,000 separate clients, quiet files and consumers did to real coordinators.
+- [A server with its own disk](a-server-with-its-own-disk.md): what it sustains on VMs.
 - [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table.
 - [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.
 - [Three reports of the lab that suggested a loss](the-labs-reports-of-losses.md): a failover during the check, two dead servers of a lease, and a run with many moves.

@@ -49,3 +49,7 @@ These are one run each of the code just before `91e2b826`, on another 45 such VM
 | The longest append when a server died, a rack, and the leader, s | **1.1, 1.3** and 0.5 | **4.4, 31 and 18** |
 
 The collapse is gone. But with 20,000 files on only 24 servers, the rack's death ended about 10,000 leases at once, and the servers then finished only 500 to 1,500 handshakes a second each, with most of their cores idle. No listening queue overflowed.
+
+## With paced failovers and quicker handshakes
+
+[Failovers are now paced](pacing-failovers.md), and a busy server does more handshakes in each pass of its loop. **Do those cure the stall of 31 s?** That needs the same 45 machines.
