@@ -53,3 +53,22 @@ The collapse is gone. But with 20,000 files on only 24 servers, the rack's death
 ## With paced failovers and quicker handshakes
 
 [Failovers are now paced](pacing-failovers.md), and a busy server does more handshakes in each pass of its loop. **Do those cure the stall of 31 s?** That needs the same 45 machines.
+
+They shorten it, but don't cure it. Commit `3f849708` ran twice, each time on another 45 VMs, with the quiet files and consumers.
+
+**The first run had a storm, and has no verdict.** Its hosts were the worst that we met: a tenth of the client machines lost over half of their CPU, and a primary's mean was 30 ms. After the rack's death, clients opened 20,000 to 49,000 connections a second for 15 s.
+We gave the machines back before noticing that the read-back hadn't finished, so its records weren't judged and its latencies are lost.
+
+In the second, the hosts took 2% of the middle machine's CPU, and 45% of the worst. All 6,937,183 records were clean.
+
+| | Measured | Goal |
+|---|---|---|
+| Steady p50 and p99, ms | 18 and **68** | A p99 of 50 |
+| The p99 of the middle client machine, of the one at 90%, and of the worst | 44, 45 and 151 | |
+| A writer's first append in a new lease, p50 and p99 in ms. These were 1.9% of appends | 25 and 161 | |
+| The p99 of quiet files' appends, and of consumers' lag, ms | **115** and **119** | 50 |
+| A primary's mean, ms. A plain exchange took 4.5, the wait for a commit group 1.3, and the group 1.5 | 13 | |
+| The leader's descriptors | **165** | 150 |
+| The longest append when a server died, a rack, and the leader, s | **0.9, 8.4** and 1.5 | 0.5, 1 and 2 |
+
+So the control plane doesn't yet pass, and the run at full size waits. Each of these 24 servers has six times the leases and the clients that it would have there.

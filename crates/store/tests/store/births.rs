@@ -146,7 +146,7 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
 
 #[test]
 fn a_replica_that_is_born_in_the_log_outlasts_a_power_cut_and_not_its_removal() {
-    let seeds = std::env::var("STORE_SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("STORE_SEEDS").map_or(600, |seeds| seeds.parse().unwrap());
     let reached: BTreeSet<_> =
         (0..seeds).flat_map(|seed: u64| sim_runtime::run(8_700_000 + seed, run_with_crashes)).collect();
     for mark in [
