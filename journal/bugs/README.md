@@ -254,7 +254,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W812](W812-a-deleted-offset-stayed.md) | Fixed | OffsetDelete succeeded, and the offset stayed |
 | [W814](W814-a-consumer-at-zero-skipped.md) | Fixed | A consumer at offset 0 skipped a trimmed file that replaced its topic |
 | [W815](W815-a-returned-file-is-replayed.md) | Fixed | A returned file is replayed if another topic had its name meanwhile |
-| [W830](W830-a-kafka-consumer-repeats-after-a-trim.md) | **Partly open** | A Kafka consumer gets a resent record twice after a trim |
+| [W830](W830-a-kafka-consumer-repeats-after-a-trim.md) | Fixed | A Kafka consumer gets a resent record twice after a trim |
 | [W840](W840-a-slow-signal-handler.md) | Fixed | A Python `append` raised though its record had been sent, if a signal's handler was slow |
 | [W841](W841-a-damaged-copy-counts-as-gone.md) | Fixed | A look-back takes a frame that is damaged on three holders for gone |
 | [W842](W842-a-retry-across-a-give-up.md) | Fixed | A numbered batch was stored twice if its retry spanned a give-up of another frame |
