@@ -32,6 +32,8 @@ pub struct Feed {
     /// Another token's window has failed here, and only this token's own can say what that means.
     reads_alone: bool,
     opened: Instant,
+    /// Batches that were read for it have been dropped, and its connection has yet to allow for that.
+    pub has_wasted: bool,
     /// When it last got a window of its own for a backlog.
     pub last_turn: Instant,
     _tracking: Task,
@@ -96,6 +98,7 @@ impl Feed {
             position: from,
             next: from,
             reads_alone: false,
+            has_wasted: false,
             opened: runtime::now(),
             last_turn: Instant::BOOT,
         }
@@ -143,7 +146,10 @@ impl Feed {
                 self.reads_alone |= has_failed;
                 self.next = if view.ready_bytes == 0 { view.read_to } else { self.next };
             }
-            None => ends.end = ends.end.max(seat.window.read_to()),
+            None => {
+                ends.end = ends.end.max(seat.window.read_to());
+                self.has_wasted = true;
+            }
         }
         self.tracker.signals.fell_behind.notify_one();
         self.seat = None;

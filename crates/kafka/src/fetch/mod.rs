@@ -34,7 +34,6 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use self::batch::Batch;
 use self::feed::{Feed, Status, Taken};
-use self::filling::TurnQueue;
 pub use self::memory::FetchMemory;
 pub use self::places::FeedPlaces;
 use self::response::{Fetched, Response};
@@ -59,7 +58,7 @@ const FULL_REPLY_BYTES: usize = 1 << 20;
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
-    turn_queue: TurnQueue,
+    turns: turns::Turns,
 }
 
 struct Kept {
@@ -88,6 +87,7 @@ async fn fetch(context: Context, request: FetchRequest) -> Response {
     }
     let began = runtime::now();
     let wanted = resolve(&context, &request).await;
+    context.feeds.turns.handle_fetch();
     loop {
         let deadline = began + longest_wait(&context.feeds.advance(&context, &wanted), &request);
         if runtime::now() >= deadline {
@@ -205,7 +205,7 @@ impl Feeds {
             let asked = BTreeMap::from_iter(wanted.iter().zip(&statuses).filter_map(of_file));
             let feeds =
                 by_file.iter_mut().filter_map(|(file, kept)| Some((&mut kept.feed, *asked.get(file)?)));
-            turns::share_turns(&mut Vec::from_iter(feeds), RESPONSE_BYTES_MAX, &self.turn_queue);
+            self.turns.share(&mut Vec::from_iter(feeds), RESPONSE_BYTES_MAX);
         }
         statuses
     }
