@@ -3133,3 +3133,8 @@ It was made in the same way, and covers the three entries from "Files that leave
 |---|---|
 | `every_request_is_fuzzed` | As strict. It names the two held polls, and still demands the exact list |
 | `a_client_with_two_slow_handshakes…` | It follows the design. Its counts of handshakes are the same. It allows two more connections, which are knocks in plain text, and takes the client's word for which those are |
+
+## A numbered read after a trim at level 2
+
+Seed 2954 failed because a numbered read didn't deliver an acknowledged resend. A trim at level 2 had taken the chunk of its first copy, which a snapshot still held, and the read came after the upgrade was finalized.
+The check of reads by offset already excuses a record whose first copy may be before the reader's start. `end_whole` now excuses one only if trims aren't orderly, and the wiretap saw a copy of it in a chunk that the operator released. This has had no independent check.

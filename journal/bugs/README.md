@@ -480,6 +480,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1003](H1003-the-advice-for-an-absent-disk.md) | Fixed | The advice for an absent disk called off its server's other drains |
 | [H1030](H1030-a-paused-primary-that-holds-a-piece.md) | **Open** | A paused primary that holds a piece delays the reader of a coded chunk |
 | [H1066](H1066-no-offsets-after-a-trim.md) | Fixed | Kafka's producers get no offsets once the start of their concurrent lease is trimmed |
+| [H1200](H1200-a-writer-that-asked-for-ever.md) | Fixed | A writer that had given up asked the leader for ever |
 | [BH3](BH3-each-election-restarted-a-leases-wait.md) | Fixed | Each election restarted the wait for a lease to run out |
 | [BH10](BH10-idle-partitions-held-up-commits.md) | Fixed | Idle partitions held up their token's commits and look-ups |
 | [BH17](BH17-repair-paid-an-old-debt.md) | Fixed | Repair stood still after its limit had been lowered and raised |

@@ -101,6 +101,15 @@ fn resent(look_back_to: u64) -> Kind {
 }
 
 #[test]
+fn a_writer_that_has_given_up_asks_nothing_when_its_resend_is_refused() {
+    let mut harness = Harness::new(Config::default());
+    let sent = harness.push_and_send(1, 0);
+    harness.give_up_through(0);
+    harness.reply(&sent, Reply::AskLeader);
+    assert!(!harness.writer.begin_asking() && !harness.writer.is_late());
+}
+
+#[test]
 fn records_gather_only_while_earlier_requests_are_unanswered() {
     let mut harness = Harness::new(Config { eager_requests: 2, ..Config::default() });
     let first = harness.push_and_send(1, 0);

@@ -373,6 +373,10 @@ impl<T> Writer<T> {
 
     /// Returns `true` once for each refusal of a resend, when the writer is ready to ask the leader.
     pub fn begin_asking(&mut self) -> bool {
+        if self.records.is_empty() {
+            // The refusal came after it had given up on those records.
+            self.lateness = Lateness::InTime;
+        }
         let is_ready = self.lateness == Lateness::Refused && self.inflight.is_empty();
         if is_ready {
             self.lateness = Lateness::Asking;

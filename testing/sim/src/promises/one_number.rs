@@ -14,6 +14,7 @@ use protocol::{ChunkIndex, ClusterId, FileId, Handle, LeaseId, Offset, RecordNum
 
 use super::frames;
 use crate::Cluster;
+use crate::history::RecordId;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -126,6 +127,20 @@ pub(crate) fn first_sent(cluster: &Cluster, file: FileId, offset: Offset) -> Off
         Some(protocol::frame::Kind::Resent { look_back_to }) => look_back_to,
         _ => offset,
     }
+}
+
+/// Whether a copy of this record was stored in a chunk that has since been released for trimming.
+pub(crate) fn has_released_copy(cluster: &Cluster, file: FileId, record: RecordId) -> bool {
+    let wire_state = cluster.wire_state.borrow();
+    let is_released = |handle: &Handle| {
+        handle.lease.file == file
+            && cluster.chunk_size().start_of(handle.index + 1) <= wire_state.files[&file].released_below
+    };
+    let released = wire_state.chunks.iter().filter(|(handle, _)| is_released(handle));
+    released.flat_map(|(_, chunk)| frames(chunk.stored())).any(|(header, _)| {
+        let sequences = header.sequence.0..header.sequence.0 + u64::from(header.records());
+        header.writer == record.writer && sequences.contains(&record.sequence.0)
+    })
 }
 
 /// The header of the frame that has this offset, if a secondary has answered for it.

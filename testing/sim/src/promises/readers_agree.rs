@@ -93,8 +93,13 @@ impl<'a> NumberedRead<'a> {
     pub fn end_whole(self) {
         runtime::cover("a file is read whole in the order of numbers");
         for (offset, id) in &self.owed {
+            // A trim that isn't orderly can take the first copy of a record whose acknowledged copy is a duplicate.
+            let was_trimmed = || {
+                !self.cluster.are_trims_orderly()
+                    && one_number::has_released_copy(self.cluster, self.file, *id)
+            };
             require!(
-                self.delivered.contains(id) || self.may_be_gone(*offset),
+                self.delivered.contains(id) || self.may_be_gone(*offset) || was_trimmed(),
                 "a numbered read of file {} missed the record at offset {offset}",
                 self.file
             );
