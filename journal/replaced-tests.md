@@ -3138,3 +3138,14 @@ It was made in the same way, and covers the three entries from "Files that leave
 
 Seed 2954 failed because a numbered read didn't deliver an acknowledged resend. A trim at level 2 had taken the chunk of its first copy, which a snapshot still held, and the read came after the upgrade was finalized.
 The check of reads by offset already excuses a record whose first copy may be before the reader's start. `end_whole` now excuses one only if trims aren't orderly, and the wiretap saw a copy of it in a chunk that the operator released. This has had no independent check.
+
+## The runs of 50,000 clients
+
+These have had no independent check.
+
+| Change | Why |
+|---|---|
+| `50000-clients` and its short form, in `55bad9a2` | Each writer has its own client, where four shared one. They gain 20,000 quiet files, 10,000 consumers and 30 s of bursts, each with its own bounds. The crowd's load, windows and bounds are unchanged. The score for the followers' lag now names the tails, so that the consumers don't dilute it |
+| `follow` lifts retention while a follower is behind | A run could then pass with no retention at all, and with the longer leases that this allows. `check` now measures `retention_pct`, and both scenarios demand 95 |
+| The two tests of `follow` in `e2e.rs` | They keep their demands, and add that a run with retention passes and one without it fails |
+| The gatherer's excuse for a trim | It is unchanged, but written once: a set that keeps everything has none |

@@ -137,6 +137,7 @@ impl Measures<'_> {
                 bytes as f64 / MB / (last_s - window_s.start)
             }
             Metric::StoredPct => self.stored_pct(),
+            Metric::RetentionPct => self.retention_pct(&window_s),
             Metric::DupPct => self.percent_of_payload(&reads.duplicates, producers, &window_s),
             Metric::PadPct => self.percent_of_payload(&reads.pads, producers, &window_s),
             Metric::RepairMb if self.repairs.copies.is_empty() => f64::NAN,
@@ -170,6 +171,15 @@ impl Measures<'_> {
             }
         }
         (total, last_s)
+    }
+
+    /// The share of a window in which the followers' retention rule was in force.
+    fn retention_pct(&self, window_s: &Range<f64>) -> f64 {
+        let changes = &self.findings.appends.retention;
+        let spans = changes.array_windows().filter(|[(_, is_in_force), _]| *is_in_force);
+        let within =
+            spans.map(|[(from, _), (to, _)]| (to.min(window_s.end) - from.max(window_s.start)).max(0.0));
+        100.0 * within.fold(0.0, |sum, seconds| sum + seconds) / (window_s.end - window_s.start)
     }
 
     fn stored_pct(&self) -> f64 {

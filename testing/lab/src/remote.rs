@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use load::Payloads;
+use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
 use crate::check::{self, Breach, ReplicaScan};
@@ -75,7 +76,7 @@ pub enum EvidenceSource {
 /// Merges the histories, and judges them against what the cluster holds. `skew` is the most by which the machines may have
 /// disagreed about when the load started.
 pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration) -> Result<Report> {
-    let histories =
+    let mut histories =
         paths.iter().map(|path| HistoryBundle::read(path.as_ref())).collect::<Result<Vec<_>>>()?;
     let first = histories.first().context("give at least one history")?;
     let same_run = |other: &HistoryBundle| (&other.source, &other.root) == (&first.source, &first.root);
@@ -100,8 +101,8 @@ pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration)
         }
     };
     let mut machines = vec![0; history_files.len()];
-    for history in &histories {
-        history_files.extend(history.history_files.clone());
+    for history in &mut histories {
+        history_files.append(&mut history.history_files);
         machines.resize(history_files.len(), history.share.index);
     }
 
@@ -115,7 +116,8 @@ pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration)
         .iter()
         .flat_map(|history| &history.exits)
         .for_each(|exit| findings.violations.add(Breach::Exit, exit));
-    let replicas = scan.replicas.values().map(Vec::len).sum();
+    let replicas = scan.replicas.into_values().map(|replicas| replicas.len()).sum();
+    history_files.par_iter_mut().for_each(|history_file| history_file.retain(Report::needs));
     let context = RunContext { replicas, machines, checked_in: began.elapsed(), ..RunContext::default() };
     Ok(Report::new(&scenario, &history_files, &findings, context))
 }

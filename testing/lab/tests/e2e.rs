@@ -358,23 +358,31 @@ fn a_secured_cluster_is_loaded_with_a_token_and_read_back_in_shares() {
 
 #[test]
 fn a_run_is_read_back_while_retention_drops_its_chunks() {
-    let violations = check_after_retention("0/1");
-    assert_eq!(violations("check history --evidence evidence"), "[]");
-    assert!(violations("check history").contains("lost record"), "retention dropped nothing");
+    let check = check_after_retention("0/1");
+    let followed = check("check history --evidence evidence");
+    assert_eq!(followed["violations"].to_string(), "[]");
+    assert_eq!(followed["passed"], true, "{followed}");
+    assert!(
+        check("check history")["violations"].to_string().contains("lost record"),
+        "retention dropped nothing"
+    );
 }
 
 #[test]
 fn retention_waits_for_a_follower_that_is_behind() {
-    assert_eq!(check_after_retention("0/2")("check history"), "[]");
+    let held_back = check_after_retention("0/2")("check history");
+    assert_eq!(held_back["violations"].to_string(), "[]");
+    assert_eq!(held_back["passed"], false, "a run with no retention passed");
 }
 
-/// Runs a load and one follower, which has this share. Gives a way to run a check, and to get its violations.
-fn check_after_retention(share: &str) -> impl Fn(&str) -> String {
+/// Runs a load and one follower, which has this share. Gives a way to run a check, and to get its verdict.
+fn check_after_retention(share: &str) -> impl Fn(&str) -> serde_json::Value {
     let (permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
     let shape = Shape { coordinators: 1, servers: 3, chunk_bytes: 1 << 20, ..Shape::default() };
     let cluster =
         LocalCluster::start(Plan::new(&TALLYFS, &dir.path().join("cluster"), shape).unwrap()).unwrap();
     let text = "name = 'kept'\nduration_s = 15\nsettle_s = 2\nfiles = [{ name = 'q', preload_mb = 5 }]\n\
+                expect = [{ metric = 'retention_pct', min = 1 }]\n\
                 [[producers]]\nname = 'p'\nfiles = 'q'\nmode = 'open'\nmb_s = 0.5\nstop_s = 10\n\
                 sizes = [{ w = 1, dist = 'fixed', kib = 16 }]";
     std::fs::write(dir.path().join("kept.toml"), text).unwrap();
@@ -389,7 +397,7 @@ fn check_after_retention(share: &str) -> impl Fn(&str) -> String {
     for mut child in ["load --out history", &follow].map(start) {
         assert!(child.wait().unwrap().success());
     }
-    move |line| verdict(&mut command(line))["violations"].to_string()
+    move |line| verdict(&mut command(line))
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub struct AppendTable {
     pub unverified: BTreeSet<FileId>,
     /// For each place that retention left a file starting at, the latest that a record below it can rightly have been sent.
     pub trims: BTreeMap<(FileId, Offset), Time>,
+    /// When the followers' retention rule was set and lifted, in order.
+    pub retention: Vec<(Time, bool)>,
     /// Every file that was appended to or read.
     files: BTreeMap<FileId, FileAppends>,
     /// For each producer, its records by sequence number.
@@ -119,6 +121,7 @@ impl AppendTable {
                     let expired_by = table.trims.entry((file, start)).or_insert(Time::INFINITY);
                     *expired_by = expired_by.min(at - age_s + skew_s);
                 }
+                Event::Retention { is_in_force } => table.retention.push((at, is_in_force)),
                 event => table.enter(at, &event, (index, source), &mut builders),
             });
         }

@@ -17,6 +17,7 @@ use futures::StreamExt;
 use load::Payloads;
 use protocol::messages::admin::Status;
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset};
+use rayon::prelude::*;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -27,12 +28,12 @@ use self::listings::Listings;
 use self::roll_call::RollCall;
 use crate::check::ReplicaScan;
 use crate::clients::{self, FileNames, Share};
-use crate::history::{Event, HistoryFile, PRELOAD, ReadMode, Time};
+use crate::history::{Event, HistoryBuilder, HistoryFile, PRELOAD, ReadMode, Time};
 use crate::observe::Inspector;
 use crate::observe::evidence::{self, ListedReplica};
 use crate::scenario::Scenario;
 
-const MAGIC: &[u8] = b"tallyfs evidence 3\n";
+const MAGIC: &[u8] = b"tallyfs evidence 4\n";
 const CHUNKS_AT_ONCE: usize = 4;
 const LISTINGS_AT_ONCE: usize = 32;
 /// A follower lists the files this many times while retention keeps a chunk.
@@ -84,7 +85,7 @@ impl Rule {
 
 #[derive(Serialize, Deserialize)]
 struct Frames {
-    events: Vec<Event>,
+    events: HistoryFile,
     /// Where the file began when the read ended.
     file_start: Offset,
 }
@@ -174,10 +175,15 @@ impl<'a> Gatherer<'a> {
                 {
                     is_held_back = is_behind;
                     let state = if is_held_back { "held back" } else { "in force" };
-                    eprintln!("retention is {state} from {:.0} s", load_start.elapsed().as_secs_f64());
+                    let at = load_start.elapsed().as_secs_f64();
+                    eprintln!("retention is {state} from {at:.0} s");
+                    self.events.push((at, Event::Retention { is_in_force: !is_held_back }));
                 }
             }
             runtime::sleep_until(next_listing.min(until)).await;
+        }
+        if self.deal.share.index == 0 {
+            self.events.push((load_start.elapsed().as_secs_f64(), Event::Retention { is_in_force: false }));
         }
         self.set_retention(None).await
     }
@@ -224,10 +230,15 @@ impl<'a> Gatherer<'a> {
                 }
             }
             self.listings.entry(file).or_default().add(&pages, self.chunk_size);
-            let rule = self.rule.filter(|_| !self.deal.whole_files.contains(&file));
-            self.events.extend(rule.zip(pages.last()).map(|(rule, page)| rule.trim_seen(file, page.start)));
+            let last = self.rule_of(file).zip(pages.last());
+            self.events.extend(last.map(|(rule, page)| rule.trim_seen(file, page.start)));
         }
         outcome
+    }
+
+    /// A set that keeps everything has no rule, so no trim of its files has an excuse.
+    fn rule_of(&self, file: FileId) -> Option<Rule> {
+        self.rule.filter(|_| !self.deal.whole_files.contains(&file))
     }
 
     /// Whether the chunk is in this share, and new to it.
@@ -237,7 +248,7 @@ impl<'a> Gatherer<'a> {
         }
         let (client, path, chunk_size) = (self.inspector.client.clone(), path.to_owned(), self.chunk_size);
         let (payloads, turns) = (self.payloads.clone(), self.turns.clone());
-        let rule = self.rule.filter(|_| !self.deal.whole_files.contains(&file));
+        let rule = self.rule_of(file);
         let read = self.reads.spawn(async move {
             let _turn = turns.acquire().await;
             let (start, frames) = match read_chunk(&client, &path, index, chunk_size, &payloads).await {
@@ -301,11 +312,8 @@ impl Evidence {
                 files.entry(file).or_default().insert(index, frames);
             }
         }
-        let reads = files.into_iter().map(|(file, chunks)| as_one_read(file, chunks));
-        let timed = |events: Vec<Event>| {
-            HistoryFile::of(&Vec::from_iter(events.into_iter().map(|event| (at, event))))
-        };
-        Ok((reads.map(timed).chain([HistoryFile::of(&events)]).collect(), scan))
+        let reads = files.into_par_iter().map(|(file, chunks)| as_one_read(file, chunks, at));
+        Ok((reads.chain([HistoryFile::of(&events)]).collect(), scan))
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
@@ -379,37 +387,38 @@ async fn read_chunk(
         }
     }
     let file_start = client.stat(path).await?.file.map_or(Offset(0), |file| file.start);
-    Ok(Frames { events: frames, file_start })
+    Ok(Frames { events: frames.into_iter().map(|frame| (0.0, frame)).collect(), file_start })
 }
 
 /// The read goes on past a chunk that retention took. It stops at any other that couldn't be read, and so the checker finds
 /// that it never ended.
-fn as_one_read(file: FileId, chunks: BTreeMap<ChunkIndex, Result<Frames, Unread>>) -> Vec<Event> {
-    let mut events =
-        vec![Event::Opened { read: 0, group: PRELOAD, file, mode: ReadMode::ReadBack, took_us: 0 }];
+fn as_one_read(file: FileId, chunks: BTreeMap<ChunkIndex, Result<Frames, Unread>>, at: Time) -> HistoryFile {
+    let mut read = HistoryBuilder::default();
+    read.push(at, &Event::Opened { read: 0, group: PRELOAD, file, mode: ReadMode::ReadBack, took_us: 0 });
     let mut first_copies = FxHashMap::default();
     for (index, frames) in chunks {
         match frames {
             Ok(Frames { events: frames, file_start }) => {
-                for mut frame in frames {
+                for (_, mut frame) in frames.events() {
                     // A reader that starts after a record's first copy has been trimmed is rightly given its second.
                     if let Event::Got { seen, duplicate, .. } = &mut frame {
                         let first = *first_copies.entry((seen.writer, seen.label)).or_insert(seen.offset);
                         *duplicate |= first < file_start.min(seen.offset);
                     }
-                    events.push(frame);
+                    read.push(at, &frame);
                 }
             }
             Err(Unread::TrimmedBeforeListing) => {
-                events.extend([Event::Unlisted { file, index }, Event::Overtaken { read: 0, index }])
+                read.push(at, &Event::Unlisted { file, index });
+                read.push(at, &Event::Overtaken { read: 0, index });
             }
-            Err(Unread::TrimmedAfterListing) => events.push(Event::Overtaken { read: 0, index }),
+            Err(Unread::TrimmedAfterListing) => read.push(at, &Event::Overtaken { read: 0, index }),
             Err(Unread::Failed(why)) => {
-                events.push(Event::failure(format_args!("reading file {file} back: {why}")));
-                return events;
+                read.push(at, &Event::failure(format_args!("reading file {file} back: {why}")));
+                return read.finish();
             }
         }
     }
-    events.push(Event::Ended { read: 0 });
-    events
+    read.push(at, &Event::Ended { read: 0 });
+    read.finish()
 }

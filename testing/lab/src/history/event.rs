@@ -150,6 +150,10 @@ pub enum Event {
         lease: Version,
         server: String,
     },
+    /// The first follower has set the retention rule, or has lifted it.
+    Retention {
+        is_in_force: bool,
+    },
 }
 
 impl Event {

@@ -95,14 +95,17 @@ impl HistoryFile {
 
     /// A history file of events that no process recorded. No time may be before 0.
     pub fn of(events: &[(Time, Event)]) -> Self {
-        let mut segment = Vec::new();
-        for (at, event) in events {
-            let mut buffer = [0; MAX_EVENT_BYTES];
-            let bytes = encode(Instant::BOOT + std::time::Duration::from_secs_f64(*at), event, &mut buffer);
-            segment.push(bytes.len() as u8);
-            segment.extend_from_slice(bytes);
-        }
-        Self { origin_ns: 0, segments: vec![segment.into()], disturbed_at: None, killed: false }
+        events.iter().cloned().collect()
+    }
+
+    /// Frees the memory of the events that aren't wanted.
+    pub fn retain(&mut self, is_wanted: impl Fn(&Event) -> bool) {
+        let mut kept = HistoryBuilder::default();
+        let origin = self.origin_ns as f64 / 1e9;
+        self.events()
+            .filter(|(_, event)| is_wanted(event))
+            .for_each(|(at, event)| kept.push(origin + at, &event));
+        self.segments = kept.finish().segments;
     }
 
     pub fn events(&self) -> impl Iterator<Item = (Time, Event)> {
@@ -117,5 +120,33 @@ impl HistoryFile {
                 Some((at_ns.wrapping_sub(self.origin_ns) as i64 as f64 / 1e9, event))
             })
         })
+    }
+}
+
+/// Makes a history file in memory, where an event takes a third of the space of an [`Event`].
+#[derive(Default)]
+pub struct HistoryBuilder {
+    segment: Vec<u8>,
+}
+
+impl HistoryBuilder {
+    pub fn push(&mut self, at: Time, event: &Event) {
+        let mut buffer = [0; MAX_EVENT_BYTES];
+        let bytes = encode(Instant::BOOT + std::time::Duration::from_secs_f64(at), event, &mut buffer);
+        self.segment.push(bytes.len() as u8);
+        self.segment.extend_from_slice(bytes);
+    }
+
+    pub fn finish(self) -> HistoryFile {
+        let segments = vec![self.segment.into_boxed_slice().into()];
+        HistoryFile { origin_ns: 0, segments, disturbed_at: None, killed: false }
+    }
+}
+
+impl FromIterator<(Time, Event)> for HistoryFile {
+    fn from_iter<I: IntoIterator<Item = (Time, Event)>>(events: I) -> Self {
+        let mut builder = HistoryBuilder::default();
+        events.into_iter().for_each(|(at, event)| builder.push(at, &event));
+        builder.finish()
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use event::{Event, Found, PRELOAD, ReadId, ReadMode, Seen};
-pub use file::{HistoryFile, Recorder};
+pub use file::{HistoryBuilder, HistoryFile, Recorder};
 
 use crate::scenario::Source;
 

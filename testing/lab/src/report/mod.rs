@@ -62,6 +62,11 @@ pub struct Verdict {
 }
 
 impl Report {
+    /// Whether a report reads this event itself. It has all else from the findings.
+    pub fn needs(event: &Event) -> bool {
+        matches!(event, Event::Held { .. } | Event::LoadSample { .. } | Event::Attacked { .. })
+    }
+
     pub fn new(
         scenario: &Scenario,
         history_files: &[HistoryFile],

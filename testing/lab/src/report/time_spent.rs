@@ -1,7 +1,7 @@
 //! Where appends' time went in each window that a scenario asks a p99 of: by cause, by client machine and by server.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::hash::Hash;
 
 use protocol::{ChunkIndex, FileId, Version};
 use rustc_hash::FxHashMap;
@@ -10,14 +10,14 @@ use super::{figure, table};
 use crate::check::Findings;
 use crate::history::{Event, HistoryFile, PRELOAD, Time};
 use crate::metrics::{Measures, STEP_P99_MS, quantile};
-use crate::scenario::Metric;
+use crate::scenario::{Expect, Metric};
 
 /// An append that takes this long has stalled.
 const STALL_MS: f64 = 1000.0;
 const SERVERS_NAMED: usize = 5;
 
 /// What an acknowledged append met. The first of these that applies counts.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Cause {
     FirstRecord,
     NewLease,
@@ -52,8 +52,9 @@ struct Append<'a> {
     due: Time,
     latency_ms: f64,
     cause: Cause,
-    machine: usize,
-    servers: &'a [String],
+    group: u16,
+    machine: u32,
+    placement: Option<&'a Placement>,
 }
 
 /// `machines` has the machine of each history file. One that it lacks counts as a machine of its own.
@@ -70,14 +71,19 @@ pub fn describe(measures: &Measures, history_files: &[HistoryFile], machines: &[
     }
     let appends = classify(measures.findings, &placements, machines);
     let expects = measures.scenario.expects.iter().filter(|expect| expect.metric == Metric::P99Ms);
-    let mut windows = Vec::from_iter(expects.map(|expect| expect.window_s(measures.scenario)));
-    windows.dedup();
-    let section = |window_s: &Range<f64>| {
-        let appends = Vec::from_iter(appends.iter().filter(|append| window_s.contains(&append.due)));
+    let mut asked = Vec::from_iter(expects);
+    asked.dedup_by_key(|expect| (expect.window_s(measures.scenario), &expect.of));
+    let section = |expect: &Expect| {
+        let window_s = expect.window_s(measures.scenario);
+        let is_covered = Vec::from_iter(measures.scenario.producers.iter().map(|it| expect.covers(&it.name)));
+        let counts =
+            |append: &&Append| is_covered[usize::from(append.group)] && window_s.contains(&append.due);
+        let appends = Vec::from_iter(appends.iter().filter(counts));
         let tables = [by_cause(&appends), by_machine(&appends, window_s.start), by_server(&appends)];
-        format!("## From {} to {} s\n\n{}", window_s.start, window_s.end, tables.join("\n"))
+        let of = String::from_iter(expect.of.iter().map(|group| format!(", {group}")));
+        format!("## From {} to {} s{of}\n\n{}", window_s.start, window_s.end, tables.join("\n"))
     };
-    Vec::from_iter(windows.iter().map(section)).join("\n")
+    Vec::from_iter(asked.into_iter().map(section)).join("\n")
 }
 
 fn classify<'a>(
@@ -110,18 +116,19 @@ fn classify<'a>(
                 due: record.due,
                 latency_ms: (acked_at - record.due) * 1e3,
                 cause,
-                machine: machines.get(source).copied().unwrap_or(source),
-                servers: placement.map_or(&[], |placement| &placement.servers),
+                group: record.group,
+                machine: machines.get(source).copied().unwrap_or(source) as u32,
+                placement,
             });
         }
     }
     appends
 }
 
-fn latencies_by<K: Ord>(keyed: impl Iterator<Item = (K, f64)>) -> BTreeMap<K, Vec<f64>> {
-    let mut groups = BTreeMap::<K, Vec<f64>>::new();
+fn latencies_by<K: Ord + Hash>(keyed: impl Iterator<Item = (K, f64)>) -> BTreeMap<K, Vec<f64>> {
+    let mut groups = FxHashMap::<K, Vec<f64>>::default();
     keyed.for_each(|(key, latency_ms)| groups.entry(key).or_default().push(latency_ms));
-    groups
+    groups.into_iter().collect()
 }
 
 fn count_slow(latencies_ms: impl IntoIterator<Item = f64>) -> usize {
@@ -167,7 +174,7 @@ fn by_machine(appends: &[&Append], from_s: Time) -> String {
         ("worst ms", at(1.0)),
         ("s until its last stall of 1 s ended", Vec::from_iter(stalled_until)),
     ];
-    let row = |(name, values): (&str, Vec<(usize, f64)>)| {
+    let row = |(name, values): (&str, Vec<(u32, f64)>)| {
         let last = values.iter().max_by(|a, b| a.1.total_cmp(&b.1)).map(|value| value.0.to_string());
         let mut values = Vec::from_iter(values.iter().map(|value| value.1));
         let spread = [0.5, 0.9, 1.0].map(|share| figure(quantile(&mut values, share)));
@@ -179,8 +186,10 @@ fn by_machine(appends: &[&Append], from_s: Time) -> String {
 /// The servers that held most of the slow appends which met nothing else. An append counts for each of its servers.
 fn by_server(appends: &[&Append]) -> String {
     let plain = Vec::from_iter(appends.iter().copied().filter(|append| append.cause == Cause::SameLease));
-    let held =
-        plain.iter().flat_map(|append| append.servers.iter().map(|server| (server, append.latency_ms)));
+    let held = plain.iter().flat_map(|append| {
+        let servers = append.placement.iter().flat_map(|placement| &placement.servers);
+        servers.map(|server| (server, append.latency_ms))
+    });
     let mut servers = Vec::from_iter(latencies_by(held));
     servers.sort_by_cached_key(|(_, latencies)| std::cmp::Reverse(count_slow(latencies.iter().copied())));
     let (totals, middle) = (totals(&plain), servers.len() / 2);

@@ -49,6 +49,7 @@ pub enum Metric {
     MaxWidth,
     WidthChanges,
     BystanderStallMs,
+    RetentionPct,
 }
 
 impl Metric {
@@ -116,7 +117,7 @@ impl Expect {
         self.of_baseline().map_or(Ok(()), |it| it.validate(scenario)).context("in `baseline`")?;
         let window = [("window", self.window.is_some())];
         only_with("a metric that is taken over time", self.metric != Metric::StoredPct, &window)?;
-        let has_groups = !self.metric.is_of_cluster()
+        let has_groups = (!self.metric.is_of_cluster() && self.metric != Metric::RetentionPct)
             || self.metric.is_of_widths()
             || self.metric == Metric::BystanderStallMs;
         only_with("a metric of files, producers or readers", has_groups, &[("of", !self.of.is_empty())])?;
