@@ -26,11 +26,19 @@ SECTOR_BYTES = 512
 LATENCY = "tallyfs_append_latency_seconds"
 GROUP = "tallyfs_disk_group_seconds"
 GROUP_WAIT = "tallyfs_disk_group_wait_seconds"
+BATCH_PARTS = {
+    "tallyfs_batch_wait_seconds": "An append's wait for its batch to be sent",
+    "tallyfs_batch_own_sync_seconds": "From then to the primary's own sync",
+    "tallyfs_batch_round_trip_seconds": "From then to a secondary's answer",
+    "tallyfs_batch_slowest_seconds": "From then to the last of the three",
+}
+GROUP_WRITES = "tallyfs_disk_group_writes_total"
 EXCHANGE = "exchange_seconds"
 EXCHANGE_BYTES = 46 << 10  # The mean record of the main job.
 EXCHANGE_BOUNDS = [0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 1, math.inf]
 EXCHANGE_PORT = 7900
-SCRAPED = (LATENCY, GROUP, GROUP_WAIT, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_failovers_total")
+COUNTS = (GROUP_WRITES, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_failovers_total")
+SCRAPED = (LATENCY, GROUP, GROUP_WAIT, *BATCH_PARTS, *COUNTS)
 
 
 def kernel_counters() -> Iterator[tuple[str, float]]:
@@ -164,6 +172,8 @@ def figures(samples: list[Sample], interface: str) -> Sample:
         "Leases ended a second": grown["tallyfs_lease_moves_total"] / seconds,
         "Of those, failovers": grown["tallyfs_failovers_total"] / seconds,
         **latencies(grown, LATENCY, "From a record's arrival at its primary to its acknowledgement"),
+        **{key: value for name, of in BATCH_PARTS.items() for key, value in latencies(grown, name, of).items()},
+        "Durable writes for each commit group": grown[GROUP_WRITES] / max(1, grown[f"{GROUP}_count"]),
         **latencies(grown, GROUP_WAIT, "The wait for a commit group"),
         **latencies(grown, GROUP, "A commit group"),
         **latencies(grown, EXCHANGE, "A plain exchange of 46 KiB"),

@@ -54,6 +54,10 @@ def test_metrics_count_each_record_once(doomed):
     eventually("three logs are drained", lambda: total(doomed, "tallyfs_disk_drained_bytes_total") == 3 * stored)
     groups = total(doomed, "tallyfs_disk_group_seconds_count")
     assert 3 <= groups <= total(doomed, "tallyfs_disk_group_wait_seconds_count")
+    batches = total(doomed, "tallyfs_batch_slowest_seconds_count")
+    assert 1 <= batches == total(doomed, "tallyfs_batch_own_sync_seconds_count")
+    assert total(doomed, "tallyfs_batch_round_trip_seconds_count") == 2 * batches
+    assert total(doomed, "tallyfs_batch_wait_seconds_count") >= 1
     assert groups < total(doomed, "tallyfs_disk_group_writes_total")
     eventually("and freed", lambda: total(doomed, "tallyfs_disk_log_bytes") == 0)
     doomed.run("cat", "/counted")

@@ -78,9 +78,10 @@ impl CrowdMeter {
         self.interval
     }
 
-    /// Whether the turns gather small records well enough, so that those needn't also wait for their lease's batch in flight.
+    /// Whether small records needn't wait for their lease's batch in flight, because the server has CPU to spare or the turns
+    /// gather them well enough.
     pub fn is_eager(&self) -> bool {
-        self.interval.is_some() && self.load <= EAGER_LOAD_MAX
+        self.load < 1.0 || (self.interval.is_some() && self.load <= EAGER_LOAD_MAX)
     }
 
     fn interval_after(&self, elapsed: Duration) -> Option<Duration> {
@@ -115,6 +116,7 @@ mod tests {
     fn turns_lengthen_with_the_load_and_end_with_it() {
         let mut meter = CrowdMeter::new(TurnLimits::default(), Instant::BOOT);
         assert_eq!(turn_micros(&mut meter, 3000, 2400), None);
+        assert!(meter.is_eager());
         assert_eq!(turn_micros(&mut meter, 3000, 4000), Some(833));
         assert_eq!(turn_micros(&mut meter, 3000, 10_000), Some(1000));
         assert!(meter.is_eager());
@@ -128,6 +130,7 @@ mod tests {
         let mut meter = CrowdMeter::new(TurnLimits::default(), Instant::BOOT);
         assert_eq!(turn_micros(&mut meter, 1, 5000), None);
         assert_eq!(turn_micros(&mut meter, 64, 50_000), None);
+        assert!(!meter.is_eager());
         assert_eq!(turn_micros(&mut meter, 1000, 50_000), Some(416));
     }
 }

@@ -152,6 +152,7 @@ impl Server {
                 Err("every disk has failed")
             },
             appends: self.meter.lock().total.clone(),
+            batches: self.disks.batch_stats(),
             coding: *self.coding.stats.lock(),
             primary_replicas,
             secondary_replicas,

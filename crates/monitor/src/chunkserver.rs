@@ -3,7 +3,8 @@
 use axum::Router;
 use axum::routing::get;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
-use protocol::stats::{ChunkserverStats, StatsSource, StoreStats};
+use protocol::messages::traffic::AppendTally;
+use protocol::stats::{BatchStats, ChunkserverStats, StatsSource, StoreStats};
 
 use crate::{Scrape, http};
 
@@ -19,6 +20,17 @@ fn scrape(stats: &ChunkserverStats) -> Scrape {
     scrape.counter("append_bytes", "Bytes of records acknowledged as primary", stats.appends.bytes);
     let help = "From a record's arrival at this primary to its acknowledgement";
     scrape.latencies("append_latency_seconds", help, &stats.appends);
+    let each = |part: fn(&BatchStats) -> &AppendTally| {
+        stats.batches.iter().map(move |(dir, it)| (dir.display(), part(it)))
+    };
+    let help = "From an append's arrival at this primary to the sending of its batch";
+    scrape.latencies_by(("batch_wait_seconds", "dir"), help, each(|it| &it.waits));
+    let help = "From the sending of a batch until its primary hears of its own sync";
+    scrape.latencies_by(("batch_own_sync_seconds", "dir"), help, each(|it| &it.own_syncs));
+    let help = "From the sending of a batch to a secondary's answer";
+    scrape.latencies_by(("batch_round_trip_seconds", "dir"), help, each(|it| &it.round_trips));
+    let help = "From the sending of a batch to the last of its three answers";
+    scrape.latencies_by(("batch_slowest_seconds", "dir"), help, each(|it| &it.slowest));
     let replicas = [("primary", stats.primary_replicas), ("secondary", stats.secondary_replicas)];
     scrape.gauges(("leases", "role"), "Leases that this server is part of", replicas);
     let queues = [("primary", stats.primary_queue_bytes), ("secondary", stats.secondary_queue_bytes)];

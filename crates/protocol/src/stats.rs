@@ -16,6 +16,8 @@ pub struct ChunkserverStats {
     pub health: Result<(), &'static str>,
     /// What it has acknowledged as a primary since the process started.
     pub appends: AppendTally,
+    /// For each directory that is open.
+    pub batches: Vec<(PathBuf, BatchStats)>,
     pub primary_replicas: usize,
     pub secondary_replicas: usize,
     pub primary_queue_bytes: usize,
@@ -25,6 +27,19 @@ pub struct ChunkserverStats {
     /// For each directory that is open.
     pub stores: Vec<(PathBuf, StoreStats)>,
     pub coding: CodingStats,
+}
+
+/// Where the time of one disk's primaries has gone. What an append takes beyond these is the wait for earlier batches.
+#[derive(Clone, Debug, Default)]
+pub struct BatchStats {
+    /// For each append, the time from its arrival until its batch is sent.
+    pub waits: AppendTally,
+    /// For each batch, the time from then until the primary hears that its own replica has synced it.
+    pub own_syncs: AppendTally,
+    /// The same for each of the two secondaries.
+    pub round_trips: AppendTally,
+    /// The same for the last of the three.
+    pub slowest: AppendTally,
 }
 
 /// What a chunkserver has done for coded chunks since it started.

@@ -89,6 +89,12 @@ impl Inflights {
         Some(self.batches[self.find(round)?].sent)
     }
 
+    /// Whether the other two replicas have synced the batch.
+    pub fn awaits_only(&self, round: Round, slot: usize) -> bool {
+        self.find(round)
+            .is_some_and(|nth| self.batches[nth].is_synced == [0, 1, 2].map(|other| other != slot))
+    }
+
     /// When the oldest batch that this replica has yet to sync was sent.
     pub fn oldest_unsynced(&self, slot: usize) -> Option<Instant> {
         self.batches.iter().find(|batch| !batch.is_synced[slot]).map(|batch| batch.sent)

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use protocol::messages::data::Appended;
 use protocol::messages::heartbeat::{Cause, Close, Release};
 use protocol::messages::replication::{Confirm, Replicate};
+use protocol::stats::BatchStats;
 use protocol::{ChunkDigest, Handle, Incarnation, Lease, LeaseId, Refusal};
 
 use crate::read_barrier::Round;
@@ -95,6 +96,7 @@ impl Probe {
 pub(crate) struct Outputs<A> {
     pub writes: VecDeque<Write>,
     pub actions: VecDeque<Action<A>>,
+    pub stats: BatchStats,
 }
 
 impl<A> Outputs<A> {

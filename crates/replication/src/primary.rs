@@ -220,6 +220,14 @@ impl<A> Primary<A> {
         }
         let sent = self.inflights.sent_at(round).expect("a batch is in flight until all three have answered");
         self.delays.record(slot, now - sent);
+        if slot == OWN { &mut out.stats.own_syncs } else { &mut out.stats.round_trips }.count(
+            1,
+            0,
+            now - sent,
+        );
+        if self.inflights.awaits_only(round, slot) {
+            out.stats.slowest.count(1, 0, now - sent);
+        }
         if let Some(newest) = self.inflights.handle_synced(round, slot) {
             self.barrier.handle_confirmed(newest);
             self.sequencer.handle_commit(self.inflights.committed_chunk());
@@ -335,6 +343,11 @@ impl<A> Primary<A> {
     fn send(&mut self, batch: Batch, replica: &mut Replica, now: Instant, out: &mut Outputs<A>) {
         let (round, commit) = (self.barrier.begin_round(), self.inflights.commit());
         let offset = self.chunk_size.start_of(batch.index) + u64::from(batch.position);
+        let end = self.chunk_size.end_of(batch.index, &batch.digest);
+        let unsent = self.unanswered.range(self.unanswered.partition_point(|append| append.end <= offset)..);
+        for append in unsent.take_while(|append| append.end <= end) {
+            out.stats.waits.count(1, 0, now - append.arrived);
+        }
         out.push(Action::Replicate {
             request: Replicate { lease: self.lease, offset, commit, level: Feature::Packs.level().into() },
             frames: batch.frames.clone(),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use protocol::messages::data::CommitMark;
 use protocol::messages::heartbeat::{Assignment, Cause, HeartbeatReply, LeaseReport, Phase, Progress};
 use protocol::messages::replication::{Confirm, Replicate};
+use protocol::stats::BatchStats;
 use protocol::{
     ChunkSize, DiskId, Handle, Incarnation, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal, TimeOfDay,
 };
@@ -101,7 +102,7 @@ impl<A, B> Shard<A, B> {
             fenced_early: BTreeMap::new(),
             syncing: FxHashMap::default(),
             ready: BTreeSet::new(),
-            out: Outputs { writes: VecDeque::new(), actions: VecDeque::new() },
+            out: Outputs { writes: VecDeque::new(), actions: VecDeque::new(), stats: BatchStats::default() },
             acks: VecDeque::new(),
         }
     }
@@ -378,6 +379,10 @@ impl<A, B> Shard<A, B> {
             && self.out.actions.is_empty()
             && self.out.writes.is_empty()
             && self.acks.is_empty())
+    }
+
+    pub fn stats(&self) -> &BatchStats {
+        &self.out.stats
     }
 
     pub fn has_leases(&self) -> bool {

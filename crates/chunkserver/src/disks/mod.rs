@@ -215,6 +215,14 @@ impl Disks {
         self.0.iter().filter_map(|disk| Some((disk.dir.clone(), disk.store()?.stats()))).collect()
     }
 
+    pub fn batch_stats(&self) -> Vec<(PathBuf, protocol::stats::BatchStats)> {
+        let of_disk = |disk: &Bay| {
+            let driver = disk.contents.lock().current.clone()?;
+            Some((disk.dir.clone(), driver.with(|shard| shard.stats().clone())))
+        };
+        self.0.iter().filter_map(of_disk).collect()
+    }
+
     /// Whether a disk that the server started with has yet to open, fail or hang.
     pub fn is_any_opening(&self) -> bool {
         self.0.iter().any(Bay::is_opening)
