@@ -72,3 +72,8 @@ In the second, the hosts took 2% of the middle machine's CPU, and 45% of the wor
 | The longest append when a server died, a rack, and the leader, s | **0.9, 8.4** and 1.5 | 0.5, 1 and 2 |
 
 So the control plane doesn't yet pass, and the run at full size waits. Each of these 24 servers has six times the leases and the clients that it would have there.
+
+## What the stalls and the slowest appends wait for
+
+**What do writers wait for during those 8.4 s, and what is the p99 when each server has only the share that it would have at full size?** On one machine the same death costs 0.3 s, so the answer depends on real round trips.
+The same 45 machines run the load above with their logs, metrics and profiles kept, and then a sixth of the full load, with its sizes and retention.
