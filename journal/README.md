@@ -207,6 +207,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 
 ## Cut from the manual
 
+- [Rewriting the manual](rewriting-the-manual.md): one reader for each page, and what moved where.
 - [The changes in full](changes-in-full.md): the long changelog.
 - [How repair works](how-repair-works.md), [how a node is shared](sharing-a-node.md), and [the client's retries and edge cases](clients-in-detail.md).
 

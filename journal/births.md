@@ -1,7 +1,7 @@
 # Births in the log, and choosing a turn
 
 **Chosen:** on a spinning disk a replica's first append no longer waits for a sync of its file's name, and each short call waits for the turn that an append can best afford.
-One modelled disk now takes 50 MB/s with retention at a p99 of 45 ms. [The format's reference](../docs/reference/chunk-format.md#births) has the rules.
+One modelled disk now takes 50 MB/s with retention at a p99 of 45 ms. [The format's reference](../crates/store/README.md#births) has the rules.
 
 ## The problem
 

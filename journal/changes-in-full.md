@@ -1,6 +1,335 @@
 # The changes in full
 
-This was the changelog until shortly before 0.2.0, with a line for every fix. [The changelog](../CHANGELOG.md) now has only the upgrade steps and what most users would notice.
+These are the long lists of changes, with a line for every fix, as each stood shortly before its release. [The changelog](../CHANGELOG.md) has only the upgrade steps and what most users would notice.
+
+## 0.4.0
+
+### Upgrading
+
+[Upgrade one node at a time](../docs/guide/operations.md#a-rolling-upgrade) from 0.3.0. Fixes that need a new format take effect at `tallyfs upgrade finalize`. Upgrade every client and gateway before that.
+
+- This release opens all that 0.1.0 and 0.2.0 stored, but no longer runs beside them, or beside a cluster of 0.3.0 that was never finalized.
+  **Upgrade step:** either finalize at 0.3.0 first, or [stop every node once](../docs/guide/operations.md#from-020-or-010). The second way raises the cluster to 0.3.0's level by itself, which can't be undone. Also take the steps under each release that you skip.
+- A small cluster no longer misses lost history when one chunkserver goes back to an old image together with the coordinators. After most coordinators restart, it serves only once all its chunkservers but one have reported, or all of three or four.
+  This applies with nine servers or fewer, or under four racks. **Upgrade step:** if such a cluster must come back by itself from a power cut with more of them dead, set `--third-disk-timeout`, provided that you never image its disks. Otherwise run the `server forget` that `status` prints.
+- If an earlier release trimmed a resent record's first copy and kept the resend, consumers and Kafka groups that have yet to pass the resend now stop there. A Kafka client gets `INVALID_RECORD`, even in a new group, unless the topic was first used after the finalizing.
+  **Upgrade step:** let them catch up first. Otherwise run the consumer once with `--allow-gaps`, or move the group to the `resume_at` in the gateway's log, which also gives the command that prints the records in between.
+- `accept-loss` on a backup of 0.1.0 no longer needs `upgrade finalize` first.
+
+### Readers and consumers
+
+- `cat`, `tail`, `consume`, a GET, Python and Spark take [a directory or a pattern](../docs/guide/reading.md#directories-and-patterns), and a follower takes up new files. Spark gives small files a task between them.
+  **Upgrade step:** a program that relied on the error for a directory, which was 409 over HTTP, should `stat` the path first.
+- Once the upgrade is finalized, `gateway --s3` [serves files to S3's clients](../docs/guide/s3.md), read-only. `dev` takes one more port for that.
+- `consume --dead-letter` [sets aside a record that always fails](../docs/guide/consumers.md#records-that-always-fail), and goes on.
+- A directory's splits up to a time now have the files that were made while the call waited for that time.
+- Hundreds of consumers share their commits' log entries, which adds up to 40 ms to a commit. A pool's idle workers no longer hold up their client's other calls after an election.
+- The cluster decides once whether a resent record is a duplicate, and keeps that verdict for every reader. Old data is judged when it is first read. `status` names what has held a verdict up for over a minute.
+- Readers obey the leader's verdict on each resent record, and keep only a position. No trim makes a reader, a consumer or a Kafka consumer repeat a record that was stored twice, and cursors no longer grow with writers.
+- No reader is given a record that a second seal could cut. So followers wait at a failover until its seal is final, and `tail` and `tail -n` no longer imply `--allow-repeats`.
+  **Upgrade step:** until you finalize, a cluster that has no third disk for a failed lease's last chunk needs `--allow-repeats` to read past it. Afterwards it needs that only for the last records of a dead primary, until that server returns or is forgotten.
+- Old cursors and receipts still work. A cursor that was given a record which a seal then cut fails once with `MayRepeat`, and one that predates a reopened seal behind it with `Missed`. **Upgrade step:** make that read once with `--allow-repeats`.
+- Native readers no longer drop a batch that a forgotten Kafka producer stored again, just as Kafka's consumers never did.
+- In Rust, `ReadOptions::hold_back_for` and `resumes`, `Config::remembered_writers` and `cursor_writers`, `Reader::is_catching_up` and `Error::CutBeforeStop` are gone. **Upgrade step:** delete their uses.
+
+### Writers
+
+- Clients [call followers](../crates/client/README.md#calling-coordinators), and close idle connections, so the leader's limit on open files no longer limits their number. **Upgrade step:** give each client the addresses of all the coordinators, so that clients spread over them.
+- Once the upgrade is finalized, writers learn of new leases from their own chunkservers, and renew their file tokens there. So neither costs the leader more with more clients.
+- An appender compresses its full packs on other threads, so one stream of text is appended about half as fast again.
+- A crowd of clients that starts at once no longer keeps connecting again. A coordinator that is out of connections closes idle clients' first, and has further clients wait where it refused them.
+- Once the upgrade is finalized, a lease with many clients [keeps its primary](../docs/concepts.md#when-leases-move) where it can, and the followers and consumers of a quiet file cost the leader one request in 30 s.
+- A client that is short of CPU, or whose servers are, no longer adds connections, reports and moves of leases to the overload.
+- A lease [lasts for a tenth of its file's retention](../docs/concepts.md#how-long-a-lease-lasts), between 20 s and an hour, where it lasted for one to ten minutes. So writers change servers far less often.
+  **Upgrade step:** on a wide file, `trim` and `tail -f --order offset` wait for open leases. If an hour is too long for those, give the file a retention, or follow it by number.
+- Leases [move only for lasting slowness](../docs/concepts.md#when-leases-move), within a budget, so noisy hosts no longer keep writers changing servers. One file's narrowing no longer sets off that of the others.
+- Once the upgrade is finalized, a file is also widened for a lease with over 4,000 appends a second, or over 1,000 clients.
+- Once the upgrade is finalized, writers [go on through a restart of every coordinator](../docs/guide/coordinators.md#what-needs-no-operator), however long that takes. The chunk table can take under half of the memory, and loads sooner.
+- After a power cut that kills a coordinator, leases run out while the others wait for it. `--old-images-tolerated 1` now also shortens that wait for four of five. **Upgrade step:** remove that option if you set it only for an upgrade from 0.1.0.
+- Once the upgrade is finalized, a file whose writers come back after a pause [keeps its lease while idle](../docs/concepts.md#how-long-a-lease-lasts), so it has fewer short chunks and no wait for a grant.
+- A new leader fails no idle lease over, and one that runs out of descriptors blames no server.
+- Once the upgrade is finalized, a resend is stored only while its first copy can still be found. A later writer has the leader look for its records, and stores none twice.
+  If a trim or a loss has taken the place where they may be, they fail as `Unknown`, with the new cause `Error::Untraceable`. **Upgrade step:** don't assume that a writer's acknowledged offsets rise, since a record that is found keeps its first offset. Readers still get its records in order.
+- A numbered batch's retry across `repair give-up` appends only the records that are gone. If the file has lost records and been trimmed past the batch, it gets 409.
+- A numbered batch gets 409 when nothing can show whether an earlier attempt was stored. **Upgrade step:** have shippers report a 409 and not retry it. After `accept-loss` they need a new epoch, and those that use none get 409 for ten minutes, so stop them for that long.
+
+### Seals and losses
+
+- `--allow-repeats` no longer passes lost or trimmed records, or packs that can't be decoded. The new `--allow-gaps` of `cat` and `tail` does, and so does `allow_gaps` in the gateway, Python, Spark and Rust. It implies allowing repeats, also passes a trim that has overtaken the reader, and names each range that it passes, as it now does for consumers. **Upgrade step:** wherever you allow repeats to get past `Lost`, `Leapt`, `WindowTrimmed` or such a pack, allow gaps instead. A program that reads the gateway's JSON must then expect lines `{"gap": TEXT}`, and one that reads another format must change to JSON to pass a gap after its first record.
+- Once the upgrade is finalized, no seal is reopened. The records of a disk that returns late stay in its quarantine, and the file records a loss if they prove to have been committed. **Upgrade step:** bring back any disk that you expect to return before you finalize. Afterwards, [run the command that the alarm prints](../docs/guide/repair.md#records-that-a-disk-brings-back).
+- Every `quarantine/late_…` file is now an alarm, so `status` and `fsck` exit 3. **Upgrade step:** first deal with any that `status` lists as a notice.
+- `inspect --records-from` prints a replica's records as `append --format json` takes them.
+- A seal that a reader or a writer is waiting for is finalized ahead of the others, and with no delay.
+- When a death ends thousands of leases, writers no longer wait behind the failovers of idle and followed files.
+- A lease that was granted to three servers which had just gone down no longer holds readers up, or counts as lost.
+- Grace periods run on through elections though most servers are dead.
+- The seals of a server that has lost its power no longer wait for it one after another, and they take far fewer of the coordinators' log entries.
+- A slow disk with many expired chunks no longer holds up other files' retention and the trash for minutes.
+- `Lost` gives the true end of a loss, and a read that starts anywhere in it fails. Once the upgrade is finalized, the numbers leap exactly where a record was lost, so the records before it keep their numbers.
+- After a restore, a read between two times or from an offset fails with `Lost` if the lost history may have had some of its records, where it gave the rest in silence. **Upgrade step:** allow gaps in such a read. A program that resumes from offsets must do so until it has had a record from after the restore.
+- A read by number, or a consumer's move to a number, fails with `Lost` if it would cross a loss without coming to its leap. **Upgrade step:** a program that went on from a leap which 0.3.0 made, and reads by bare numbers, needs `--allow-gaps` or cursors until it has passed the loss.
+- Once the upgrade is finalized, a new disk on a bare mount point begins drained, with an alarm, even if its server has a new address and none of its disks.
+- `accept-loss` warns that Kafka groups which are younger than the backup are reset.
+
+### Trims and times
+
+- If a trim from before the finalizing may have moved a time, a read from or up to that time fails with `WindowTrimmed`. It used to miss or repeat a few seconds of records.
+- A Kafka consumer that a trim of a wide file overtakes always gets `OFFSET_OUT_OF_RANGE`, and one on `earliest` no longer gets records again after that. The log starts above the highest trimmed offset.
+  **Upgrade step:** the earliest offset of a wide file that has been trimmed may rise. Let its groups pass its last gap before you upgrade the gateways.
+- Once the upgrade is finalized, a Kafka consumer gets `INVALID_RECORD` at each gap that a trim of an unsealed lease, or a forced one, leaves in a wide file. **Upgrade step:** after such a trim, move it to each `resume_at`, or trim past the gaps.
+- Trims and retention keep about a lease more of a wide file, so that its Kafka log hides nothing that they were to keep. **Upgrade step:** allow for two more minutes of its appends on the disks.
+- Once the upgrade is finalized, no trim or retention parts a resent record from its first copy, so none makes a reader stop with `OutOfOrder`, or gives Kafka's consumers a writer's records out of order.
+  **Upgrade step:** `trim --before` may now wait for up to 15 s after a failover, and keep a chunk or two more, and more of a wide file. Add `--force` where it must cut at the offset whatever that loses.
+- Once the upgrade is finalized, a trim no longer moves records between windows of time, or shifts a read that has only `--since` or `--until`.
+- A follower by number from a wide file's end gets every record that is appended after its call began, and no older one, even if it is resumed from its cursor.
+- Kafka's `latest` and `consumer seek --to-end` no longer skip what is appended while they wait for a seal, unless it is numbered before an older record.
+- A new leader with a fast clock no longer dates records late.
+
+### Kafka's topics and groups
+
+- A partition ends after its last record, even if a failover has stored that one twice. A group that has read everything shows no lag, and a trim of the duplicates no longer puts it out of range. No client is sent a transaction's marker, so no release of librdkafka commits past unread records.
+  **Upgrade step:** a program that seeks to offset 0 of a topic that has been made again, and polls until its position reaches the latest offset, now waits for that topic's first record if its client doesn't count empty batches in its position, as librdkafka doesn't. Seek to the beginning instead.
+- `mv` refuses to move or replace a topic that has Kafka producers or groups, and `mv` and `rm` refuse to take one of a topic's several partitions. `--end-topic` overrides this once the upgrade is finalized, as do `end_topic=True` in Python and `Client::ending_topics` in Rust.
+  **Upgrade step:** replace the rotation of a topic with a snapshot and retention. Or stop its producers, let its groups catch up, and give `--end-topic`.
+- A consumer that hadn't read all of a topic which was moved or removed stops with `INVALID_RECORD`, where it went on in silence. A group that joins after a move gets `POLICY_VIOLATION`. So does one whose file has returned after another use of the file or the name, and one at offset 0 of a topic that was moved.
+  **Upgrade step:** move such a consumer to the `resume_at` in the gateway's log, and have programs seek to the beginning instead of 0. Every offset but 0 of a topic that ended before the finalizing gets that error, so let consumers reach the present topic before you upgrade the gateways.
+- A group that has never committed has no offset, so one that began on an empty topic no longer reads everything again at each restart.
+  **Upgrade step:** a group on `latest` is now reset on an empty topic until its first commit, as on Kafka. Commit on assignment, or use `earliest`. Starts that were stored stay, so delete once any group that never commits and has one.
+- Once the upgrade is finalized, adding or restarting a gateway takes no group from another. A gateway that is stopped first sends its groups' members on, so Sarama doesn't join again. **Upgrade step:** allow a gateway with a Kafka port 6 s to stop.
+- After a restore, no topic that is first used afterwards takes offsets of the lost history.
+
+### Kafka's ecosystem
+
+- Distributed Connect, MirrorMaker 2 and stateful Streams jobs run, once the upgrade is finalized. A topic with `cleanup.policy=compact` keeps every record, whatever rules are above it, and frees no space. `stat` says so.
+- A topic honours `max.message.bytes` and the limits on timestamps.
+- DescribeLogDirs, DescribeAcls and the search for the highest timestamp are served, and the metadata shows three replicas.
+- A Kafka consumer that is slow, frozen or far behind no longer holds up other consumers or producers, and consumers that have caught up share one copy of each record. A client that stalls for 3 s while others wait for memory is hung up on.
+- `?last=N` and `tail -n` take no memory for each record, and a pool's batch ends at 80 MiB, however uneven the file's records are.
+- A request that names many topics waits for the leader once, and not once for each.
+
+### Kafka's producers
+
+- A batch that times out is answered 2 s before its client would give up, so kafka-python goes on after a long outage.
+- Acknowledgements have offsets after the start of a wide file's open lease has been trimmed.
+- Before finalizing, a batch that was retried to a wide file is no longer acknowledged at an offset that readers pass, if a late disk puts its first copy back just then. The acknowledgement has no offset.
+- `tallyfs token renew` gives a token a new secret and a new expiry under the same id, and `--retire` ends its older secrets. Running producers and groups carry on. `token list` shows such a token as `renewed` in between.
+- An idempotent producer's id belongs to one token, and gets `CLUSTER_AUTHORIZATION_FAILED` under another. So a change of token can no longer store a batch twice. **Upgrade step:** use `token renew` where you gave a running producer a new token. Replace no producer's token between upgrading the first node and finalizing. Restart one that you point at another secured cluster too.
+- A producer that has filled a file can produce to it under another name, and none of its records is taken for a retry. A retry is no longer looked for in the files that had its topic's name before. **Upgrade step:** move no topic between upgrading the first node and finalizing. Restart any producer that has filled a file which was moved before then.
+- A crowd of producers no longer makes the cluster forget one that may still retry. **Upgrade step:** if over 500,000 idempotent producers begin in a day, counted once for each partition, lower the brokers' `producer.id.expiration.ms` with `kafka-configs`, or new ones will wait.
+- A gateway that was paused or cut off no longer stores a waiting batch of a producer that isn't idempotent, which put a second copy after that producer's later records. Nor does it carry out a waiting DeleteRecords. It closes the connection, and the client retries.
+- A producer that a partition doesn't know may begin in mid-sequence, as on Kafka. It used to get `OUT_OF_ORDER_SEQUENCE_NUMBER`, which is fatal to librdkafka.
+- A search by time finds records whose timestamps are ahead of the cluster's clock, in a partition of any size.
+- A topic's configs that only tune Kafka's storage, such as `segment.bytes`, are kept and shown. So a topic that MirrorMaker creates keeps its retention.
+- Java's client now says that transactions are unsupported. **Upgrade step:** if your program looks for `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, look for `CLUSTER_AUTHORIZATION_FAILED`.
+
+### Security
+
+- A new cluster's `ca.pem` vouches only for its `--host` names, where it could vouch for any site.
+  **Upgrade step:** make one with `tallyfs certify ca --authority keys/authority.pem --host NAME --out FILE`, and have browsers trust it in place of the old one. Make another whenever you certify a gateway under a name that it doesn't cover.
+- `backup.pem` can only take backups, and a backup no longer holds the key that signs file tokens.
+  **Upgrade step:** once the coordinators are upgraded, run `tallyfs certify backup`, and take `operator.pem` off the machine that takes backups. The new `tallyfs-backup.service` reads `/etc/tallyfs/backup.env`. Run `tallyfs token rotate-key` so that older backups hold no good key.
+- A gateway [shows your own certificate](../docs/security.md#your-own-certificate-for-a-gateway) with `--tls-cert`, and reloads it.
+- The authority [can be replaced](../docs/security.md#replacing-the-authority) while the cluster serves.
+- Administrative actions are [logged with their token](../docs/security.md#the-audit-log).
+- A secured command no longer sometimes aborts as it exits, and no process spends its first handshake on measuring the processor's jitter.
+
+### Nodes
+
+- A chunkserver that takes over 3,000 records a second from many writers works in turns of up to 1 ms, which saves CPU. There an append takes a few milliseconds longer, and a follower gets its records up to 12 ms later.
+- An idle connection holds no buffer for reading, even with TLS, and TLS costs less CPU.
+- A busy chunkserver keeps the memory that it has freed, within the same budget, and from Linux 6.1 moves its heap to huge pages.
+- A chunkserver that is stopping hands its busiest leases over first, and stays for up to 12 s while the rest keep going, where it gave up after 3 s.
+- A volume that moves to a new machine with its address is no longer taken for a clone.
+- A node no longer stops when nobody reads its log. It drops lines once 8 MiB are waiting, and counts them in `dropped_log_lines_total`.
+- A node no longer aborts when it may start no more threads. It goes on with eight that it keeps in reserve, and counts `refused_threads_total`.
+
+### Disks
+
+- A disk whose file system takes `O_DIRECT` but doesn't honour it, as ext4 does under fscrypt, is no longer treated as having direct IO. A server warns if transparent huge pages are off.
+- A disk that fills just after its log has grown no longer waits 30 s before it frees space from the log.
+- The metrics `disk_group_seconds`, `disk_group_wait_seconds` and `disk_group_writes_total` show [where an append waits for its disk](../docs/guide/monitoring.md).
+- Appends to spinning disks wait far less, beside scans and repair too. Such a disk [writes most bytes once](../crates/store/README.md#writing-once), and once the upgrade is finalized it may keep a twentieth of its free space as a pool of empty segments.
+- Flash no longer rewrites a segment because most of it has been removed. It waits until space is short, the disk is idle, or the removed records are an hour old.
+
+### The command line
+
+- `append` no longer drops lines that it has read when it gets Ctrl-C or SIGTERM. It stores them, says how far it got, and then ends by that signal.
+- `append --format json` keeps a line's `"timestamp_ms"` or `"time"` as the producer's time, and refuses a value that isn't a time. **Upgrade step:** if your lines have a field of either name that means something else, rename it.
+- `append --format json` takes every record that `cat` prints, including a Kafka producer's of over 1 MiB.
+- `status`, its page and the metric `chunk_bytes` count the bytes of open chunks.
+- A disk whose `identity` has rotted in its format number is no longer reported as needing a newer program.
+- A Python `append` that raises has had no effect, even if a signal's handler used the appender first.
+- An open with `create` that may have made its file fails as `Unknown`, which is status 5. **Upgrade step:** retry it as you would after any other failure, which is safe.
+
+## 0.3.0
+
+### Costs
+
+In availability:
+
+- A lease whose three servers have all stopped is sealed only once every disk has answered or been forgotten. Until then the file's readers get an error, and its Kafka producers wait. After all three have rebooted, the lease must also run out, which takes about 11 s. Record numbers leap after any such seal that lacks a disk.
+- Changes and new leases need three of a panel of up to nine servers, or four in a large cluster. Restarted coordinators need all but two of it; see [what needs you](../docs/guide/coordinators.md#what-needs-you). A drain ends only once its server is off the panel. Until the upgrade is finalized, the panel is every server that isn't being drained.
+- Beside a dead coordinator, a restart of the rest takes 25 s however long it has been dead.
+- A disk stays closed while its log's device is missing or isn't mounted, or another device is mounted in its place. A disk that can't save its stamp takes no writes.
+- A chunkserver's start waits until a coordinator answers if it takes a log off its disk, begins one on a new SSD, or finds a disk that is blank or can't be read.
+- `/health` fails until a coordinator's promotion is committed, and for up to ten minutes while a chunkserver's disk is opening.
+- Readers stop where the end of a lease was given up on, though nothing may be missing. `--allow-repeats` goes on. A reader that can't tell a Kafka retry from a new batch after a second seal stops too.
+- Retention waits for a chunk whose servers are all down, and then gives readers up to five minutes. Each election starts that time afresh.
+- `server drain --disk` refuses to leave fewer than three servers. `server drain --rack` fails at its end if a server has joined the rack.
+- Until the upgrade is finalized, `fsck` fails if the trash may have chunks that are out of reach, and a purge fails for a path that was removed with a directory above it.
+
+In availability, once finalized:
+
+- After an election with most servers down, new windows of time can't be read until those are started or forgotten. While most clocks are over 10 s behind the cluster's time, reads by time fail. If the clocks are right, run the new `tallyfs repair set-time-back`.
+- A trim of an unsealed lease with Kafka producers fails until its servers are started or forgotten. Beyond 500,000 recent producers, new ones wait.
+- Idempotent Kafka producers wait while the last chunks of a file that was moved from their topic's name are out of reach.
+- Retention waits until a seal is final, so a file keeps growing while its seal can't get three holders.
+- DeleteRecords and a trim by age or size may keep the last two minutes of a lease that failed over. Use `trim --before` to cut there anyway. Behind a Kafka group, `trim --before` and DeleteRecords may keep a few minutes more.
+- A forgotten disk loses its separate log. If it then works again, its server needs a restart to use it.
+
+In time and space:
+
+- A failover, a consumer's commit and a numbered batch each wait for two more syncs. A change waits for a sync on every working disk of its witnesses.
+- A consumer that has caught up pays a round trip for each commit.
+- Reading a wide file by number waits for witnesses while it is written, and once after an election. Resolving a time to a number may wait for a heartbeat.
+- A primary decompresses each pack once, to check it.
+- Listing a directory for a scan, splits or a Spark job passes over all the cluster's files. Each trigger of a Spark stream makes three small requests for each file.
+- Kafka's port makes a look-up about every 10 s for each idle partition being read. A search by time fails after 60 s. A deletion or a full quota may show one retry later.
+- A Kafka group's commits wait for up to 3 s at a gateway that has just started. Once finalized, each rebalance costs a log entry.
+- Each change of a Kafka producer's token costs a hand-over of the partition's lease.
+- Native records reach Kafka's consumers uncompressed, which takes more of the network. HTTP reads of packs over 4 MiB count against the gateway's `--memory`.
+- A chunk keeps both its replicas and its pieces while it would otherwise need servers that are under maintenance.
+
+### Fixed
+
+[The journal](bugs/README.md) describes each bug, and [the known issues](../docs/known-issues.md) say what is left.
+
+#### Seals and coordinators
+
+- Fresh images, two clones or blank machines no longer hide acknowledged records, and a late server no longer adds records behind readers.
+- A late disk's read error raises an alarm, and a reader fails if restored records were trimmed before it got them.
+- Coordinators on old data no longer serve it when the servers that could show that are down, or have a disk that opens late. The alarm for lost history lasts until an operator ends it.
+- Old images no longer give records the numbers of others, or reorder a wide file's numbers in silence.
+- Any three of five coordinators elect a leader, since an absent one keeps its vote.
+- A lease whose servers are all down runs out however often the leader changes. An overloaded leader makes less work for itself, and no lease is moved back and forth between stalled disks.
+- An unreachable idle server is found as soon in a large cluster as in a small one. A server with a slow disk keeps its timeouts through a pause.
+- Once finalized, a writer's late commit mark stops the readers of a seal that lacks records.
+- Once finalized, a chunk whose primary sealed it alone and then died, or lost its disk or an unacknowledged frame, is readable again after 15 s with no operator.
+
+#### Readers and clocks
+
+- A read by number stops at a loss before the file's first stored record. One from a time, or of the last records, stops at any later loss, and skips nothing if it waits through a second seal.
+- A reader that resumes within a lease's lost end is told, and so is `tail` of a loss before the first sound record.
+- A window of time fails with `Lost` if a record that was given up on may be its first or last.
+- A window no longer ends early while a primary is cut off, and its splits don't repeat a resend. A resend, a pad that was given up on, or a trim of 0.1.0's records no longer makes it miss records in silence.
+- A read by number reports no false damage in a new chunk. Records that were put back reach it without another append, and without a false `MayRepeat`.
+- A follower that starts while a seal waits no longer gives up, and [gets what is appended meanwhile](../docs/guide/reading.md).
+- A cursor file doesn't pass output that lies unread in a socket, and `tail -f` ends when its reader leaves.
+- Scans, splits and Spark jobs no longer miss a file that is renamed within their directory, or mix two snapshots of one name. A refused read of a snapshot says so at once.
+- A clock's step forward that is undone no longer sticks in stamps, and earlier windows get their records back when every clock is put right.
+- Once finalized, wrong clocks change no window that has been read, even if they are all wrong, and a clock's step doesn't end a server's maintenance.
+- Once finalized, new consumers and readers by number stop at any loss, even of a record that had no number or after a trim of other records. `stat`, `ls` and `du` mark the figures that await a seal.
+
+#### Consumers
+
+- No commit passes records that have yet to be appended, and `consume` commits only a batch that its command has read.
+- A lone consumer's released batch comes again. A pool's batch no longer sticks to a request that has ended, or to an interrupted `next`.
+- A consumer's lag is 0 only if nothing is waiting and no trim has overtaken it. A refused `consumer seek --create` makes no consumer.
+- The gateway streams a batch that is too large for its memory. A very late commit gets 410, and one for a removed file 404.
+- Once finalized, a resent commit is confirmed though the batch or the name had changed hands, and a trim of committed records doesn't stop a consumer.
+
+#### Kafka's producers
+
+- A batch that may be stored gets `REQUEST_TIMED_OUT`, as do those behind it, so clients neither repeat records after an outage nor lose one after an `undelete`.
+- A retry across a change of token is stored once, and a producer may use two tokens by turns. A revoked token gets errors that clients retry until its connection closes.
+- An idempotent producer goes on after its topic is made again or a restore. KafkaJS's and aiokafka's recover from outages. A crowd in one chunk no longer makes the cluster forget one.
+- A batch that is acknowledged after it has been trimmed gets a negative offset for every record. librdkafka used to report 0, 1, 2 and so on for all but the first.
+- A gateway that is cut off sends librdkafka's producers elsewhere. Java's producer splits a batch of over 16 MiB uncompressed.
+- Once finalized, a retry must have the stored batch's records, and is stored once even if `tallyfs mv` has taken its topic's file. A batch isn't taken for one that was sent to the file under another name.
+- Once finalized, a producer goes on with a new token, a header's name may be any bytes, and a gateway that reaches no chunkserver sends its clients elsewhere.
+
+#### Kafka's consumers and topics
+
+- A gateway that was cut off or replaced no longer undoes a group's later commits. Sessions last while there is no leader, and a running group's offsets can't be deleted.
+- A group that began on an empty partition skips nothing there. `consumer seek` holds with aiokafka and on trimmed wide topics, and a static member gets a topic that it adds.
+- A consumer that starts at the earliest offset stops at an untrimmed loss, and a search by time fails if it would pass one.
+- Consumers get all that a trim has left of a wide file, with gaps in its offsets. They get nothing that is appended to their file after a move, and idle ones delay no commits.
+- High watermarks are confirmed. A search by time gives the right record even when it is slow, or among 0.1.0's records. Searches and DeleteRecords work while a topic grows, and just after.
+- ListOffsets never answers for a file that has been moved away, and a topic that is moved beyond a token's path gives no error about authorization. A consumer reaches the end of an empty remade topic.
+- librdkafka can parse the metadata of topics with short names, kafka-go gets no marker as a record, and KafkaJS recovers from a trim.
+- A topic with one retention config no longer copies the other from its directory. Once finalized, a config that is left out or removed follows the directory. Until then it is set to no limit.
+- Once finalized, a group outlives its gateway, keeps its place when its file returns to its name or a backup is restored under it, and begins at the start of an added or replaced partition.
+- Once finalized, topics that are made or moved after a restore begin at offsets of about 10¹⁵, above those of lost ones.
+
+#### The gateway, Python, Rust and Spark
+
+- One odd log record no longer fails an OTLP request, older exporters' logs are stored, doubles in JSON are exact, and a large resource doesn't count against `--max-body` for each record. A request in protobuf gets its failure as a `Status`.
+- A gateway with `--compression none` takes records of over 256 KiB in numbered batches, and compresses those batches.
+- A delayed request for a producer's epoch no longer fences a later one, and part of a batch that got 503 no longer lands behind that gateway's later batches.
+- A copy in JSON keeps Kafka's tombstones and timestamps.
+- Python's `append` doesn't swallow Ctrl-C, has no effect if a slow signal handler raises, and isn't taken back when the source of `[*map(out.append, source)]` raises.
+- A Ctrl-C that was caught no longer skips Python's flush at exit, and a `multiprocessing` worker always flushes. In a forked child, an appender follows a rename, and a look-up of a host name doesn't hang. Python gives a directory's totals.
+- A Rust `Client`, with its appenders, readers and consumers, outlives the tokio runtime that first used it.
+- A Spark stream follows a file that is rotated or moved, replays each batch as it was or fails, and refuses another cluster's checkpoint. It gets a wide file's records within seconds, and notices a second trim of one.
+- Once finalized, a numbered batch's retry is stored once across a rotation, or a `repair give-up` of other batches. A Spark stream gets files that came and went between triggers, and a refused first record leaves no file.
+
+#### Disks and repair
+
+- A full XFS or ext4 disk frees space after a purge. A server starts without a disk that can't be opened, and with a full log device. An unreadable index or a freeze no longer keeps a log from moving.
+- A disk of another cluster is left out with its log, and named in `status`. It no longer stops a server that has a disk of its own.
+- A log whose device is away isn't taken for lost. `status` names a log device that is full or hangs, and a disk that hangs is noticed as quickly with a separate log as without one.
+- `status` names a disk that didn't mount, except at 0.1.0's level, where it counts as replaced. Once finalized, nothing is stored on its bare mount point, unless `server resume --disk` names it.
+- A chunkserver takes less memory for records of 16 to 128 KiB, for disks that have failed or been replaced, and with more than four disks. On an overloaded slow disk, long records no longer wait many times as long as short ones.
+- Stuck repairs, a chunk with too few pieces, a busy disk, or a limit that was lowered no longer hold up other repair, scrubbing, drains or coding. A new server is given its share even if it is away at first.
+- A coded chunk goes back to replicas if more than three of its pieces would have to share a rack, or if its file was removed and no server can take a lost piece. A drain doesn't wait for a removed file's pieces.
+- Replicas from a short time without a coding rule are freed once the rule is back, even on full disks.
+- `server maintain` doesn't clear a chunk's last holder to be stopped, and a chunk that is changing form stays readable through it. Appends use a server under maintenance before they stop.
+- `repair give-up` changes nothing if its server is down or its disk is full, and records no loss for a frame that reads again. The error at a leap names a number that can be read.
+- Once finalized, `repair give-up` lets a lease be sealed whose last acknowledged records can't be read in any of its logs. A disk that opens late gets the grace period.
+- A coding job never ends on a draining disk. Once finalized, a copy or a piece that does is made again elsewhere, unless it may be its chunk's last, and a drain follows its disks to a new address or another server.
+
+#### Backup and restore
+
+- `backup` doesn't replace a backup of history that `accept-loss` gave up. Once finalized, it asks about the leases that were granted while it waited.
+- A lease that was empty in the backup is sealed though its servers have been retired. A disk that was replaced since the backup no longer counts as a holder.
+- A server isn't called drained while it has replicas, pieces or an unsealed lease's chunks that the restored catalog doesn't list, or is down while chunks are missing. Once finalized, such pieces are taken back with fewer than nine servers too.
+- Servers at new addresses have the upgrade finalized again, and don't count as unknown. Once finalized, nor do servers that swapped addresses.
+- Chunks that the lost history trimmed aren't called corrupt, and `status` prints the trim that ends the wait, but none while unknown servers may have the chunks. Once finalized, such a file can be trimmed again, and keeps the rest of its open lease.
+- `mv` and `undelete` ask before they take a file from a suspended retention rule. A change to a topic's retention config is refused if it would put a suspended limit in force. Until finalizing, so is a `tallyfs retention` that repeats one.
+- At 0.1.0's level, `accept-loss` no longer brings lifted retention rules and revoked tokens back into force.
+
+#### Commands, retention and the trash
+
+- `fsck` reports two replicas or pieces on one server, and `status` counts them at once. `fsck` gives no false report of chunks that are being moved or sealed. `inspect` exits 1 for a missing replica or an erased log.
+- An alarm about a removed file advises no `trim` of its former path, and advised commands quote their paths. A lost lease's alarm names the snapshots that keep it, and advises a read that gets past resent records.
+- `trash list PATH` shows what was removed with a directory above the path. `snapshot rm` asks first if a purge has yet to reach the snapshot's records.
+- `du` shows what snapshots keep of removed files under SNAPSHOTS, a replaced disk's metrics keep their label, and a new quota stops a quiet file.
+- Commands wait for a secured cluster that has just restarted, and `member` commands don't believe a removed coordinator.
+- Once finalized, a purge and `du` cover what was removed with a directory above their path, and `fsck` reads the trash. `undelete` brings a file back with its old rules even if its directory has gone or been replaced.
+- Once finalized, no trim takes a chunk whose Kafka producers are yet to be noted, or records that have come back and are yet to be numbered. A snapshot can't lack the records of a file that was moved in at the last moment.
+
+#### Security
+
+- A token with `read` can no longer take over a consumer or Kafka group that is another token's, whose token has ended, or that an administrator has prepared.
+- No token can stall a gateway or fill its memory through Kafka's port, and a crowd of producers holds up only its own token's. A primary refuses a pack that no reader could decode.
+- Strangers that fill a node's accept queue no longer keep other nodes and operators out, and several tokens together can't hold up the calls that a follower relays.
+- No step back of a clock revives a revoked token. Once finalized, wrong clocks revive no expired one, and the leader neither makes nor expires a token by a time that most clocks haven't reached.
+- Purged records no longer stay in a disk's `reserve`, or in its log after a stalled write. Once finalized, they don't stay in the separate log of a disk that was replaced or forgotten.
+
+## 0.2.0, in short
+
+### Fixed
+
+- After a power cut, a majority of the coordinators elects a leader, and two disks seal a lease, with no operator. Records on a disk that returns later are put back.
+- Coordinators on old images can't undo a confirmed change in silence. That costs each change two more syncs.
+- A chunkserver's old image is noticed unless it is only seconds old. An unmounted disk no longer counts as replaced, and a clone no longer keeps a paused server's disk.
+- Retention no longer deletes a lease that is waiting for its seal, and `trim --cursor` keeps what slow writers' resends need.
+- A server's death no longer stalls a cluster that has thousands of open files.
+- A server that its peers can't reach counts as down. Nodes cope with swapped IP addresses and stateful firewalls.
+- Repair leaves room for appends, keeps chunks on their copysets, and waits for servers that boot one after another.
+- A reader no longer hangs if `repair give-up` takes the records on both sides of its position.
+- Purged records leave a busy disk's log after an hour or more.
+- Python flushes its appenders at exit, and an `append` or a read that Ctrl-C interrupts has had no effect.
 
 ## 0.2.0
 
@@ -27,7 +356,7 @@ format take effect at `tallyfs upgrade finalize`. Upgrade every client and gatew
 - Cold chunks can be [erasure coded](../docs/guide/coding.md) with `tallyfs coding PATH --after TIME`. They then take half the space, and survive the loss of any three servers. `locate`, `fsck` and `inspect` show their pieces.
 - **[Kafka's clients](../docs/guide/kafka.md) write and read with only a new address.** `gateway --kafka` opens the port, and so does `dev`. It has idempotent producers, classic consumer groups, the calls that manage topics, and tokens over SASL.
 - `server drain` and `server resume` take `--rack NAME`, and once the upgrade is finalized, `--disk ID`. A running server takes in an empty disk that is [mounted in the place of an old one](../docs/guide/operations.md#replacing-things).
-- Once an upgrade is finalized, a busy disk [recycles its log's files](../docs/reference/chunk-format.md#recycled-segments), so a commit group takes one sync and not two.
+- Once an upgrade is finalized, a busy disk [recycles its log's files](../crates/store/README.md#recycled-segments), so a commit group takes one sync and not two.
 - Reads can go [by number](../docs/guide/reading.md#reading-by-number): `cat` and `tail` take `--order number`, `--from-number` and `--to-number`, and Python and the gateway take `from_number` and `to_number`.
 - A lightly loaded chunkserver takes less CPU, since it runs on one thread until that is busy. It therefore has one network thread more than `--threads` says, unless that is 1.
 - Python's `Appender.extend` appends every record of an iterable, faster than a loop of `append` does.
@@ -80,7 +409,7 @@ format take effect at `tallyfs upgrade finalize`. Upgrade every client and gatew
 - A majority of the coordinators elects a leader after a power cut with no operator, once it has waited 25 s for the rest. A member that returns later with changes that were never confirmed keeps a copy of them, restarts and rejoins. A copy in `replaced-TIME/` is only a notice unless history is in doubt.
 - Coordinators that may have lost history take no token, even for `status`, `/metrics` or `member list`, and change no members. The refusal has the alarm's text.
 - After `accept-loss`, seals wait for servers that joined after the backup. `server forget --unknown` gives up on them.
-- A disk that returns with records that a seal lacks has them [put back in their file](../docs/guide/reading.md#records-that-come-back), with no operator. A reader that had passed them gets them late, or the new error `Missed`.
+- A disk that returns with records that a seal lacks has them [put back in their file](../crates/catalog/README.md#below-level-3), with no operator. A reader that had passed them gets them late, or the new error `Missed`.
 - Retention no longer deletes a lease that is waiting for its seal, or the records behind it, and gives readers time to catch up afterwards ([L120](bugs/L120-retention-passed-a-waiting-seal.md)). It no longer cuts a failed-over lease in two, which could stop readers with `OutOfOrder`.
 - `trim --cursor` keeps as much as the file's slowest writer needs, up to 61 minutes, and 22 minutes for a file that takes numbered batches. A late resend no longer stops the consumer ([W16](bugs/W16-a-resend-after-the-window.md)). A `--resend-window` under two minutes overrides that.
 - After a power cut, a server that stays down no longer keeps its open files unreadable until `server forget`. The other two disks of each lease seal it after 15 s.

@@ -17,7 +17,7 @@ We read the client for each way in which waiting made it do more.
 | Counted a stall from 100 ms, however slow its replies had been, and however late its own timer was | Waits twice as long as recent replies took, and leaves its lateness out for up to a second |
 | Connected again every 250 ms, in step with the others | Backs off to a second, with jitter |
 
-[The recovery page](../docs/recovery.md#what-a-stalled-writer-does) has the steps that are left.
+[The recovery page](../crates/client/README.md#what-a-stalled-writer-does) has the steps that are left.
 
 ## Guides
 

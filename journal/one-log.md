@@ -2,7 +2,7 @@
 
 **Chosen.** All of a disk's appends go into one log, as direct, durable writes of commit groups. The log holds only bytes. Which replicas exist, and at what version, stays in the names of their files, and a
 replica is its file with the log's extents laid over it. A segment is drained into those files once it is a minute old and the disk has time, or when the index or free space demands it.
-[chunk-format.md](../docs/reference/chunk-format.md#the-log) has the format, [disk-queue.md](disk-queue.md) says how the disk is shared, and [performance.md](performance-until-0.1.0.md) has the figures.
+[chunk-format.md](../crates/store/README.md#the-log) has the format, [disk-queue.md](disk-queue.md) says how the disk is shared, and [performance.md](performance-until-0.1.0.md) has the figures.
 
 ## The problem
 

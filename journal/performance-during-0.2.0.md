@@ -83,7 +83,7 @@ These are modelled disks of 150 MB/s that take 8 ms for a seek or a sync, under 
 | On the same disk, and full | 39, flat out | 3,200 | 45 MB/s, **missed** |
 | On 4 GiB of flash, with `--log-dir` | 90 | 8 | 50 ms |
 
-[The lab](../docs/internals/lab.md#the-slow-disk) runs three real servers on modelled disks. Each of these scenarios in `testing/lab/scenarios/disk/` ran once at commit `625d736`, the first three at the same time.
+[The lab](../testing/lab/README.md#the-slow-disk) runs three real servers on modelled disks. Each of these scenarios in `testing/lab/scenarios/disk/` ran once at commit `625d736`, the first three at the same time.
 
 | Scenario | Result | Target |
 |---|---|---|

@@ -216,7 +216,7 @@ Kafka ran only orchard and hot, and HDFS didn't run. These are medians of one to
 
 ## The slowest requests
 
-[The lab](../docs/internals/lab.md) ran the scenarios, and no peer was run beside them. *Slow disks* are a model, of 5 ms a sync and 120 MB/s for each server.
+[The lab](../testing/lab/README.md) ran the scenarios, and no peer was run beside them. *Slow disks* are a model, of 5 ms a sync and 120 MB/s for each server.
 
 | Target | Result | |
 |---|---|---|
@@ -236,7 +236,7 @@ Kafka ran only orchard and hot, and HDFS didn't run. These are medians of one to
 
 In five of those six floods the lab reported that its generator hadn't kept up, so less may have been offered than was meant. With no load beside it, lone's longest append took 5.5 ms (6.5), and BookKeeper's 16 (17).
 
-**Five of the 27 runs broke the lab's [fifth rule](../docs/internals/lab.md#safety)**, that all is acknowledged and repaired in the time allowed to settle, which was 10 s. Four were of the six ladders above, which climb to 500 MB/s, far into the throttle, and ended with records
+**Five of the 27 runs broke the lab's [fifth rule](../testing/lab/README.md#safety)**, that all is acknowledged and repaired in the time allowed to settle, which was 10 s. Four were of the six ladders above, which climb to 500 MB/s, far into the throttle, and ended with records
 never acknowledged. The other was the pause at 564 MB/s, where a chunk was repaired too late. All five were offered more than the disk took, and none was traced further.
 
 ### The scenarios as they are committed

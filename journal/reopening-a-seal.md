@@ -47,7 +47,7 @@ It now ignores those copies, as it already did when it began beyond the range. T
 - Adopting, copying or discarding the last chunk of such a seal takes one more call, which reads nothing unless the replica is longer.
 - If a late record's writer is dead, and the cursor doesn't list it or all its writers, the reader reads again all that it has passed since the seal. It does so once. A bound would have to end in a needless error or a silent miss.
 - The late disk is the one holder of the longer chunk until it is copied. If it dies in that moment, the chunk can't be read until the other two disks [have sealed it again](bugs/H180-a-server-that-boots-and-dies.md), after 15 s.
-- A consumer that resumes from a bare offset hears of nothing behind it. [The client guide](../docs/guide/reading.md#records-that-come-back) has the other limits for readers.
+- A consumer that resumes from a bare offset hears of nothing behind it. [The client guide](../crates/catalog/README.md#below-level-3) has the other limits for readers.
 - A numbered batch that a short seal cut is marked as lost (S23), so its retry gets a substitute writer. If the seal is then reopened, readers take the first copy for that writer's ([W200](bugs/W200-a-batch-that-is-put-back.md)).
 
 ## Tests

@@ -50,7 +50,7 @@ replicas. The median append took 3.1 ms, the p99 24 ms and the worst 133 ms. The
 
 ## 47 million chunks
 
-Five real coordinators hold 47 million chunks and 141 million replicas. Those are on 4,000 [fake chunkservers](../docs/internals/lab.md#synthetic-chunks), which
+Five real coordinators hold 47 million chunks and 141 million replicas. Those are on 4,000 [fake chunkservers](../testing/lab/README.md#synthetic-chunks), which
 speak the real protocol on their own connections, but have no bytes. Six real servers take appends while members are killed. A
 lease can't mix the two kinds, so leases, seals and look-ups are timed on the fake servers, and include no chunkserver's sync.
 

@@ -33,7 +33,7 @@ copy of the catalog that holds up nobody. [The journal](cost-of-a-request.md) go
 The principal that has been charged least goes next, and one that is alone gets all the turns. None is passed over more than 256 times, plus twice for each that is waiting. A call that a follower relays is charged to its client, and so is a file token.
 The requests of chunkservers and operators, and the leader's own changes, such as seals, wait for no turn and aren't held back when the leader's log is full.
 Clients' changes also slow down as the logs of a quorum of followers fill, which leaves room there for seals.
-[`tallyfs-lab tenants`](../docs/internals/lab.md) tests this with every kind of request, and [the journal](sharing-the-leader.md) has the figures.
+[`tallyfs-lab tenants`](../testing/lab/README.md) tests this with every kind of request, and [the journal](sharing-the-leader.md) has the figures.
 Under a flood of any one kind, another tenant's append to a new file had a p99 of 15 to 136 ms, and under all kinds at once, 90 to 226 ms, on a machine that was shared. On a quiet one, the worst of those floods gave 25 to 40 ms.
 
 **Shares of memory.** One principal gets at most half of the 128 MiB for payloads and of the 256 MiB for requests, and a third for any one file, and less when others are using them. When several wait,

@@ -1,6 +1,6 @@
 # The steady state: draining from memory, and writing once on flash
 
-**Chosen:** a spinning disk drains from memory in long writes, and flash leaves long extents in its log. [The format's reference](../docs/reference/chunk-format.md#writing-once) has the rules.
+**Chosen:** a spinning disk drains from memory in long writes, and flash leaves long extents in its log. [The format's reference](../crates/store/README.md#writing-once) has the rules.
 
 ## The problem
 

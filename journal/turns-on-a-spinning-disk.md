@@ -1,7 +1,7 @@
 # Turns, writing once and a pool, on a spinning disk
 
 **Chosen:** on a drive with slow syncs, everything but the commit groups gets one short turn between two of them. Most bytes are written once, and from level 3 over filler that was made ahead.
-[The format's reference](../docs/reference/chunk-format.md#writing-once) has the rules.
+[The format's reference](../crates/store/README.md#writing-once) has the rules.
 
 **The goal was 50 MB/s on three disks within a p99 of 50 ms, with retention, and it is missed.** That load has a p99 of 53 ms on one disk and at most 60 on three. 30 MB/s holds 50 ms, where no rate did. [A later entry](births.md) meets the goal, with a small part of the design at the end of this page.
 

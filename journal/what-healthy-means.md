@@ -1,7 +1,7 @@
 # What healthy means
 
 **`healthy` means that the leader knows of nothing wrong, and has heard from everyone that it counts on.** Trouble that stops no append or read is also marked `degraded`.
-[commands.md](../docs/reference/commands.md#looking) has the list, and `crates/coordinator/tests/coordinator/leader/status.rs` the tests.
+[commands.md](../docs/reference/commands.md#json) has the list, and `crates/coordinator/tests/coordinator/leader/status.rs` the tests.
 
 ## The problem
 

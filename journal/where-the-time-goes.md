@@ -10,7 +10,7 @@ One machine can't carry this load. The smallest cluster that can is that run's, 
 This is one run of `large/50000-clients-short` on commit `a8b58da3`, on the defaults, with TLS and a retention of 60 s. It had 144 servers, 40 client machines and 24 that read every chunk, all of four cores, and five coordinators of eight.
 **It is short of the target's size in two ways.** The 50,000 writers shared 12,500 clients, since a leader with 20,000 descriptors takes no more. And there were no quiet files or consumers, only 300 busy files and 100 followers.
 
-The machines were VMs on shared hosts. Their traffic went through tunnels that use their cores, and their processors differ by up to a factor of two. [The lab's page](../docs/internals/lab.md#where-the-time-goes) has the commands.
+The machines were VMs on shared hosts. Their traffic went through tunnels that use their cores, and their processors differ by up to a factor of two. [The lab's page](../testing/lab/README.md#where-the-time-goes) has the commands.
 **All 12,743,755 acknowledged records were judged, with no violation,** and 2,993 MB/s were acknowledged from 60 s on. Sixteen appends were told that their outcome was unknown, since retention had taken their leases while they stalled.
 
 ## The table

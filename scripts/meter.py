@@ -2,7 +2,7 @@
 """Measures where machines' time goes during a run of `tallyfs-lab load`.
 
 `record` samples one machine each second. `summarize` gives, for each role and window, each figure on the middle machine, on the one at 90%,
-and on the highest. docs/internals/lab.md has an example.
+and on the highest. testing/lab/README.md has an example.
 """
 
 import argparse

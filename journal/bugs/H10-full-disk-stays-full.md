@@ -14,7 +14,7 @@ The reserve has two parts. A full disk gives up the small one at once, for renam
 If an eighth of the log is padding, that is worth the reserve too, but only after 30 s with no append.
 Saving the identity file takes only as much of the reserve as it needs.
 
-A program that was still writing could take the reserve in the moment between its release and the drain. So a full disk with no room to drain now first [compacts its log](../../docs/reference/chunk-format.md#the-log), which takes no new block.
+A program that was still writing could take the reserve in the moment between its release and the drain. So a full disk with no room to drain now first [compacts its log](../../crates/store/README.md#the-log), which takes no new block.
 It writes a segment's live frames over the reserve, renames that into the segment's place, and makes the segment's old file the next reserve. We rejected waiting until the other program seems to have stopped, since it may start again at any moment.
 
 We also rejected punching holes over removed extents. Short extents fill no whole block, and a hole in a segment's last group would look like a torn write.

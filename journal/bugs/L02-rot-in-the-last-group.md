@@ -12,7 +12,7 @@ since a segment's file was used again, and so a sector that a write had missed c
 
 ## Fix
 
-[The format](../../docs/reference/chunk-format.md#the-log) has the details.
+[The format](../../crates/store/README.md#the-log) has the details.
 
 - Each group ends in a copy of its table.
 - A segment's file is never used again, so a sector that a write missed reads as zeros. A table counts the sectors of zeros that its frames really have. A group with more is torn, and was never confirmed.

@@ -12,7 +12,7 @@ Those are exactly the bytes that a power cut leaves if it comes during the group
 
 ## Fix
 
-No start can tell the two histories apart, so it no longer has to. Each group has 4,096 bytes of [parity](../../docs/reference/chunk-format.md#the-log) after its frames, in the same write. If a group looks torn, a start tries each place within
+No start can tell the two histories apart, so it no longer has to. Each group has 4,096 bytes of [parity](../../crates/store/README.md#the-log) after its frames, in the same write. If a group looks torn, a start tries each place within
 its first bad frame as the beginning of the damage, and takes the one after which every frame verifies. It writes those blocks back, and reads the segment again. Keeping a frame that was never confirmed is always safe, so this is right in both histories,
 and neither needs an operator. If the write fails, the replicas wait for the segment as they do for a bad sector, and each new reading tries it again.
 

@@ -11,7 +11,7 @@ A group was written over zeros, so a power cut during its write left exactly tho
 
 ## Fix
 
-The write that completes a group now goes only over [filler](../../docs/reference/chunk-format.md#the-log) that is durable, and that is made from the segment's salt. A power cut leaves filler in the group, and damage doesn't. So a start takes a group for torn only if it has filler in it,
+The write that completes a group now goes only over [filler](../../crates/store/README.md#the-log) that is durable, and that is made from the segment's salt. A power cut leaves filler in the group, and damage doesn't. So a start takes a group for torn only if it has filler in it,
 and takes the log to end only where filler follows. Anything else is damage, and a seal waits for it with an alarm. A plain power cut still needs no operator.
 
 Short groups already wrote zeros ahead of themselves. They now write filler, and a group that fits in it is still one write. Any other group first writes all but its first two blocks, together with the filler for the next group's first two, and then writes those two blocks.

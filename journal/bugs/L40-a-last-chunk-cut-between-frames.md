@@ -14,7 +14,7 @@ What was left verified, and nothing else on the disk said that there had been mo
 
 ## Fix
 
-The disk records each replica's length in the name of an empty file, in the new directory `lengths/` ([the format](../../docs/reference/chunk-format.md#recorded-lengths)). A record rises soon after a segment closes, before a drained extent leaves the log or its index, before a drained file gets a whole replica's name, and when a replica
+The disk records each replica's length in the name of an empty file, in the new directory `lengths/` ([the format](../../crates/store/README.md#recorded-lengths)). A record rises soon after a segment closes, before a drained extent leaves the log or its index, before a drained file gets a whole replica's name, and when a replica
 takes a seal or is copied in. It falls, durably, before a replica is cut, replaced or removed.
 
 A start gives a replica at least its recorded length, and makes an empty file for one that has none. The bytes that neither the file nor the log has are a gap, which reads as zeros. So no message changed, and the rest is what rot already gets: the replica is listed as damaged,

@@ -1,4 +1,4 @@
-//! The replicas on one disk. `docs/reference/chunk-format.md` has the layout.
+//! The replicas on one disk. This crate's `README.md` has the layout.
 //!
 //! Every append goes into one log, in commit groups that all the disk's replicas share, and is drained into its
 //! replica's own file unless reads would gain little by that. A replica's handle and version are in its file's name. The store knows

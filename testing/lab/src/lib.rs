@@ -1,4 +1,4 @@
-//! Runs scenarios of load and faults on real processes, and checks every promise. See `docs/internals/lab.md`.
+//! Runs scenarios of load and faults on real processes, and checks every promise. See `testing/lab/README.md`.
 //!
 //! A [`scenario`]'s [`clients`] run against the processes of a [`rig`], while its [`faults`] are injected. The clients
 //! write a [`history`], [`observe`] adds what is on the disks, and [`check`] and [`metrics`] judge the two for the

@@ -1,4 +1,4 @@
-//! The log's bytes, against `docs/reference/chunk-format.md`.
+//! The log's bytes, against the crate's `README.md`.
 
 use std::path::Path;
 

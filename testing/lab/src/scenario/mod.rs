@@ -1,4 +1,4 @@
-//! Scenario files. `docs/internals/lab.md` describes the format. Whatever can't be honoured is refused here.
+//! Scenario files. `testing/lab/README.md` describes the format. Whatever can't be honoured is refused here.
 
 mod attackers;
 mod expect;

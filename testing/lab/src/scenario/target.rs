@@ -52,7 +52,7 @@ impl FromStr for Target {
                 Self::Producers { group: group.into(), count: from_one(count)? + 1 }
             }
             ["rest"] => Self::Rest,
-            _ => bail!("{text:?} is no target; docs/internals/lab.md lists them"),
+            _ => bail!("{text:?} is no target; testing/lab/README.md lists them"),
         })
     }
 }
