@@ -4,13 +4,14 @@
 //! in huge pages. They can come to half as much as is in use, so a server that is past its budget keeps none.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ffi::c_long;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use mimalloc::sys::mi_option_purge_delay;
-use runtime::{Instant, Task};
+use runtime::Instant;
 
 /// How often the server's memory is compared with its budget, and how often spare memory goes back while it is past that.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,7 +35,7 @@ pub async fn keep_returning(budget_bytes: u64) -> Infallible {
     let usual_delay_ms = mimalloc::option_get(mi_option_purge_delay);
     let mut purged_at = runtime::now();
     let mut cpu_time = runtime::cpu_time();
-    let mut moving = None::<Task>;
+    let mut moved = BTreeSet::new();
     loop {
         runtime::sleep(CHECK_INTERVAL).await;
         let is_past_budget = monitor::resident_bytes().is_some_and(|bytes| bytes > budget_bytes);
@@ -43,13 +44,15 @@ pub async fn keep_returning(budget_bytes: u64) -> Infallible {
         if !is_past_budget && cpu_time - earlier_cpu_time >= BUSY_CPU_TIME {
             purged_at = runtime::now();
             mimalloc::option_set(mi_option_purge_delay, BUSY_PURGE_DELAY_MS);
-            if !moving.as_mut().is_some_and(Task::is_running) {
-                moving = Some(runtime::on_disk_thread(async {
-                    runtime::move_heap_to_huge_pages(MOVING_TIME_MAX)
-                }));
-            }
+            let moving = runtime::on_disk_thread(async move {
+                runtime::move_heap_to_huge_pages(&mut moved, MOVING_TIME_MAX);
+                moved
+            });
+            moved = moving.await;
             continue;
         }
+        // Giving a part of a huge page back splits it.
+        moved.clear();
         if is_past_budget || purged_at.elapsed() >= PURGE_INTERVAL {
             purged_at = runtime::now();
             runtime::disk::release_buffers();

@@ -3,6 +3,7 @@
 //! A busy server streams through its whole heap several times a second, and on a virtual machine each miss in the TLB is dear.
 //! Huge pages for all of the heap would double an idle server's memory, so only ranges that are nearly all resident get them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -30,16 +31,20 @@ pub(super) fn allow() {
 }
 
 /// Blocks for about `time_max` at most, and the next call carries on. Where the kernel refuses, the heap is only slower.
-pub fn move_heap_to_huge_pages(time_max: Duration) {
+///
+/// The ranges that start at `moved` are passed over, and new ones are added. A request to move a range interrupts every core,
+/// even if the range has its huge page already.
+pub fn move_heap_to_huge_pages(moved: &mut BTreeSet<usize>, time_max: Duration) {
     let began = Instant::now();
     allow();
     let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
     for heap in maps.lines().filter_map(heap_mapping) {
         let starts = heap.start.next_multiple_of(HUGE_PAGE_BYTES)..=heap.end - HUGE_PAGE_BYTES;
-        starts
-            .step_by(HUGE_PAGE_BYTES)
-            .take_while(|_| began.elapsed() < time_max)
-            .for_each(collapse_if_dense);
+        for start in starts.step_by(HUGE_PAGE_BYTES).take_while(|_| began.elapsed() < time_max) {
+            if !moved.contains(&start) && collapse_if_dense(start) {
+                moved.insert(start);
+            }
+        }
     }
 }
 
@@ -52,17 +57,16 @@ fn heap_mapping(line: &str) -> Option<Range<usize>> {
     (is_anonymous && range.len() >= HEAP_MAPPING_BYTES_MIN).then_some(range)
 }
 
+/// Returns whether the range now has a huge page.
 #[allow(unsafe_code)]
-fn collapse_if_dense(start: usize) {
+fn collapse_if_dense(start: usize) -> bool {
     // With larger pages the kernel fills in fewer of these, and no range seems dense.
     let mut pages = [0u8; HUGE_PAGE_BYTES / 4096];
     // SAFETY: there is a byte for each page. Neither call changes what memory holds, and both refuse a range that is unmapped.
     unsafe {
-        if libc::mincore(start as _, HUGE_PAGE_BYTES, pages.as_mut_ptr()) == 0
+        libc::mincore(start as _, HUGE_PAGE_BYTES, pages.as_mut_ptr()) == 0
             && pages.iter().filter(|page| *page & 1 == 0).count() <= pages.len() / ABSENT_DIVISOR
-        {
-            libc::madvise(start as _, HUGE_PAGE_BYTES, MADV_COLLAPSE);
-        }
+            && libc::madvise(start as _, HUGE_PAGE_BYTES, MADV_COLLAPSE) == 0
     }
 }
 
