@@ -82,6 +82,17 @@ impl Inbox {
         poll_fn(|context| self.poll_fill(context, bytes)).await
     }
 
+    /// Reads what has already arrived into a buffer for `bytes`, and returns whether `enough_bytes` are then buffered. If they
+    /// aren't, it keeps no more memory than they take.
+    pub async fn fill_at_once(&mut self, bytes: usize, enough_bytes: usize) -> io::Result<bool> {
+        let _ = poll_fn(|context| Poll::Ready(self.poll_fill(context, bytes))).await?;
+        let has_enough = self.buffer.len() >= enough_bytes;
+        if !has_enough {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(has_enough)
+    }
+
     fn poll_fill(&mut self, context: &mut Context<'_>, bytes: usize) -> Poll<io::Result<()>> {
         if self.buffer.capacity() < bytes {
             let mut larger = match bytes > SHORT_BYTES_MAX {

@@ -215,11 +215,9 @@ impl IncomingConnection {
     /// Buffers `bytes`, which take nothing from the budget until the connection's allowance of them has arrived. The first
     /// part of a long payload is then reserved alone, if the budget allows parts, and the rest once that has arrived.
     async fn receive_large(&mut self, account: Account, bytes: usize) -> io::Result<Reservation> {
-        with_payload_timeout(self.inbox.fill(ALLOWANCE_BYTES)).await?;
-        let part =
-            (bytes > FIRST_PART_BYTES).then(|| self.payloads.try_reserve_part(account, FIRST_PART_BYTES));
         let mut time_left = PAYLOAD_TIMEOUT;
-        let reservation = match part.flatten() {
+        let reservation = match self.receive_allowance(account, bytes.min(FIRST_PART_BYTES)).await? {
+            Some(whole) if bytes <= FIRST_PART_BYTES => whole,
             Some(part) => {
                 let began = runtime::now();
                 self.fill_unless_stalled(account, FIRST_PART_BYTES, time_left).await?;
@@ -229,6 +227,22 @@ impl IncomingConnection {
             None => self.payloads.reserve(account, bytes).await,
         };
         self.fill_unless_stalled(account, bytes, time_left).await.map(|()| reservation)
+    }
+
+    /// Waits for the allowance to arrive, and reserves the first part if the budget allows parts. The allowance has usually
+    /// arrived already, and is then read into the part's own buffer, which spares a copy.
+    async fn receive_allowance(
+        &mut self,
+        account: Account,
+        part_bytes: usize,
+    ) -> io::Result<Option<Reservation>> {
+        if let Some(part) = self.payloads.try_reserve_part(account, part_bytes)
+            && self.inbox.fill_at_once(part_bytes, ALLOWANCE_BYTES).await?
+        {
+            return Ok(Some(part));
+        }
+        with_payload_timeout(self.inbox.fill(ALLOWANCE_BYTES)).await?;
+        Ok(self.payloads.try_reserve_part(account, part_bytes))
     }
 
     async fn fill_unless_stalled(
