@@ -11,7 +11,7 @@ Rule S19 alone had over 600 words. A review and a trial by a newcomer to the pro
 - **Delete the rare cases.** Many are the only statement of why the code is safe, and several are limits that a user can meet.
 - **Write each page for one reader.** We chose this. A guide says what a user does and must know. A rule gives its idea and its reason. The rare cases of a rule lie beside the code that keeps it.
 
-Of the 25,000 words that left `docs/`, about 11,000 were cut, and about 14,000 are now in the pages of seven crates and of the lab. The rules' rare cases, which are about 7,300 of those, were rewritten as they moved.
+Of the 23,400 words that left `docs/`, not counting the performance report, about 10,700 were cut, and about 12,700 are now in the pages of seven crates and of the lab. The rules' rare cases, which are about 7,400 of those, were rewritten as they moved.
 The disk's layout and the lab's reference, about 5,200 words, moved nearly as they were.
 
 ## What moved where
@@ -34,3 +34,18 @@ The disk's layout and the lab's reference, about 5,200 words, moved nearly as th
 
 We cut what `--help`, an error's text, a metric's own description or the API's reference already says: the lists of commands, options, methods and metrics, and the tables of errors that name their own remedy.
 We also cut what two or three pages each said, and the behaviour of levels 0 and 1, at which nothing runs now. Every rule and promise keeps its number, and the known issues link to the same bugs.
+
+## Trying the Collector's configuration
+
+We built the OpenTelemetry Collector 0.165.0 from its Go modules, with only the three components that [the guide](../docs/guide/gateway.md#opentelemetry) uses, and gave it the guide's configuration with its own metrics turned off.
+It shipped 50,000 numbered lines on loopback, at 2,000 a second, from a log that was rotated every 10,000. The gateway and a chunkserver were each killed once. In all runs but the first, a second exporter also sent every line to a mock server.
+
+| The Collector | Lines lost | Lines repeated |
+|---|---|---|
+| Killed once, in two runs | 0 and 60 | 0 and 0 |
+| Killed six times | 160 | 400 |
+| Stopped with SIGTERM six times | 0 | 200 |
+| Killed six times, with the feature gate `stanza.synchronousLogEmitter`, in three runs | 0, 0 and 0 | 0, 600 and 640 |
+
+The first run alone would have passed a configuration that loses lines. The mock lacked as many lines as Tallyfs did, so the Collector had lost them before it sent them, and the guide now asks for the gate.
+The order stepped back 2 to 25 times in each run, and did so at the mock too wherever we counted it there.
