@@ -95,7 +95,10 @@ pub(super) struct CountedPage {
 
 impl CountedPage {
     pub fn decode(bytes: Bytes) -> Result<Self, BadPart> {
-        let page = page_format::decode(&bytes)?;
+        Ok(Self::count(&page_format::decode(&bytes)?, bytes))
+    }
+
+    fn count(page: &Page, bytes: Bytes) -> Self {
         let count = |rows: &[Row]| {
             let bytes = rows.iter().map(|row| u64::from(row.digest().length)).sum();
             (rows[0].holders.count() == 3)
@@ -107,7 +110,7 @@ impl CountedPage {
             Some(runs) => runs.iter().flat_map(|(holders, _)| holders.iter()).max(),
             None => page.disks().max(),
         };
-        Ok(Self { bytes, last_disk, runs })
+        Self { bytes, last_disk, runs }
     }
 }
 
@@ -352,6 +355,22 @@ impl ChunkTable {
             self.set_pieces(file, row.index, None);
         }
         before
+    }
+
+    /// Divides one file's rows, which are in order, by their pages.
+    pub(super) fn by_page(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
+        rows.chunk_by(|a, b| a.index.0 / PAGE_INDICES == b.index.0 / PAGE_INDICES)
+    }
+
+    /// Whether the rows of one page fill it, and the table lacks it.
+    pub(super) fn is_new_page(&self, file: FileId, rows: &[Row]) -> bool {
+        rows.len() == PAGE_INDICES as usize && !self.pages.contains_key(&page_of(file, rows[0].index))
+    }
+
+    pub(super) fn add_page(&mut self, file: FileId, rows: &[Row]) {
+        let (id, page) = (page_of(file, rows[0].index), Page { rows: rows.to_vec(), coded: Vec::new() });
+        self.pack_page_before(id);
+        self.restore_page(id, CountedPage::count(&page, Bytes::copy_from_slice(&page_format::encode(&page))));
     }
 
     /// A file that has begun a page has most likely finished the one before.

@@ -7,7 +7,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, DiskNumber, File, Grant, Holders, Row, Stage};
+use super::{Catalog, ChunkTable, DiskNumber, File, Grant, Holders, Row, Stage};
 
 /// Keeps a layout within its size, since each of these lists up to as many others.
 const CONCURRENT_LEASES_PER_LAYOUT: usize = 64;
@@ -200,7 +200,27 @@ impl Catalog {
         })
     }
 
-    /// Sets or clears the row at an index. This is the one way in which the table changes.
+    /// Sets rows that are in order, as [`set_row`](Self::set_row) would one by one. Those that fill a new page are counted
+    /// together, unless a snapshot or a concurrent lease has to count each.
+    pub(super) fn set_rows(&mut self, file: FileId, rows: &[Row]) {
+        for rows in ChunkTable::by_page(rows) {
+            let is_plain = self.table.is_new_page(file, rows)
+                && self.end_of_held_chunks(file) <= rows[0].index
+                && self.concurrent_records(file, rows[0].index).next().is_none();
+            if !is_plain {
+                rows.iter().for_each(|row| self.set_row(file, row.index, Some(*row)));
+                continue;
+            }
+            self.table.add_page(file, rows);
+            rows.iter().for_each(|row| self.kafka_writers.handle_recorded(file, row.index, self.head.uptime));
+            self.sizes.mark_stale(file);
+            self.ledgers.chunks.resize(self.ledgers.names.owner(&file), 0, rows.len() as u64);
+            let totals = &mut self.file_mut(file).totals;
+            rows.iter().for_each(|row| totals.add(&row.digest()));
+        }
+    }
+
+    /// Sets or clears the row at an index. The table changes only here, and in [`set_rows`](Self::set_rows).
     pub(super) fn set_row(&mut self, file: FileId, index: ChunkIndex, row: Option<Row>) {
         let before = match row {
             Some(row) => self.table.put(file, row),

@@ -161,10 +161,11 @@ impl Catalog {
         let grant = self.grant_mut(id);
         let (first, holders) = (grant.lease.unrecorded, grant.disks.into_iter().collect());
         grant.lease.unrecorded = first + chunks.len() as u32;
-        for (index, digest) in (first.0..).map(ChunkIndex).zip(chunks) {
-            let row = Row::new(id.handle(index), id.version, *digest, holders, self.uptime());
-            self.set_row(id.file, index, Some(row));
-        }
+        let row = |(index, digest): (u32, &ChunkDigest)| {
+            Row::new(id.handle(ChunkIndex(index)), id.version, *digest, holders, self.uptime())
+        };
+        let rows = Vec::from_iter((first.0..).zip(chunks).map(row));
+        self.set_rows(id.file, &rows);
     }
 
     pub(super) fn hand_over(

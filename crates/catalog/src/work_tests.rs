@@ -214,3 +214,21 @@ fn a_command_costs_no_more_for_the_others_in_its_group() {
     let [few, many] = [10, 500].map(visits_for_each);
     assert!(many <= few, "{few} visits for each of 11 commands, and {many} for each of 501");
 }
+
+#[test]
+fn whole_pages_of_rows_leave_the_catalog_as_single_rows_do() {
+    let mut singly = Catalog::with_other_files(1);
+    let lease = singly.leases_of(singly.id("/t/f")).next().unwrap().clone();
+    let (id, holders) = (lease.lease.id, lease.disks.into_iter().collect());
+    let row = |index: u32| {
+        let digest =
+            protocol::ChunkDigest { length: 1000 + index, records: 1 + index % 3, ..Default::default() };
+        Row::new(id.handle(ChunkIndex(index)), id.version, digest, holders, Uptime::ZERO)
+    };
+    singly.set_row(id.file, ChunkIndex(300), Some(row(300)));
+    let (mut together, rows) = (singly.clone(), Vec::from_iter((5..700).map(row)));
+    rows.iter().for_each(|row| singly.set_row(id.file, row.index, Some(*row)));
+    together.set_rows(id.file, &rows);
+    assert_eq!(together, singly);
+    assert_eq!(together.table.usage_of(lease.disks[0]), singly.table.usage_of(lease.disks[0]));
+}

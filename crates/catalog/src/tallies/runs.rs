@@ -11,7 +11,7 @@ use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{ChunkIndex, RecordNumber};
 use serde::{Deserialize, Serialize};
 
-use super::tally::FileView;
+use super::tally::{CountedChunk, FileView};
 
 const RUNS_PER_PAGE: usize = 256;
 /// A run stops growing once it reaches over this many chunk indices, so that finding a number in it takes little time.
@@ -113,15 +113,23 @@ impl Runs {
         &mut self,
         run: LongRun,
         mut growing: impl Iterator<Item = ChunkOrdinal>,
+        previous: Option<CountedChunk>,
         file: &impl FileView,
     ) {
         if let Some(last) = self.latest.last_mut() {
             let between = last.records.end..run.records.start;
+            let is_end_of = |it: CountedChunk| {
+                between
+                    == (ChunkOrdinal { chunk: it.index, ordinal: it.records }
+                        ..ChunkOrdinal::start_of(it.index + 1))
+            };
             if last.end() == run.first
                 && between.start <= between.end
                 && between.end.chunk.0.saturating_sub(last.records.start.chunk.0) < INDICES_PER_RUN
                 && !growing.any(|place| between.contains(&place))
-                && (between.is_empty() || count_records(between, file) == 0)
+                && (between.is_empty()
+                    || previous.is_some_and(is_end_of)
+                    || count_records(between, file) == 0)
             {
                 last.count += run.count;
                 last.records.end = run.records.end;

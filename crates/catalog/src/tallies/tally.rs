@@ -206,14 +206,15 @@ impl Tally {
             Standing::Final => ChunkIndex(u32::MAX),
         };
         if lease.next.chunk < uncertain {
+            let mut previous = None;
             for chunk in lease.chunks(file).take_while(|chunk| chunk.index < uncertain) {
                 let Some(steps_left) = work.steps_left.checked_sub(1) else { return false };
                 work.steps_left = steps_left;
-                self.number_chunk(nth, chunk, file);
+                self.number_chunk(nth, chunk, previous.replace(chunk), file);
             }
         }
         match standing {
-            Standing::Open { reported, .. } => self.number_until(nth, reported, file),
+            Standing::Open { reported, .. } => self.number_until(nth, reported, None, file),
             Standing::Undecided { are_disks_destroyed: false, .. } => {}
             Standing::Undecided { are_disks_destroyed: true, .. } => {
                 self.leap(LeapCause::DestroyedLease, 1);
@@ -236,18 +237,24 @@ impl Tally {
         self.unsettled.remove(nth);
     }
 
-    /// Numbers the rest of a chunk whose count is final.
-    fn number_chunk(&mut self, nth: usize, chunk: CountedChunk, file: &impl FileView) {
+    /// Numbers the rest of a chunk whose count is final. The `previous` chunk, if it is at hand, saves looking that up.
+    fn number_chunk(
+        &mut self,
+        nth: usize,
+        chunk: CountedChunk,
+        previous: Option<CountedChunk>,
+        file: &impl FileView,
+    ) {
         let end = ChunkOrdinal { chunk: chunk.index, ordinal: chunk.records };
         // Counts come from chunkservers, so one that has fallen isn't taken for a broken invariant.
         if end < self.unsettled[nth].next {
             self.renumber_from(nth, ChunkOrdinal::start_of(chunk.index), file);
         }
         while let Some(loss) = self.take_loss_through(chunk.lease, end) {
-            self.number_until(nth, loss.place, file);
+            self.number_until(nth, loss.place, previous, file);
             self.leap_once(loss.cause);
         }
-        self.number_until(nth, end, file);
+        self.number_until(nth, end, previous, file);
         self.pass_chunk(nth, chunk.index);
     }
 
@@ -269,7 +276,13 @@ impl Tally {
     }
 
     /// Numbers the records of one chunk that come before `end`. The lease's earlier chunks have been numbered.
-    fn number_until(&mut self, nth: usize, end: ChunkOrdinal, file: &impl FileView) {
+    fn number_until(
+        &mut self,
+        nth: usize,
+        end: ChunkOrdinal,
+        previous: Option<CountedChunk>,
+        file: &impl FileView,
+    ) {
         let Unsettled { lease, next, .. } = self.unsettled[nth];
         assert!(
             self.exclusive().is_none_or(|(it, _)| it.lease == lease),
@@ -283,7 +296,8 @@ impl Tally {
                 records: start..end,
             };
             self.next = run.end();
-            self.runs.push(run, self.unsettled.iter().filter(|it| it.lease != lease).map(|it| it.next), file);
+            let growing = self.unsettled.iter().filter(|it| it.lease != lease).map(|it| it.next);
+            self.runs.push(run, growing, previous, file);
         }
         self.unsettled[nth].next = start.max(end);
     }
@@ -407,7 +421,7 @@ impl Tally {
             && self.unsettled[nth].next.chunk <= chunk.index
         {
             match self.unsettled[nth].is_in_turn() {
-                true => self.number_chunk(nth, chunk, file),
+                true => self.number_chunk(nth, chunk, None, file),
                 false => self.pass_chunk(nth, chunk.index),
             }
         }
