@@ -8,6 +8,7 @@ A row that names no test or bug file rests on reading.
 | What was admitted | Outcome |
 |---|---|
 | BH3: the wait for a lease to run out begins again at each election | [BH3](bugs/BH3-each-election-restarted-a-leases-wait.md) |
+| BP1: repair stops at about 90% | [A backlog that fits may use the room for appends](space-and-disks.md#repair-took-the-space-that-appends-need) |
 | BP3: with most servers dead, elections restart grace periods | [They run on while three servers are up](timers-and-elections.md#no-mass-repair) |
 | After H191: a volume that moves quickly counts as a clone | [A copy is known by its stamp](bugs/H191-a-moved-volume-taken-for-a-copy.md#a-quicker-move) |
 | BH4: leases go back and forth between slow disks | [H316](bugs/H316-an-overloaded-leader-makes-more-work.md) |
@@ -53,7 +54,6 @@ Each is in [the known issues](../docs/known-issues.md). These have a test that i
 | H44: a crowd's cold start causes failovers | [Four remedies failed](bugs/H44-failovers-in-a-cold-start.md#what-is-left) | In that file |
 | BX4: full tables of writers end leases without limit | Each hand-over costs its writer at least 16,384 records or requests. Delaying it would stall the file's honest writers. Charging the token that meets the full table would let a hostile one put that charge on another | `a_token_that_fills_tables_of_writers…` |
 | X10 and after it: strangers keep clients out, and a fast clock costs nodes their priority | A client has no secret that a chunkserver can check. Forgetting a fast clock's proofs would let them be replayed | In [its file](bugs/X10-a-flood-of-challenges.md#what-is-left) |
-| BP1: repair stops at about 90% | Repair that [used that room](space-and-disks.md) stopped all appends. `status` names the cause | `repair_ends_in_a_cluster_that_only_just_has_room` |
 | BP4: a first freeze fails leases over | A pause may stall appends for only 300 ms, so [the timeout can't outlast it](failure-detector.md#the-choices). The failovers under packet loss weren't traced | `a_first_freeze_of_300_ms…` |
 | After H210: an election loses track of an unlisted copy | Audits and finalizing would have to change the same rows | `a_copy_whose_reply_was_lost_saves_its_chunk_under…` |
 | After H107: two lost frames are named in turn | The first one's end may be known only once it is given up | `a_seal_names_both_lost_frames_of_one_chunk` |

@@ -18,6 +18,11 @@ Free space comes from heartbeats, and repair can write a small disk's tenth betw
 
 **The price:** in a cluster that is over about 90% full, a chunk stays at two replicas, and a drain waits. `status` says so. A last copy may still use the tenth, since it can't be made later.
 
+**Later, the price was cut to the case that needs it** (BP1). The tenth protects appends from a repair that would fill the disks and still not end. So each scan now adds up the copies that are due, and if they all fit above the reserve, they may use the tenth.
+Comparing that sum with the cluster's free space would be wrong, since a server can't take a chunk that it already has: in the story, the two holders have all the room. So each server counts for the lesser of its room and the part of the backlog that it lacks.
+That is exact for a few servers, and can only be too hopeful where some servers share the same few chunks. The reserve then still stops the copies.
+Fifty chunks now go into room for 56, where repair used to stop. With room for 40, it stops at the tenth as before, and appends go on.
+
 ## A staggered boot copied nearly everything
 
 24 servers came back over 90 s, and 701 of 763 MiB were copied, since a last copy gets no grace period.

@@ -69,6 +69,8 @@ pub struct DiskStatus {
     pub total_bytes: u64,
     /// How much of its free space isn't kept for appends.
     pub spare_bytes: u64,
+    /// How much it can take, and still be given leases.
+    pub room_bytes: u64,
 }
 
 impl DiskStatus {
@@ -132,6 +134,10 @@ impl DiskStatusTable {
                     report
                         .free_bytes
                         .saturating_sub(registry.reserve_bytes(report) + usable_bytes / APPEND_ROOM_DIVISOR)
+                }),
+                room_bytes: report.map_or(0, |report| {
+                    let chunk_bytes = u64::from(catalog.chunk_size().bytes());
+                    report.free_bytes.saturating_sub(registry.reserve_bytes(report) + chunk_bytes)
                 }),
             };
             status_table

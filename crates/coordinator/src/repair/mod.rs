@@ -16,6 +16,7 @@
 //! Locks are taken in this order: the catalog, `manager`, the registry, `seals`, then any other.
 
 mod audit;
+mod backlog;
 mod boot;
 mod budget;
 pub(crate) mod chunkserver_calls;

@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use protocol::Handle;
-use protocol::coding::{DATA_PIECES, PIECES};
+use protocol::coding::{DATA_PIECES, PIECES, piece_bytes};
 use protocol::messages::housekeeping::ReplicationStats;
 
+use super::backlog::Backlog;
 use super::disk_status::{DiskStatus, DiskStatusTable, Liveness, NetworkLocation};
 use super::maintenance::{Maintained, stoppable_servers, vacated_servers};
 use super::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_changing_form};
@@ -39,6 +40,7 @@ pub struct ReplicationScan {
     pub replication: ReplicationStats,
     pub queues: Queues,
     pub rebalance_reach: Reach,
+    backlog: Backlog,
 }
 
 impl ReplicationScan {
@@ -93,6 +95,13 @@ impl ReplicationScan {
                         scan.judge_pieces(&PieceHealth { status_table, handle, pieces }, &row, wanted)
                     }
                 };
+                if priority.is_some_and(|it| it <= Priority::Drain) {
+                    let length = row.digest().length;
+                    match pieces {
+                        None => scan.backlog.add(length, row.holders.iter(), status_table),
+                        Some(pieces) => scan.backlog.add(piece_bytes(length), pieces.disks(), status_table),
+                    }
+                }
                 match priority {
                     None if !is_sampled => {}
                     _ if catalog.is_provisional(handle) => {}
@@ -110,6 +119,7 @@ impl ReplicationScan {
     /// Adds the scan of another share of the table.
     pub(super) fn merge(mut self, mut other: Self) -> Self {
         self.replication += other.replication;
+        self.backlog.merge(std::mem::take(&mut other.backlog));
         // The reach widens only if no share has a move within the narrower one.
         let reach = |it: &Self| (it.queues[Priority::Rebalance as usize].is_empty(), it.rebalance_reach);
         let narrowest = reach(&self).min(reach(&other));
@@ -247,10 +257,11 @@ pub async fn scan_loop(leader: Arc<Leader>) {
             (is_fully_replicated && is_placed_well && is_converted).then(|| (status_table.clone(), vacated));
         let is_balanced = scan.replication.under_replicated == 0
             && scan.queues[..=Priority::Rebalance as usize].iter().all(VecDeque::is_empty);
+        let does_backlog_fit = scan.backlog.fits(&status_table);
         if repair.audits.lock().outstanding() == 0 {
             repair.manager.lock().handle_clean_audits();
         }
-        repair.manager.lock().handle_scan(scan.queues, scan.rebalance_reach);
+        repair.manager.lock().handle_scan(scan.queues, scan.rebalance_reach, does_backlog_fit);
         repair.manager_changed.notify_one();
         let is_paused = is_balanced && waits_for_unavailable_disk(&catalog, &status_table);
         repair.is_rebalance_paused.store(is_paused, Ordering::Relaxed);

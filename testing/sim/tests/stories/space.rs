@@ -153,7 +153,6 @@ fn repair_leaves_room_for_appends() {
 }
 
 #[test]
-#[should_panic(expected = "repair stopped though all would fit")] // Known bug BP1
 fn repair_ends_in_a_cluster_that_only_just_has_room() {
     repair_fifty_chunks_into(70, |info| assert!(is_settled(info), "{info:?}"));
     repair_fifty_chunks_into(56, |info| assert!(is_settled(info), "repair stopped though all would fit"));

@@ -60,6 +60,8 @@ pub struct RepairManager {
     stuck_priorities: BTreeSet<Priority>,
     demands: Demands,
     rebalance_reach: Reach,
+    /// The last scan found that the disks have room for all of [the backlog](super::backlog).
+    does_backlog_fit: bool,
     running: FxHashSet<Handle>,
     jobs_by_disk: FxHashMap<DiskNumber, u32>,
     recent_writes: RecentWrites,
@@ -115,6 +117,7 @@ impl RepairManager {
             stuck_priorities: BTreeSet::new(),
             demands: Demands::default(),
             rebalance_reach: Reach::default(),
+            does_backlog_fit: false,
             running: FxHashSet::default(),
             jobs_by_disk: FxHashMap::default(),
             recent_writes: RecentWrites::default(),
@@ -126,7 +129,8 @@ impl RepairManager {
         }
     }
 
-    pub fn handle_scan(&mut self, mut queues: Queues, rebalance_reach: Reach) {
+    pub fn handle_scan(&mut self, mut queues: Queues, rebalance_reach: Reach, does_backlog_fit: bool) {
+        self.does_backlog_fit = does_backlog_fit;
         self.rebalance_reach = rebalance_reach;
         // A scan knows only of holders, so it leaves out a chunk whose holders are all away.
         queues[Priority::LastCopy as usize].extend(self.partial_sources.keys());
