@@ -2,7 +2,6 @@
 
 use std::sync::OnceLock;
 
-use bytes::Bytes;
 use protocol::frame::{Codec, HEADER_BYTES, Header};
 use protocol::{Principal, Refusal, pack};
 use rpc::{Unpackers, WeakMap};
@@ -42,12 +41,12 @@ impl PackChecker {
                 Codec::Lz4 => claim.unpacked_bytes_max() + LZ4_BLOCK_BYTES_MAX,
                 _ => claim.unpacked_bytes_max(),
             };
-            let payload = Bytes::copy_from_slice(&frame[HEADER_BYTES..]);
-            let decode = move || pack::unpack(claim, payload).map(drop);
+            let payload = &frame[HEADER_BYTES..];
             let decoded = match unpacked_bytes.checked_sub(quick_bytes) {
-                None => decode(),
+                None => pack::check(claim, payload),
                 Some(excess) => {
-                    let share = self.shares.get(sender);
+                    let (share, payload) = (self.shares.get(sender), payload.to_vec());
+                    let decode = move || pack::check(claim, &payload);
                     share.get_or_init(|| self.all.share(THREADS_PER_SENDER)).run(excess, decode).await
                 }
             };

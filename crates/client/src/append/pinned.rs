@@ -67,14 +67,16 @@ impl PinnedLease {
 
 impl PinnedWriter {
     /// Sends a pack at once. The future gives its first record's number, as [`Appender::number_of`](super::Appender::number_of)
-    /// does. After an error, the pack may or may not be stored.
+    /// does. After an error, the pack may or may not be stored. A primary refuses it unless `payload_checksum` is right.
     pub fn append(
         &self,
         pack: Pack,
         payload: Bytes,
+        payload_checksum: u32,
         deadline: Instant,
     ) -> impl Future<Output = Result<Option<RecordNumber>, Error>> + use<> {
-        let (frame, (outcome, stored)) = (Frame::new(Some(pack), payload), oneshot::channel());
+        let frame = Frame { pack: Some(pack), payload, payload_checksum };
+        let (outcome, stored) = oneshot::channel();
         let ack = AckSender { outcome, room: 0 };
         let queued =
             self.sender.append_pinned(self.key, |writer| writer.push(frame, Deadlines::at(deadline), ack));

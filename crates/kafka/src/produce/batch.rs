@@ -24,7 +24,8 @@ pub struct Batch {
     pub producer: Option<(ProducerId, Claim)>,
     pub pack: Pack,
     pub payload: Bytes,
-    /// That of the payload.
+    pub payload_checksum: u32,
+    /// What it is recognised by. That is its payload's, unless it has been found to be a stored batch with other times.
     pub checksum: u32,
     pub latest_time_ms: i64,
 }
@@ -89,7 +90,15 @@ impl Batch {
         // Some producers leave the latest time out, and Kafka works it out too.
         let times = Times { max_ms: contents.latest_time_ms.unwrap_or(times.max_ms), ..times };
         let payload = pack::payload_of(records, Some(times), rest);
-        Ok(Self { producer, pack, checksum: crc(&payload), payload, latest_time_ms: times.max_ms })
+        let checksum = crc(&payload);
+        Ok(Self {
+            producer,
+            pack,
+            payload,
+            payload_checksum: checksum,
+            checksum,
+            latest_time_ms: times.max_ms,
+        })
     }
 
     /// Whether a stored frame has the same keys, values and headers, whatever its times and compression.

@@ -213,9 +213,9 @@ impl Producer {
             }
             self.sequences.handle_sent(sequence, batch.pack.records);
             let writer = session.writer.get_or_insert_with(|| session.lease.writer(self.writer, sequence));
-            session
-                .in_flight
-                .push_back((sequence, Box::pin(writer.append(batch.pack, batch.payload.clone(), *deadline))));
+            let appending =
+                writer.append(batch.pack, batch.payload.clone(), batch.payload_checksum, *deadline);
+            session.in_flight.push_back((sequence, Box::pin(appending)));
             self.unanswered[session.in_flight.len() - 1].was_sent = true;
         }
     }

@@ -58,14 +58,30 @@ pub fn unpack(pack: Pack, payload: Bytes) -> Result<Unpacked, BadPack> {
         Codec::None => payload.slice_ref(encoded),
         codec => compression::decompress(codec, encoded, pack.unpacked_bytes_max())?.into(),
     };
-    let Contents { records, appended_bytes, .. } = walk(&bytes, times)?;
+    check_claim(pack, &bytes, times)?;
+    Ok(Unpacked { bytes, records: pack.records, times })
+}
+
+/// Whether [`unpack`] would succeed. It copies nothing of a pack that isn't compressed.
+pub fn check(pack: Pack, payload: &[u8]) -> Result<(), BadPack> {
+    let (times, encoded) = split_payload(payload).ok_or(BadPack::Malformed)?;
+    match pack.codec {
+        Codec::None => check_claim(pack, encoded, times),
+        codec => {
+            check_claim(pack, &compression::decompress(codec, encoded, pack.unpacked_bytes_max())?, times)
+        }
+    }
+}
+
+fn check_claim(pack: Pack, unpacked: &[u8], times: Option<Times>) -> Result<(), BadPack> {
+    let Contents { records, appended_bytes, .. } = walk(unpacked, times)?;
     if records != pack.records {
         return Err(BadPack::Count);
     }
     if appended_bytes != pack.appended_bytes as usize {
         return Err(BadPack::Size);
     }
-    Ok(Unpacked { bytes, records, times })
+    Ok(())
 }
 
 /// What a pack's records come to.

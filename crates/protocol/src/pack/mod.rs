@@ -10,7 +10,7 @@ mod decode;
 pub use build::{Compression, KafkaFields, NewRecord, PackBuilder, payload_of};
 pub use compression::may_compress;
 pub use decode::{
-    BadPack, Bookmark, Contents, Headers, PackedRecord, Unpacked, examine, split_payload, unpack,
+    BadPack, Bookmark, Contents, Headers, PackedRecord, Unpacked, check, examine, split_payload, unpack,
 };
 
 /// The most that a pack's records may take once they are decompressed.
