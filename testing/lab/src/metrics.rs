@@ -153,6 +153,10 @@ impl Measures<'_> {
             Metric::LeaseMoves => self.samples.growth(|ends| ends.for_any_reason, &window_s),
             Metric::MaxWidth => self.max_width(expect, &window_s),
             Metric::WidthChanges => self.width_changes(expect, &window_s),
+            Metric::WidenedFiles => {
+                let times = self.widths_of(expect).flat_map(|widths| widths.widened_at.values());
+                times.filter(|at| window_s.contains(at)).count() as f64
+            }
             Metric::BystanderStallMs => self.bystander_stall_ms(producers, &window_s),
             Metric::PeakMemoryMib => {
                 let samples = self.samples.memory.iter().filter(|sample| window_s.contains(&sample.0));

@@ -18,6 +18,8 @@ pub struct Widths {
     pub files: std::collections::BTreeSet<FileId>,
     /// When each listing was made, and the most leases that one file had.
     pub samples: Vec<(Time, u32)>,
+    /// When each file was first listed with several leases.
+    pub widened_at: std::collections::BTreeMap<FileId, Time>,
 }
 
 /// Lists every set until `end_s`, and never so often as to be a load of its own.
@@ -30,6 +32,9 @@ pub async fn sample(inspector: &Inspector, sets: &[FileNames], clock: Clock, end
             // Without a leader there is no sample, and no file's width changes.
             let Ok(files) = inspector.list(names, TIMEOUT).await else { continue };
             widths.files.extend(files.iter().map(|(_, file)| file.id));
+            for (_, file) in files.iter().filter(|(_, file)| file.width > 1) {
+                widths.widened_at.entry(file.id).or_insert(clock.now());
+            }
             widths.samples.push((clock.now(), files.iter().map(|(_, file)| file.width).max().unwrap_or(0)));
         }
         runtime::sleep((began.elapsed() * 3).clamp(INTERVAL, TIMEOUT)).await;

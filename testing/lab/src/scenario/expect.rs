@@ -48,6 +48,7 @@ pub enum Metric {
     StoredPct,
     MaxWidth,
     WidthChanges,
+    WidenedFiles,
     BystanderStallMs,
     RetentionPct,
 }
@@ -58,20 +59,19 @@ impl Metric {
     }
 
     pub fn is_of_widths(self) -> bool {
-        matches!(self, Self::MaxWidth | Self::WidthChanges)
+        matches!(self, Self::MaxWidth | Self::WidthChanges | Self::WidenedFiles)
     }
 
     /// Whether the metric comes from watching the nodes during a run, and not from the clients' history.
     pub fn is_of_cluster(self) -> bool {
         self.counts_lease_ends()
+            || self.is_of_widths()
             || matches!(
                 self,
                 Self::RepairMb
                     | Self::RepairS
                     | Self::PeakMemoryMib
                     | Self::StoredPct
-                    | Self::MaxWidth
-                    | Self::WidthChanges
                     | Self::BystanderStallMs
             )
     }
@@ -133,7 +133,7 @@ impl Expect {
             Metric::TailLagP99Ms => {
                 readers.filter(|group| group.kind.follows()).map(|group| &group.name).collect()
             }
-            Metric::MaxWidth | Metric::WidthChanges => {
+            Metric::MaxWidth | Metric::WidthChanges | Metric::WidenedFiles => {
                 scenario.files.iter().map(|set| &set.name).chain(producers).collect()
             }
             _ => producers.collect(),

@@ -270,11 +270,17 @@ fn the_report_tells_a_change_of_lease_from_a_slow_server() {
 
 #[test]
 fn the_greatest_width_has_the_peaks_between_samples() {
-    let widths = Widths { files: [FileId(1)].into(), samples: vec![(3.0, 1), (5.5, 2), (7.0, 1), (9.0, 1)] };
+    let widths = Widths {
+        files: [FileId(1)].into(),
+        samples: vec![(3.0, 1), (5.5, 2), (7.0, 1), (9.0, 1)],
+        widened_at: [(FileId(1), 5.5)].into(),
+    };
     let samples = Samples { widths: vec![widths], ..Samples::default() };
     assert_eq!(measure_wide("metric = 'max_width', of = 'p'", &samples), 3.0);
     assert_eq!(measure_wide("metric = 'max_width', of = 'q', window = [6.5, 10]", &samples), 1.0);
     assert_eq!(measure_wide("metric = 'width_changes'", &samples), 2.0);
+    assert_eq!(measure_wide("metric = 'widened_files', window = [5, 7]", &samples), 1.0);
+    assert_eq!(measure_wide("metric = 'widened_files', window = [7, 10]", &samples), 0.0);
     assert_eq!(measure_wide("metric = 'width_changes', window = [8, 10]", &samples), 0.0);
 }
 
