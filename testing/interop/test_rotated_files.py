@@ -331,6 +331,27 @@ def test_a_stream_has_a_file_that_was_moved_twice_though_its_old_directories_are
     assert batch(reader, first, plan(reader, first)) == [1]
 
 
+@pytest.mark.parametrize("was_found", [False, True])
+def test_a_stream_stops_at_a_file_that_was_removed_with_records_that_no_batch_had(cluster, fs, path, was_found, capsys):
+    fill(fs, f"{path}/read", [0])
+    if was_found:
+        fill(fs, f"{path}/day/app", [1])
+    reader = stream(cluster, path)
+    first = plan(reader)
+    fill(fs, f"{path}/empty", [])
+    for name in ["read", "empty"]:
+        fs.rm(f"{path}/{name}")
+    assert plan(reader, first) == first
+    fill(fs, f"{path}/day/app", [2])
+    fs.rm(f"{path}/day", recursive=True)
+    for stopped in [reader, reader, stream(cluster, path)]:
+        with pytest.raises(tallyfs.NotFound, match=r"has been removed.*allow_gaps"):
+            plan(stopped, first)
+    mended = plan(stream(cluster, path, allow_gaps="true"), first)
+    assert capsys.readouterr().err.count("has been removed") == 1
+    assert plan(stream(cluster, path), mended) == mended
+
+
 def test_a_stream_fails_if_the_cluster_doesnt_know_the_moves_since_its_checkpoint(cluster, fs, path):
     fill(fs, f"{path}/app", [0])
     lost = plan(stream(cluster, path)) | {"next move": 10**9}

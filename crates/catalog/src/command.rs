@@ -206,6 +206,7 @@ pub enum Command {
     NoteKafkaRoot(Added<3>, FilePath),
     /// An operator is about to set the cluster's time back by this much (K8).
     NoteTimeSetBack(Added<3>, Duration),
+    AdvanceDirectoryPlace(protocol::messages::consumers::AdvanceDirectoryPlace),
 }
 
 impl Command {
@@ -267,6 +268,7 @@ pub enum Answer {
     /// The outcome of each command of a group.
     Group(Added<1>, Vec<Result<(), Refusal>>),
     ProducerIds(Added<3>, std::ops::Range<u64>),
+    DirectoryPlace(Added<3>, protocol::messages::consumers::DirectoryPlace),
 }
 
 /// What the leader has to look at again.
@@ -418,6 +420,7 @@ impl Catalog {
                 return self.apply_once(request.nonce, |catalog| catalog.change_consumer(&request));
             }
             Command::ConsumerSteps(_, steps) => return Ok(self.apply_consumer_steps(steps)),
+            Command::AdvanceDirectoryPlace(request) => return self.advance_directory_place(&request),
             Command::ClaimBatch(request) => return self.claim_batch(request).map(Answer::Claim),
             Command::FinishBatch(request) => return Ok(Answer::IsSoleSender(self.finish_batch(request))),
             Command::Finalize(level) => self.finalize(level),

@@ -164,6 +164,7 @@ pub struct Catalog {
     batches: batches::Batches,
     consumers: consumers::Consumers,
     moves: departures::Moves,
+    directory_places: evicting_table::EvictingTable<protocol::messages::consumers::DirectoryPlace>,
     producers: producers::Producers,
     kafka_offsets: kafka_offsets::KafkaOffsets,
     kafka_departures: kafka_departures::KafkaDepartures,

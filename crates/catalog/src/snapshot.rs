@@ -33,6 +33,8 @@ pub const CONCURRENT_LEASE: u8 = 19;
 pub const WIDTH_RULE: u8 = 20;
 pub const REVISION: u8 = 21;
 pub const MOVE: u8 = 27;
+pub const REMOVED_NODE: u8 = 150;
+pub const DIRECTORY_PLACE: u8 = 151;
 pub const TRASH_ORIGIN: u8 = 25;
 pub const PRODUCER: u8 = 29;
 pub const BATCH: u8 = 30;
@@ -118,6 +120,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.trash_origins), &mut parts);
         Table::save(catalog.of(|it| &it.revisions), &mut parts);
         Table::save(catalog.of(|it| &it.moves), &mut parts);
+        Table::save(catalog.of(|it| &it.directory_places), &mut parts);
         Table::save(catalog.of(|it| &it.producers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_producer_ids), &mut parts);
@@ -185,7 +188,8 @@ impl Catalog {
             RETENTION => self.retentions.restore(id, bytes)?,
             WIDTH_RULE => self.width_rules.restore(id, bytes)?,
             REVISION => self.revisions.restore(id, bytes)?,
-            MOVE => self.moves.restore(id, bytes)?,
+            MOVE | REMOVED_NODE => self.moves.restore(id, bytes)?,
+            DIRECTORY_PLACE => self.directory_places.restore(id, bytes)?,
             TRASH_ORIGIN => self.trash_origins.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
             KAFKA_FILE | KAFKA_WRITER | UNFOLDED_CHUNK => self.kafka_writers.restore(id, bytes)?,

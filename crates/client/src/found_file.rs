@@ -98,7 +98,7 @@ impl Client {
             }
             Some(Err(error)) => return Err(error),
         };
-        selection.departures(self, first_move).await
+        selection.departures(self, first_move, None).await
     }
 
     /// In order of path.

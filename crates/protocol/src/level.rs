@@ -310,7 +310,7 @@ pub enum Feature {
     #[error("reading files as S3 objects")]
     Objects,
 
-    /// The catalog remembers renames within a directory too, and numbers each move by its entry of the log.
+    /// The catalog remembers removals, and renames within a directory too, and numbers each move by its entry of the log.
     #[error("following files through renames")]
     Renames,
 

@@ -1,6 +1,6 @@
 //! Questions about a file that has been found, which go by its id. Python holds such a file as JSON.
 
-use client::{Error, FileId, FoundFile};
+use client::{Error, FileId, FoundFile, RecordNumber};
 use pyo3::prelude::*;
 
 use crate::errors::raise;
@@ -56,6 +56,14 @@ pub fn list_departures(
     let listed = session.run(py, async |client| client.list_departures(path, first_move).await)?;
     let departures = listed.departures.iter().map(|it| (it.move_number, it.file.0)).collect();
     Ok((listed.cluster.to_string(), listed.remembered.start, listed.remembered.end, departures))
+}
+
+/// The move that removed a file, if that is known, and whether the file may have had records from number `place` on.
+#[pyfunction]
+pub fn removal_of(py: Python<'_>, session: &Session, id: u64, place: u64) -> PyResult<Option<(u64, bool)>> {
+    let place = Some(RecordNumber(place));
+    let removal = session.run(py, async |client| client.removal_of(FileId(id), None, place).await)?;
+    Ok(removal.map(|it| (it.move_number, !it.took_nothing())))
 }
 
 /// The file's first number, the number below which it is trimmed, and the next that the catalog will give.

@@ -179,8 +179,15 @@ impl Catalog {
 
     /// Removes one consumer of a file that is being purged, and returns whether it had any.
     pub(crate) fn purge_a_consumer(&mut self, file: FileId) -> bool {
-        let first = self.consumers.of_file(file).next().map(|(key, _)| key);
-        first.inspect(|key| self.remove_consumer(*key)).is_some()
+        let Some((key, consumer)) = self.consumers.of_file(file).next() else { return false };
+        self.remember_purged_consumer(file, consumer.name.clone(), consumer.place.lowest_unfinished());
+        self.remove_consumer(key);
+        true
+    }
+
+    /// The lowest number that it hasn't committed, even in a file that has been removed.
+    pub(crate) fn place_of_consumer(&self, file: FileId, name: &ConsumerName) -> Option<RecordNumber> {
+        self.consumers.find(file, name).map(|(_, consumer)| consumer.place.lowest_unfinished())
     }
 
     /// The numbers from `end` on will be given to new records, though a base may have given them out before (T4).

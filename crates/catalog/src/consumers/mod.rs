@@ -5,6 +5,7 @@
 
 mod commands;
 mod committed;
+mod directories;
 mod groups;
 mod lag;
 mod place;

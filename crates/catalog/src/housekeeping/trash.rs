@@ -140,6 +140,7 @@ impl Catalog {
         self.check_rule_is_known(id, to, seen)?;
         let rules = self.undeleted_rules(id, to);
         let directory = self.make_directory(&above)?;
+        self.remember_undelete(id);
         self.move_node(id, NodeLocation::In { directory, name: name.into() });
         self.set_undeleted_rules(id, rules);
         self.follow_arrival(to, id, false);
@@ -172,6 +173,7 @@ impl Catalog {
     }
 
     fn mark_for_purge(&mut self, id: FileId) {
+        self.remember_purge(id);
         let path = self.path_of(id).parse().unwrap_or_else(|_| FilePath::root());
         self.move_node(id, NodeLocation::Trash { path, removed: self.now(), expires: PURGING });
     }
@@ -189,6 +191,7 @@ impl Catalog {
             && self.table.rows(id, ChunkIndex(0)).next().is_none()
             && !self.pins.is_source(id)
         {
+            self.remember_purged_end(id);
             self.forget_offsets_of(id);
             self.set_file_size(id, Default::default());
             self.byte_rules.set(id, None);

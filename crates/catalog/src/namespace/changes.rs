@@ -98,10 +98,11 @@ impl Catalog {
             self.check_rename_ends_no_topic(rename, |_| false)?;
             leaving = self.offsets_left_by(moving, old);
         }
-        old.map_or(Ok(()), |old| self.move_to_trash(old, to))?;
+        old.map_or(Ok(()), |old| self.check_may_trash(old, to))?;
+        self.remember_move(moving, from, directory, old.map(|old| (old, to)));
+        old.inspect(|old| self.move_to_trash(*old, to));
         self.note_offsets_left(leaving);
         self.revise_name_of(moving);
-        self.remember_move(moving, from, directory);
         self.move_node(moving, NodeLocation::In { directory, name: name.into() });
         self.follow_arrival(to, moving, old.is_some());
         Ok(())
@@ -123,24 +124,36 @@ impl Catalog {
         if self.has(Feature::EndedTopics) {
             self.check_removal_ends_no_topic(remove, |_| false)?;
         }
-        self.move_to_trash(id, path)
+        self.check_may_trash(id, path)?;
+        self.remember_removal(id, path);
+        self.move_to_trash(id, path);
+        Ok(())
+    }
+
+    /// Only a long path adds to what is used, and then whoever removes it is charged.
+    fn check_may_trash(&self, id: FileId, path: &FilePath) -> Result<(), Refusal> {
+        self.check_may_shed_quota(id, path)?;
+        match self.trash_location(path).quota_units() {
+            ..=1 => Ok(()),
+            units => self.check_name_quota(units),
+        }
+    }
+
+    fn trash_location(&self, path: &FilePath) -> NodeLocation {
+        let expires = self.uptime() + self.settings().trash_retention;
+        NodeLocation::Trash { path: path.clone(), removed: self.now(), expires }
     }
 
     /// Moves a node to the trash. [`follow_changed_files`](Self::follow_changed_files) then ends the leases under it.
-    fn move_to_trash(&mut self, id: FileId, path: &FilePath) -> Result<(), Refusal> {
-        self.check_may_shed_quota(id, path)?;
-        let expires = self.uptime() + self.settings().trash_retention;
-        let location = NodeLocation::Trash { path: path.clone(), removed: self.now(), expires };
-        // Only a long path adds to what is used, and then whoever removes it is charged.
+    fn move_to_trash(&mut self, id: FileId, path: &FilePath) {
+        let location = self.trash_location(path);
         if location.quota_units() > 1 {
-            self.check_name_quota(location.quota_units())?;
             self.charge_node_to_caller(id);
         }
         self.revise_name_of(id);
         self.record_origin(id);
         self.move_node(id, location);
         self.changes.push(Change::File(id));
-        Ok(())
     }
 
     /// Puts a new directory in a file's place, with the file in it under `inner_name`, and returns the directory.

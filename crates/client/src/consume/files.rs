@@ -16,7 +16,7 @@ use crate::{Client, Error, FoundFile};
 /// own [`Consumer`] of the one name, and each batch is from one file.
 ///
 /// It takes the files in the order that a [`FilesReader`](crate::FilesReader) does, and so first finishes those
-/// that have left while no consumer was running. [`Client::consume_files`] makes one.
+/// that have left while no consumer was running. It fails if one was removed unfinished. [`Client::consume_files`] makes one.
 pub struct FilesConsumer(Files);
 
 enum Files {
@@ -41,16 +41,19 @@ impl Client {
             Ok(consumer) => return Ok(FilesConsumer(Files::One(Box::new(consumer)))),
             Err(error) => Selection::instead_of(path, error)?,
         };
+        let name = parse_name(name)?;
         let plan = Plan::<FileConsumer> {
             client: self.clone(),
             selection,
             follows: options.follow,
             allows_gaps: options.allow_gaps,
             on_gap: options.on_gap.clone(),
-            options: (parse_name(name)?, options),
+            consumer: Some(name.clone()),
+            named_removals: Default::default(),
+            options: (name, options),
         };
-        let saved = left_unfinished(&plan, &plan.options.0).await?;
-        Ok(FilesConsumer(Files::Many(Box::new(FileSet::open(plan, (), saved).await?))))
+        let known = left_unfinished(&plan, &plan.options.0).await?;
+        Ok(FilesConsumer(Files::Many(Box::new(FileSet::open(plan, (), known).await?))))
     }
 }
 

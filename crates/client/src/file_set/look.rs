@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use protocol::messages::consumers::ConsumerName;
+use protocol::messages::namespace::Removal;
 use protocol::{FileId, FilePath};
 
 use super::{Selection, Source};
@@ -25,6 +28,9 @@ pub struct Plan<S: Source> {
     pub follows: bool,
     pub allows_gaps: bool,
     pub on_gap: OnGap,
+    pub consumer: Option<ConsumerName>,
+    /// The removals that have been warned of, by their moves. Both a file's source and the next look may meet one.
+    pub named_removals: Mutex<BTreeSet<(u64, FileId)>>,
 }
 
 /// Files that may have left the selection, each with a path that it had there, or else with the selection's own.
@@ -69,10 +75,16 @@ impl<S: Source> Plan<S> {
             listed => listed?,
         };
         // This comes after the listing, or a file that left in between would be in neither.
-        let (next_move, departed) = self.departures(first_move).await?;
+        let (next_move, departed, removed) = self.departures(first_move).await?;
         let present = BTreeSet::from_iter(listed.iter().map(|file| file.id));
-        let left = known.owed.clone().into_iter().chain(departed).filter(|(id, _)| !present.contains(id));
-        let mut new = self.unlisted(left.collect()).await?;
+        let left = known.owed.clone().into_iter().chain(departed);
+        let mut left = OldPaths::from_iter(left.filter(|(id, _)| !present.contains(id) && !known.open.contains(id)));
+        for (file, removal) in removed {
+            if let Some(path) = left.remove(&file) {
+                self.pass_removal(file, path.as_str(), removal).await?;
+            }
+        }
+        let mut new = self.unlisted(left).await?;
         new.extend(listed);
         new.retain(|file| !known.open.contains(&file.id));
         self.check_count(known.open.len() + new.len())?;
@@ -82,16 +94,21 @@ impl<S: Source> Plan<S> {
         Ok(Look { present, opened: opened.into_iter().flatten().collect(), next_move })
     }
 
-    /// The cluster's next move, and the files that moves have taken from the selection since `first_move`.
-    async fn departures(&self, first_move: Option<u64>) -> Result<(Option<u64>, OldPaths), Error> {
+    /// The cluster's next move, the files that moves have taken from the selection since `first_move`, and which of those are removed.
+    async fn departures(
+        &self,
+        first_move: Option<u64>,
+    ) -> Result<(Option<u64>, OldPaths, BTreeMap<FileId, Removal>), Error> {
         if self.client.snapshot.is_some() {
-            return Ok((None, OldPaths::new()));
+            return Ok(Default::default());
         }
-        let page = self.selection.departures(&self.client, first_move).await?;
+        self.named_removals.lock().retain(|(number, _)| first_move <= Some(*number));
+        let page = self.selection.departures(&self.client, first_move, self.consumer.clone()).await?;
         if first_move.is_some_and(|first| !(page.remembered.start..=page.remembered.end).contains(&first)) {
             self.pass_forgotten_moves()?;
         }
-        Ok((Some(page.remembered.end), page.departures.iter().map(|it| it.file).zip(page.paths.0).collect()))
+        let departed = page.departures.iter().map(|it| it.file).zip(page.paths.0).collect();
+        Ok((Some(page.remembered.end), departed, page.removed.0))
     }
 
     pub fn pass_forgotten_moves(&self) -> Result<(), Error> {
@@ -136,7 +153,7 @@ impl<S: Source> Plan<S> {
         };
         match opening.await {
             Ok(opened) => Ok(Some(opened)),
-            Err(error) => self.pass_loss_of(path.as_str(), error).map(|()| None),
+            Err(error) => self.pass_loss_of(id, path.as_str(), error).await.map(|()| None),
         }
     }
 
@@ -144,18 +161,5 @@ impl<S: Source> Plan<S> {
         let refuse =
             |reason| Error::Unavailable(format!("there is no memory to read so many files: {reason}"));
         self.client.config().reader_memory.as_ref().map(|it| it.reserve(bytes).map_err(refuse)).transpose()
-    }
-
-    /// Says so if the read goes on without the rest of a file that has given this error, and otherwise gives the error that it
-    /// stops with. Nothing shows whether a removed file had been read to its end.
-    pub fn pass_loss_of(&self, path: &str, error: Error) -> Result<(), Error> {
-        match error {
-            Error::Removed | Error::Forbidden(_) if self.allows_gaps => {
-                self.on_gap.in_file(path).report(&Gap::Removed);
-                Ok(())
-            }
-            Error::Removed => Err(Error::from(Gap::Removed).in_file(path)),
-            error => Err(error.in_file(path)),
-        }
     }
 }

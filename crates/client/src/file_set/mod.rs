@@ -2,9 +2,10 @@
 //!
 //! [`selection`] says which files those are, and a [`look`] opens any that are new. A [`FileSet`] then reads each to its end,
 //! in order and a few at a time, which bounds the memory of a backlog. A follower then follows the file until it leaves the
-//! selection, and reads it to its end once more.
+//! selection, and reads it to its end once more. [`removals`] says what happens if it can't.
 
 mod look;
+mod removals;
 mod selection;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,8 +19,8 @@ use protocol::FileId;
 use runtime::Task;
 use tokio::sync::watch;
 
-use self::look::{Known, Look, OpenedFile};
-pub use self::look::{OldPaths, Plan};
+use self::look::{Look, OpenedFile};
+pub use self::look::{Known, Plan};
 pub use self::selection::Selection;
 use crate::consume::is_passing;
 use crate::{Error, FoundFile};
@@ -72,6 +73,8 @@ enum Pass {
     /// It has left, and its source has yet to be reopened.
     ToFinish,
     Last,
+    /// It has been removed, or is beyond the token's rights, and the read goes on without it.
+    Gone,
 }
 
 type Waited<S> = (Box<Entry<S>>, Result<bool, Error>);
@@ -117,8 +120,14 @@ impl<S: Source> Entry<S> {
 
     async fn wait(&mut self, plan: &Plan<S>) -> Result<bool, Error> {
         loop {
-            match self.try_wait(plan).await {
-                Err(error) if plan.follows && is_passing(&error) => {
+            let mut waited = self.try_wait(plan).await;
+            if let Err(error) = waited {
+                let FoundFile { path, opened } = &self.opened.file;
+                let passing = plan.pass_loss_of(opened.file, path, error).await;
+                waited = passing.inspect(|()| self.pass = Pass::Gone).map(|()| false);
+            }
+            match waited {
+                Err(error) if plan.follows && is_passing(error.cause()) => {
                     // A follower waits without limit, but mustn't hold the other files up meanwhile.
                     if self.pass == Pass::First {
                         return Ok(false);
@@ -135,6 +144,7 @@ impl<S: Source> Entry<S> {
         loop {
             self.pass = match self.pass {
                 Pass::First | Pass::Last => return source.wait().await,
+                Pass::Gone => return Ok(false),
                 Pass::ToFollow => source.reopen(plan, file, true).await.map(|()| Pass::Following)?,
                 Pass::ToFinish => source.reopen(plan, file, false).await.map(|()| Pass::Last)?,
                 Pass::Following => tokio::select! {
@@ -148,15 +158,10 @@ impl<S: Source> Entry<S> {
 }
 
 impl<S: Source, O: Observer<S>> FileSet<S, O> {
-    /// `saved` is what an earlier run has left: the files that are owed, and the first move that it hasn't seen.
-    pub async fn open(
-        plan: Plan<S>,
-        observer: O,
-        saved: Option<(OldPaths, Option<u64>)>,
-    ) -> Result<Self, Error> {
-        let (plan, has_looked) = (Arc::new(plan), saved.is_some());
-        let (owed, next_move) = saved.unwrap_or_default();
-        let look = plan.clone().look(Known { owed, next_move, has_looked, ..Known::default() }).await?;
+    /// `known` is what an earlier run has left.
+    pub async fn open(plan: Plan<S>, observer: O, known: Known) -> Result<Self, Error> {
+        let (plan, next_move) = (Arc::new(plan), known.next_move);
+        let look = plan.clone().look(known).await?;
         let mut set = Self {
             plan,
             observer,
@@ -204,22 +209,13 @@ impl<S: Source, O: Observer<S>> FileSet<S, O> {
             if is_first_pass { self.begun.push_front(waiting) } else { self.followed.push(waiting) }
         }
         while let Some((entry, waited)) = self.next_waited().await? {
-            let FoundFile { path, opened } = entry.file();
-            self.observer.note(opened.file, entry.source());
-            let outcome = match waited.map_err(|error| self.plan.pass_loss_of(path, error)) {
-                Ok(false) => {
-                    self.handle_end(entry);
-                    continue;
-                }
-                Err(Ok(())) => {
-                    self.forget(opened.file);
-                    continue;
-                }
-                Ok(true) => Ok(true),
-                Err(Err(error)) => Err(error),
-            };
-            self.current = Some(entry);
-            return outcome;
+            self.observer.note(entry.file().opened.file, entry.source());
+            if waited == Ok(false) {
+                self.handle_end(entry);
+            } else {
+                self.current = Some(entry);
+                return waited;
+            }
         }
         Ok(false)
     }
@@ -290,7 +286,7 @@ impl<S: Source, O: Observer<S>> FileSet<S, O> {
         if self.plan.follows && entry.pass == Pass::First {
             entry.pass = if has_left { Pass::ToFinish } else { Pass::ToFollow };
             self.followed.push(self.spawn(entry, None));
-        } else if has_left {
+        } else if has_left || entry.pass == Pass::Gone {
             self.forget(entry.file().opened.file);
         }
     }

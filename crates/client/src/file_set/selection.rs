@@ -1,6 +1,9 @@
 //! Which files a directory or a pattern stands for.
 
+use std::collections::BTreeMap;
+
 use glob::Pattern;
+use protocol::messages::consumers::ConsumerName;
 use protocol::level::{Added, Feature};
 use protocol::messages::namespace::{Departure, DeparturePage, ListDepartures};
 use protocol::{FileId, FilePath};
@@ -82,30 +85,32 @@ impl Selection {
         }
     }
 
-    /// Every move from `first_move` on that took a file from a path which is selected, in one page.
+    /// Every move or removal from `first_move` on that took a file from a path which is selected, in one page.
     pub(crate) async fn departures(
         &self,
         client: &Client,
         first_move: Option<u64>,
+        consumer: Option<ConsumerName>,
     ) -> Result<DeparturePage, Error> {
         if self.is_pattern() {
             client.known_level().require(Feature::Renames)?;
         }
         let from = first_move.map(|move_number| Departure { move_number, file: FileId(0) });
-        let mut request = ListDepartures { added: Added, path: self.root.clone(), from };
-        let (mut departures, mut paths) = (Vec::new(), Vec::new());
+        let mut request = ListDepartures { added: Added, path: self.root.clone(), from, consumer: consumer.into() };
+        let (mut departures, mut paths, mut removed) = (Vec::new(), Vec::new(), BTreeMap::new());
         loop {
             let page = client.call(&request).await?;
             for (nth, departure) in page.departures.iter().enumerate() {
                 let path = page.paths.get(nth);
                 if path.is_none_or(|path| self.takes(path)) {
                     departures.push(*departure);
+                    removed.extend(page.removed.get_key_value(&departure.file));
                     paths.push(path.unwrap_or(&self.path).clone());
                 }
             }
             request.from = page.next;
             if page.next.is_none() {
-                return Ok(DeparturePage { departures, paths: paths.into(), ..page });
+                return Ok(DeparturePage { departures, paths: paths.into(), removed: removed.into(), ..page });
             }
         }
     }

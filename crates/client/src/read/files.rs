@@ -10,7 +10,7 @@ use protocol::{ClusterId, FileId, Offset, RecordNumber};
 use super::files_cursor::{FilesCursor, ManyPlaces, Places, checksum_of};
 use super::seal_wait::SealWaits;
 use super::{Cursor, ReadOptions, Reader, Record, SealWatch, Start, Stop};
-use crate::file_set::{FileSet, Observer, Plan, Selection, Source};
+use crate::file_set::{FileSet, Known, Observer, Plan, Selection, Source};
 use crate::{Client, Error, FoundFile};
 
 /// Returns the records of a file, of all the files beneath a directory, or of those that a pattern matches.
@@ -106,16 +106,18 @@ impl Client {
             // A cursor overrides the start, for the files that have come since it was saved too.
             read.from = Start::Beginning;
         }
-        let owed =
-            |saved: &ManyPlaces| saved.cursors.keys().map(|id| (*id, selection.path.clone())).collect();
-        let known = saved.as_ref().map(|it| (owed(it), it.next_move));
+        let (has_looked, next_move) = (saved.is_some(), saved.as_ref().and_then(|it| it.next_move));
         let saved = saved.map(|it| it.all_cursors()).unwrap_or_default();
+        let owed = saved.keys().map(|id| (*id, selection.path.clone())).collect();
+        let known = Known { owed, next_move, has_looked, ..Known::default() };
         let plan = Plan {
             client: self.clone(),
             selection,
             follows: read.follow && !has_stop,
             allows_gaps: read.allow_gaps,
             on_gap: read.on_gap.clone(),
+            consumer: None,
+            named_removals: Mutex::default(),
             options: Options { read, saved: saved.into(), seal_waits: SealWaits::default() },
         };
         let mut set = FileSet::open(plan, OrdMap::new(), known).await?;
@@ -225,32 +227,32 @@ impl From<Reader> for FilesReader {
 impl FilesReader {
     /// Like [`Reader::next`].
     pub async fn next(&mut self) -> Result<Option<Record>, Error> {
-        if let Some(record) = self.next_ready() {
-            return Ok(Some(record));
-        }
-        self.peek().await?;
-        Ok(self.next_ready())
+        let Some(reader) = self.next_reader().await? else { return Ok(None) };
+        reader.next().await
     }
 
     /// Like [`Reader::peek`].
     pub async fn peek(&mut self) -> Result<Option<&Record>, Error> {
+        let Some(reader) = self.next_reader().await? else { return Ok(None) };
+        reader.peek().await
+    }
+
+    /// The reader that the next record is to come from. Among several, this waits until one has a record ready, or all have ended.
+    async fn next_reader(&mut self) -> Result<Option<&mut Reader>, Error> {
         let many = match &mut self.0 {
-            Files::One(reader) => return reader.peek().await,
+            Files::One(reader) => return Ok(Some(reader)),
             Files::Many(many) => many,
         };
         let is_ready = many.set.current_mut().is_some_and(|it| it.source_mut().reader.has_ready());
-        if !is_ready {
-            match many.set.advance().await {
-                Ok(true) => {}
-                Ok(false) => return Ok(None),
-                Err(error) if matches!(error.cause(), Error::Undecodable { .. }) => {
-                    many.first_skipped.get_or_insert_with(|| error.clone());
-                    return Err(error);
-                }
-                Err(error) => return Err(error),
+        if !is_ready
+            && let Err(error) = many.set.advance().await
+        {
+            if matches!(error.cause(), Error::Undecodable { .. }) {
+                many.first_skipped.get_or_insert_with(|| error.clone());
             }
+            return Err(error);
         }
-        many.set.current_mut().expect("one is ready").source_mut().reader.peek().await
+        Ok(many.set.current_mut().map(|entry| &mut entry.source_mut().reader))
     }
 
     /// Like [`Reader::next_ready`].

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{
-    Creation, DeparturePage, Entry, FilesPage, GetChunkSize, List, ListDepartures, ListFiles, MakeDirectory,
+    Creation, DeparturePage, Entry, FilesPage, GetChunkSize, GetRemoval, Removal, List, ListDepartures, ListFiles, MakeDirectory,
     Open, Opened, Page, Remove, Rename, Stat,
 };
 use protocol::{ChunkSize, FileId, FilePath, Refusal, TokenId};
@@ -91,6 +91,17 @@ impl Leader {
     pub async fn list_departures(self: Arc<Self>, list: ListDepartures) -> Result<DeparturePage, Refusal> {
         let cluster = self.cluster();
         self.query(move |catalog| catalog.list_departures(cluster, &list)).await?
+    }
+
+    pub async fn get_removal(
+        self: Arc<Self>,
+        request: GetRemoval,
+        token: Option<TokenId>,
+    ) -> Result<Option<Removal>, Refusal> {
+        self.read(|catalog| {
+            let scope = token.map(|token| catalog.scope_of(token, catalog.now())).transpose()?;
+            catalog.get_removal(&request, &scope.unwrap_or_else(protocol::FilePath::root))
+        })
     }
 
     pub async fn get_chunk_size(self: Arc<Self>, _: GetChunkSize) -> Result<ChunkSize, Refusal> {

@@ -19,6 +19,7 @@ requests! {
     254: CommitRange => (), |it| File(Rights::READ, it.consumer.file), waits LONG_POLL, repeatable "a place never goes back within an epoch";
     255: ListConsumers => ConsumerPage, |it| Path(Rights::READ, &it.path), reads super::PATHS_BYTES;
     256: GetLagReport => LagReport, |_| Observer, reads super::REPORT_BYTES;
+    257: AdvanceDirectoryPlace => DirectoryPlace, |it| Path(Rights::READ, &it.path), repeatable "a place never goes back";
     830: GetCommittedRecords => Option<CommittedRecords>, |it| File(Rights::READ, it.consumer.file), reads 0;
     831: FindConsumersHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
 }
@@ -114,6 +115,24 @@ pub struct GetConsumer {
     pub added: Added<1>,
     pub file: FileId,
     pub name: ConsumerName,
+}
+
+/// Makes the caller's place for a consumer of a directory or a pattern if it is missing, and answers with what it then is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdvanceDirectoryPlace {
+    pub added: Added<3>,
+    pub path: FilePath,
+    pub name: ConsumerName,
+    pub checked_below: u64,
+}
+
+/// Where a consumer of a directory or a pattern is among the cluster's moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryPlace {
+    /// It is owed the files that later moves have taken away.
+    pub began: u64,
+    /// No move below this has removed records that it was owed, unless a worker that allowed gaps has passed those.
+    pub checked_below: u64,
 }
 
 /// The answer is `None` if some commit didn't say which records it had.

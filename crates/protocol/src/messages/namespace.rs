@@ -5,9 +5,10 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use super::consumers::ConsumerName;
 use crate::level::{Added, Hint, Since};
 use crate::{
-    Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version,
+    Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, RecordNumber, Rights, Version,
 };
 
 requests! {
@@ -20,6 +21,7 @@ requests! {
     106: ListFiles => FilesPage, |it| Path(Rights::READ, &it.path), reads super::PATHS_BYTES;
     160: GetChunkSize => ChunkSize, |_| Somewhere(Rights::ANY), reads 0;
     161: ListDepartures => DeparturePage, |it| Path(Rights::READ, &it.path), reads super::PAGE_BYTES;
+    162: GetRemoval => Option<Removal>, |_| Somewhere(Rights::READ), reads 0;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,14 +164,16 @@ pub struct FilesPage {
     pub short_seals: BTreeMap<FileId, (ChunkIndex, Addr)>,
 }
 
-/// The files that moves have taken from their paths beneath a directory, a page at a time. From level 3 a move's number is the
-/// index of its entry of the log.
+/// The files that moves have taken from their paths beneath a directory, a page at a time. From level 3 a removal is a move
+/// too, and a move's number is the index of its entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListDepartures {
     pub added: Added<2>,
     pub path: FilePath,
     /// With `None`, it lists nothing.
     pub from: Option<Departure>,
+    /// Whose place each [`Removal`] is to give.
+    pub consumer: Hint<3, Option<ConsumerName>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -188,6 +192,39 @@ pub struct DeparturePage {
     pub remembered: std::ops::Range<u64>,
     /// For each of the departures, the path that its file had until then.
     pub paths: Hint<3, Vec<FilePath>>,
+    /// Those of the files that have been removed, by that move or a later one.
+    pub removed: Hint<3, BTreeMap<FileId, Removal>>,
+}
+
+/// The answer is `None` if the file hasn't been removed, or was removed too long ago, or from a path that the caller may not read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetRemoval {
+    pub added: Added<3>,
+    pub file: FileId,
+    pub consumer: Option<ConsumerName>,
+}
+
+/// What a file had when it was removed. The cluster knows this even after a purge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub move_number: u64,
+    /// The number after its last record. It may rise until it `is_final`, which takes the file's last seals.
+    pub end: RecordNumber,
+    pub is_final: bool,
+    /// The lowest number that the consumer hadn't committed, if the file had that consumer.
+    pub place: Option<RecordNumber>,
+}
+
+impl Removal {
+    /// Whether the file certainly had no record, or none from the place on.
+    pub fn took_nothing(&self) -> bool {
+        self.is_final && self.end <= self.place.unwrap_or_default()
+    }
+
+    /// Whether a seal may yet show that.
+    pub fn is_undecided(&self) -> bool {
+        !self.is_final && self.end <= self.place.unwrap_or_default()
+    }
 }
 
 /// Makes a directory and those above it. It is no error if it is already there.

@@ -135,11 +135,11 @@ proptest! {
         let bytes = runs.concat();
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
-            namespace: Open Stat List ListFiles GetChunkSize ListDepartures MakeDirectory Rename Remove;
+            namespace: Open Stat List ListFiles GetChunkSize ListDepartures GetRemoval MakeDirectory Rename Remove;
             amendments: ListAmendments ListCuts;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch IsSoleSender;
-            consumers: CommitRange GetCommittedRecords FindConsumersHorizon;
+            consumers: CommitRange GetCommittedRecords FindConsumersHorizon AdvanceDirectoryPlace;
             places: FindTime FindFrame FindLastStamp SetTimeBack;
             width: GetWidth;
             changes: GetRevision;

@@ -82,6 +82,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         self.final_move: int | None = None
         self.gone: dict[str, float] = {}
         """When to ask again about each file that couldn't be followed, since it may be undeleted."""
+        self.unjudged: set[str] = set()
+        """The files that have been found to be removed, and may have had records that no batch has."""
 
     def initialOffset(self) -> Json:
         departures = self._departures(Offset())
@@ -109,7 +111,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def latestOffset(self, start: Json, limit: ReadLimit) -> Json:
         """A file that has been removed keeps its place, so that it isn't read again if it is undeleted."""
         before = Offset.parse(start)
-        files, after = self._files(before)
+        files, after, has_passed_gap = self._files(before)
         numbers = _for_each_left(files, _File.numbers)
         files = [file for file in files if file.id in numbers]
         ends = _for_each_left(files, lambda file: self._end(file, numbers[file.id], before.places.get(file.id)))
@@ -117,7 +119,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         places = before.places | {id: it.first for id, it in new.items()}
         stops = {id: end for id, end in ends.items() if end is not None and end > places[id]}
         if not stops and not new:
-            if before.next_move is None or after.next_move is None:
+            if before.next_move is None or after.next_move is None or has_passed_gap:
                 return start if after.next_move is None else after.to_json()
             return start if 0 <= after.next_move - before.next_move < _UNSAVED_MOVES_MAX else after.to_json()
         known_trims = _ahead_of(places, before.known_trims | {id: it.trimmed_below for id, it in new.items()})
@@ -151,14 +153,17 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def read(self, partition: InputPartition | None) -> Iterator[Any]:
         return read_partition(self.fs, partition, self.schema, self.options)
 
-    def _files(self, offset: Offset) -> tuple[list[_File], Offset]:
-        """The files that are at the path or have been there, and the offset that follows if none has anything new."""
+    def _files(self, offset: Offset) -> tuple[list[_File], Offset, bool]:
+        """The files that are at the path or have been there, the offset that follows if none has anything new, and whether that is past a gap."""
         found = self._at_path(offset)
         departures = self._departures(offset)
         next_move = departures.next_move
         if self.final_move is not None:
             next_move = min(next_move, max(self.final_move, offset.next_move or 0))
-        known = set(offset.places) | {id for id, move in departures.moves.items() if move < next_move}
+        departed = {id for id, move in departures.moves.items() if move < next_move}
+        for id in departed:
+            self.gone.pop(id, None)
+        known = set(offset.places) | departed
         after = replace(offset, cluster=departures.cluster, starts={}, next_move=next_move)
         moved = self._moved(offset, known.union(self.final_ends or ()) - {file.id for file in found})
         is_replaced = (moved or offset.places) and len(found) == 1 and found[0].id not in offset.places
@@ -169,7 +174,23 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             )
         if self.final_ends is not None:
             self.final_ends |= _for_each_left([file for file in moved if file.id not in self.final_ends], _File.end)
-        return found + moved, after
+        self.unjudged -= {file.id for file in found + moved}
+        gaps = [self._pass_removal(id, offset, next_move, id in departed) for id in sorted(self.unjudged)]
+        return found + moved, after, any(gaps)
+
+    def _pass_removal(self, id: str, offset: Offset, next_move: int, has_departed: bool) -> bool:
+        """Fails, or says that it has passed a gap, if a move from the offset's on and before `next_move` removed unread records."""
+        move, is_gap = _native.removal_of(self.fs._session, int(id), offset.places.get(id, 0)) or (None, has_departed)
+        if move is not None and move >= next_move:
+            return False
+        is_gap = is_gap and (move is None or move >= (offset.next_move or 0))
+        if is_gap:
+            gap = f"the file with id {id} of {self.options.path} has been removed, and may have had records that this stream hadn't read"
+            if not self.options.allow_gaps:
+                raise NotFound(f"{gap}; undelete it, or set the option allow_gaps to go on without them")
+            print(f"tallyfs: {gap}", file=sys.stderr)
+        self.unjudged.discard(id)
+        return is_gap
 
     def _departures(self, offset: Offset) -> _Departures:
         listed = _native.list_departures(self.fs._session, self.options.path, offset.next_move)
@@ -193,7 +214,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             try:
                 return self._file(offset, _native.find_moved_file(self.fs._session, self.options.path, int(id)))
             except NotFound:
-                pass
+                self.unjudged.add(id)
             except Denied as error:
                 if not self.options.allow_gaps:
                     raise Denied(

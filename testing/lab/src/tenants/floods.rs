@@ -15,7 +15,7 @@ use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord,
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::coding::{self, CheckPieces, CodingRule, GetCoding};
 use protocol::messages::consumers::{
-    ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle, FindConsumersHorizon,
+    AdvanceDirectoryPlace, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle, FindConsumersHorizon,
     GetCommittedRecords, GetConsumer, ListConsumers, RenewClaim,
 };
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
@@ -33,7 +33,7 @@ use protocol::messages::layout::{
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{
-    Creation, Departure, GetChunkSize, List, ListDepartures, ListFiles, MakeDirectory, Open, Remove, Rename,
+    Creation, Departure, GetChunkSize, GetRemoval, List, ListDepartures, ListFiles, MakeDirectory, Open, Remove, Rename,
     Stat,
 };
 use protocol::messages::numbers::{
@@ -108,8 +108,9 @@ pub fn all() -> Result<Vec<Flood>> {
         GetChunkSize => it.call(GetChunkSize(Added)).await;
         ListDepartures => {
             let from = Some(Departure { move_number: 0, file: FileId(0) });
-            it.call(ListDepartures { added: Added, path: path(FULL_PAGE), from }).await
+            it.call(ListDepartures { added: Added, path: path(FULL_PAGE), from, consumer: None.into() }).await
         };
+        GetRemoval => it.call(GetRemoval { added: Added, file: data_file(it), consumer: None }).await;
         Open => create(it).await;
         MakeDirectory "same" => {
             it.call(MakeDirectory { creation: Creation::regardless(nonce()), path: it.path(vec!["x".repeat(255); 15].join("/")) }).await
@@ -146,6 +147,9 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         FindConsumersHorizon => {
             it.call(FindConsumersHorizon { added: Default::default(), file: data_file(it), offset: Offset(u64::MAX), window: Duration::from_secs(120) }).await
+        };
+        AdvanceDirectoryPlace => {
+            it.call(AdvanceDirectoryPlace { added: Added, path: it.new_path(), name: "pool".parse().ok()?, checked_below: 0 }).await
         };
         ChangeConsumer => open_consumer(it, &nonce().to_string(), false).await;
         ClaimRange => claim(it).await;

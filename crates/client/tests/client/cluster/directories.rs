@@ -8,7 +8,7 @@ use tallyfs_client::*;
 
 use super::nodes::{SECOND, on_cluster};
 
-async fn put(client: &Client, path: &str, records: &str) {
+pub async fn put(client: &Client, path: &str, records: &str) {
     let appender = client.appender(path).await.unwrap();
     for record in records.split(' ') {
         appender.append(record.to_owned()).await.unwrap();
@@ -16,12 +16,12 @@ async fn put(client: &Client, path: &str, records: &str) {
     appender.flush().await.unwrap();
 }
 
-fn text(record: &Record) -> String {
+pub fn text(record: &Record) -> String {
     String::from_utf8(record.data.to_vec()).unwrap()
 }
 
 /// What it gives until it ends, or has been quiet for five seconds.
-async fn drain(reader: &mut FilesReader) -> Vec<String> {
+pub async fn drain(reader: &mut FilesReader) -> Vec<String> {
     let mut texts = Vec::new();
     while let Some(record) = runtime::timeout(5 * SECOND, reader.next()).await.unwrap_or(Ok(None)).unwrap() {
         texts.push(text(&record));
@@ -34,15 +34,19 @@ fn sorted(mut texts: Vec<String>) -> Vec<String> {
     texts
 }
 
-fn saved(reader: &FilesReader) -> Option<FilesCursor> {
+pub fn saved(reader: &FilesReader) -> Option<FilesCursor> {
     Some(reader.cursor().to_string().parse().unwrap())
 }
 
-fn noting_gaps(follow: bool) -> (ReadOptions, Arc<Mutex<Vec<Gap>>>) {
+pub fn noting_gaps(follow: bool) -> (ReadOptions, Arc<Mutex<Vec<Gap>>>) {
     let gaps = Arc::new(Mutex::new(Vec::new()));
     let noted = gaps.clone();
     let on_gap = OnGap::new(move |gap| noted.lock().push(gap.clone()));
     (ReadOptions { follow, on_gap, ..ReadOptions::default() }, gaps)
+}
+
+pub fn removed(path: &str) -> Gap {
+    Gap::InFile(path.to_owned(), Box::new(Gap::Removed))
 }
 
 #[test]
@@ -109,7 +113,7 @@ fn a_cursor_gets_the_files_that_have_left_or_passed_through_and_says_which_were_
         for expected in [&["c", "d", "e"][..], &[]] {
             reader = client.read_files("/d", options.clone(), saved(&reader)).await.unwrap();
             assert_eq!(drain(&mut reader).await, expected);
-            assert_eq!(*gaps.lock(), [Gap::InFile("/d".to_owned(), Box::new(Gap::Removed))]);
+            assert_eq!(*gaps.lock(), [removed("/d/old")]);
         }
         assert_eq!(
             reader.cursor().to_string().matches('~').count(),

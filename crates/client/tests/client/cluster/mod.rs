@@ -11,6 +11,7 @@ mod late_copies;
 mod nodes;
 mod objects;
 mod outcomes;
+mod removed_files;
 mod small_records;
 mod wide_readers;
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::messages::consumers::{
-    CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerChange, ConsumerState,
+    AdvanceDirectoryPlace, DirectoryPlace, CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerChange, ConsumerState,
     FindConsumersHorizon, GetCommittedRecords, GetConsumer, METADATA_BYTES_MAX, RenewClaim, Superseded,
 };
 use protocol::{COMMITTED_RUNS_MAX, CommittedRecords, Offset, Principal, Refusal, TokenId};
@@ -64,6 +64,18 @@ impl Leader {
     ) -> Result<Offset, Refusal> {
         let now = self.clock.uptime();
         self.read(|catalog| catalog.consumers_horizon(&request, now))
+    }
+
+    pub async fn advance_directory_place(
+        self: Arc<Self>,
+        request: AdvanceDirectoryPlace,
+        token: Option<TokenId>,
+    ) -> Result<DirectoryPlace, Refusal> {
+        request.name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        match self.propose_change(Command::AdvanceDirectoryPlace(request).by(token)).await? {
+            Answer::DirectoryPlace(_, place) => Ok(place),
+            other => unreachable!("the command was answered with {other:?}"),
+        }
     }
 
     pub async fn change_consumer(
