@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{
-    Creation, DeparturePage, Entry, FilesPage, GetChunkSize, GetRemoval, Removal, List, ListDepartures, ListFiles, MakeDirectory,
-    Open, Opened, Page, Remove, Rename, Stat,
+    Creation, DeparturePage, Entry, FilesPage, GetChunkSize, GetRemoval, List, ListDepartures, ListFiles,
+    MakeDirectory, Open, Opened, Page, Removal, Remove, Rename, Stat,
 };
 use protocol::{ChunkSize, FileId, FilePath, Refusal, TokenId};
 

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::messages::consumers::{
-    AdvanceDirectoryPlace, DirectoryPlace, CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerChange, ConsumerState,
-    FindConsumersHorizon, GetCommittedRecords, GetConsumer, METADATA_BYTES_MAX, RenewClaim, Superseded,
+    AdvanceDirectoryPlace, CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerChange,
+    ConsumerState, DirectoryPlace, FindConsumersHorizon, GetCommittedRecords, GetConsumer,
+    METADATA_BYTES_MAX, RenewClaim, Superseded,
 };
 use protocol::{COMMITTED_RUNS_MAX, CommittedRecords, Offset, Principal, Refusal, TokenId};
 use runtime::Instant;

@@ -5,6 +5,7 @@ mod byte_quotas;
 mod closed_leases;
 mod coding;
 mod consumers;
+mod departures;
 mod disk_seals;
 mod expiry;
 mod holders;
