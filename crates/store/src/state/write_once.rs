@@ -17,34 +17,39 @@ const RECENT_CHECKS: u64 = 4;
 const HEAVY_TRANSFERS: u64 = 80;
 const LIGHT_TRANSFERS: u64 = 60;
 
-/// How far one file dominates some extents, by Boyer and Moore's majority vote.
+/// How far one file dominates some extents, by Misra and Gries's count of frequent items.
 #[derive(Clone, Copy, Default)]
 pub struct Tenancy {
-    leader: Option<FileId>,
-    lead_bytes: u64,
+    /// Two files, each with no more than its bytes. The one with more comes first.
+    leaders: [(FileId, u64); 2],
     bytes: u64,
 }
 
 impl Tenancy {
     pub fn add(&mut self, file: FileId, bytes: u64) {
         self.bytes += bytes;
-        if self.leader == Some(file) {
-            self.lead_bytes += bytes;
-            return;
+        if let Some((_, counted)) = self.leaders.iter_mut().find(|(leader, _)| *leader == file) {
+            *counted += bytes;
+        } else {
+            let cancelled = bytes.min(self.leaders[1].1);
+            self.leaders.iter_mut().for_each(|(_, counted)| *counted -= cancelled);
+            if cancelled < bytes {
+                self.leaders[1] = (file, bytes - cancelled);
+            }
         }
-        if bytes > self.lead_bytes {
-            self.leader = Some(file);
+        if self.leaders[0].1 < self.leaders[1].1 {
+            self.leaders.swap(0, 1);
         }
-        self.lead_bytes = self.lead_bytes.abs_diff(bytes);
     }
 
-    /// It isn't if one file has two thirds of the bytes.
+    /// It isn't if one file has two thirds of the bytes. It is if none has half, or two each have over a third.
     pub fn is_interleaved(&self) -> bool {
-        self.lead_bytes * 3 < self.bytes
+        let [(_, first), (_, second)] = self.leaders;
+        first * 2 < self.bytes || (first - second) * 3 < self.bytes
     }
 
     fn fade(&mut self) {
-        self.lead_bytes -= self.lead_bytes / RECENT_CHECKS;
+        self.leaders.iter_mut().for_each(|(_, counted)| *counted -= *counted / RECENT_CHECKS);
         self.bytes -= self.bytes / RECENT_CHECKS;
     }
 }
@@ -119,6 +124,23 @@ mod tests {
             let mut tenancy = Tenancy::default();
             pattern.repeat(50).bytes().for_each(|file| tenancy.add(FileId(file.into()), 1000));
             assert_eq!(tenancy.is_interleaved(), is_interleaved, "{pattern}");
+        }
+    }
+
+    #[test]
+    fn in_any_order_a_file_with_two_thirds_dominates_and_one_with_under_half_does_not() {
+        for order in 0..4_u64.pow(6) {
+            let (mut tenancy, mut shares) = (Tenancy::default(), [0; 4]);
+            for (nth, bytes) in (0..).zip([3, 1, 4, 1, 5, 4]) {
+                let file = order >> (2 * nth) & 3;
+                tenancy.add(FileId(file + 1), bytes);
+                shares[file as usize] += bytes;
+            }
+            match shares.into_iter().max().unwrap() {
+                ..9 => assert!(tenancy.is_interleaved(), "{shares:?}"),
+                9..12 => {}
+                12.. => assert!(!tenancy.is_interleaved(), "{shares:?}"),
+            }
         }
     }
 }
