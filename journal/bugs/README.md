@@ -478,7 +478,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1000](H1000-a-snapshot-kept-a-lost-lease.md) | Fixed | A lost lease's alarm didn't name the snapshot that defeated its remedies |
 | [H1001](H1001-the-advised-read-past-a-lost-lease.md) | Fixed | The read that a lost lease's alarm advised stopped at a resent record |
 | [H1003](H1003-the-advice-for-an-absent-disk.md) | Fixed | The advice for an absent disk called off its server's other drains |
-| [H1030](H1030-a-paused-primary-that-holds-a-piece.md) | **Open** | A paused primary that holds a piece delays the reader of a coded chunk |
+| [H1030](H1030-a-paused-primary-that-holds-a-piece.md) | Fixed | A paused primary that holds a piece delays the reader of a coded chunk |
 | [H1066](H1066-no-offsets-after-a-trim.md) | Fixed | Kafka's producers get no offsets once the start of their concurrent lease is trimmed |
 | [H1200](H1200-a-writer-that-asked-for-ever.md) | Fixed | A writer that had given up asked the leader for ever |
 | [BH3](BH3-each-election-restarted-a-leases-wait.md) | Fixed | Each election restarted the wait for a lease to run out |

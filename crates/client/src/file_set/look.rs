@@ -78,7 +78,8 @@ impl<S: Source> Plan<S> {
         let (next_move, departed, removed) = self.departures(first_move).await?;
         let present = BTreeSet::from_iter(listed.iter().map(|file| file.id));
         let left = known.owed.clone().into_iter().chain(departed);
-        let mut left = OldPaths::from_iter(left.filter(|(id, _)| !present.contains(id) && !known.open.contains(id)));
+        let mut left =
+            OldPaths::from_iter(left.filter(|(id, _)| !present.contains(id) && !known.open.contains(id)));
         for (file, removal) in removed {
             if let Some(path) = left.remove(&file) {
                 self.pass_removal(file, path.as_str(), removal).await?;

@@ -19,8 +19,8 @@ use protocol::FileId;
 use runtime::Task;
 use tokio::sync::watch;
 
-use self::look::{Look, OpenedFile};
 pub use self::look::{Known, Plan};
+use self::look::{Look, OpenedFile};
 pub use self::selection::Selection;
 use crate::consume::is_passing;
 use crate::{Error, FoundFile};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use glob::Pattern;
-use protocol::messages::consumers::ConsumerName;
 use protocol::level::{Added, Feature};
+use protocol::messages::consumers::ConsumerName;
 use protocol::messages::namespace::{Departure, DeparturePage, ListDepartures};
 use protocol::{FileId, FilePath};
 
@@ -96,7 +96,8 @@ impl Selection {
             client.known_level().require(Feature::Renames)?;
         }
         let from = first_move.map(|move_number| Departure { move_number, file: FileId(0) });
-        let mut request = ListDepartures { added: Added, path: self.root.clone(), from, consumer: consumer.into() };
+        let mut request =
+            ListDepartures { added: Added, path: self.root.clone(), from, consumer: consumer.into() };
         let (mut departures, mut paths, mut removed) = (Vec::new(), Vec::new(), BTreeMap::new());
         loop {
             let page = client.call(&request).await?;
@@ -110,7 +111,12 @@ impl Selection {
             }
             request.from = page.next;
             if page.next.is_none() {
-                return Ok(DeparturePage { departures, paths: paths.into(), removed: removed.into(), ..page });
+                return Ok(DeparturePage {
+                    departures,
+                    paths: paths.into(),
+                    removed: removed.into(),
+                    ..page
+                });
             }
         }
     }

@@ -244,9 +244,7 @@ impl FilesReader {
             Files::Many(many) => many,
         };
         let is_ready = many.set.current_mut().is_some_and(|it| it.source_mut().reader.has_ready());
-        if !is_ready
-            && let Err(error) = many.set.advance().await
-        {
+        if !is_ready && let Err(error) = many.set.advance().await {
             if matches!(error.cause(), Error::Undecodable { .. }) {
                 many.first_skipped.get_or_insert_with(|| error.clone());
             }

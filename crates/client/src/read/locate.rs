@@ -51,6 +51,8 @@ pub struct Locator {
     version: Version,
     /// The open lease that the reader has reached. While it lasts, the coordinator isn't needed.
     open: Option<Lease>,
+    /// A plan has ended at the recorded chunks, because the commit mark was slow to come.
+    has_done_without_mark: bool,
     /// A long poll that ends when the file's version is past `version`.
     watch: Option<Task<Version>>,
     /// Tells when a concurrent lease ends. Scans that run side by side share one, and others start it if they need it.
@@ -78,6 +80,7 @@ impl Locator {
             concurrent: Vec::new(),
             version: Version(0),
             open: None,
+            has_done_without_mark: false,
             watch: None,
             lease_watch: None,
             failing_since: None,
@@ -176,10 +179,17 @@ impl Locator {
         }
         if let Some(lease) = self.open.take() {
             let waits = self.mode == ReadMode::Follow && plan.end == at;
-            match self.tail(&lease, &mut plan, waits).await {
-                Ok(_) => self.open = Some(lease),
-                Err(error) if plan.end == at => return Err(error),
-                Err(_) => {}
+            // Recorded chunks needn't wait for a stalled lease. Only one plan does without its mark, or a read might never reach an end.
+            let may_do_without = plan.end > at && !self.has_done_without_mark;
+            let hedge_delay = self.source.client.config().hedge_delay;
+            let asking = self.tail(&lease, &mut plan, waits);
+            let asked =
+                if may_do_without { runtime::timeout(hedge_delay, asking).await } else { Ok(asking.await) };
+            match asked {
+                Ok(Ok(_)) => self.open = Some(lease),
+                Ok(Err(error)) if plan.end == at => return Err(error),
+                Ok(Err(_)) => {}
+                Err(runtime::Elapsed) => self.has_done_without_mark = true,
             }
         } else if self.mode == ReadMode::Follow && plan.end == at && at < self.within_scope(until) {
             self.await_new_version(None).await;

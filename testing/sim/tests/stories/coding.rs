@@ -135,16 +135,6 @@ fn a_coded_file_is_read_in_every_way_without_three_servers_and_refused_without_f
 fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
-        // A paused replica of the open lease also costs the reader a failover, which is the next story.
-        let replicas = || cluster.lease(cluster.files()[0].id).unwrap().replicas;
-        let is_in_lease = || replicas().iter().any(|it| it.addr == holders[0].addr);
-        if is_in_lease() {
-            holders[0].terminate.notify_one();
-            until(|| !holders[0].machine.is_running()).await;
-            until(|| holders[0].machine.is_running()).await;
-            sleep(2 * SECOND).await;
-        }
-        assert!(!is_in_lease());
         holders[0].machine.pause();
         holders[1].disks[0].1.evict();
         holders[1].disks[0].1.hang(sim_runtime::Hang::AllCalls);
@@ -155,15 +145,8 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
 }
 
 #[test]
-#[should_panic(expected = "it took")] // Known bug H1030
-fn a_paused_holder_that_is_the_primary_and_a_hung_disk_cost_a_reader_only_a_moment() {
-    read_past_a_paused_holder_in_slot(0);
-}
-
-#[test]
-#[should_panic(expected = "it took")] // Known bug H1030
-fn a_paused_holder_that_is_a_secondary_and_a_hung_disk_cost_a_reader_only_a_moment() {
-    (1..3).for_each(read_past_a_paused_holder_in_slot);
+fn a_paused_holder_that_is_in_the_files_lease_and_a_hung_disk_cost_a_reader_only_a_moment() {
+    (0..3).for_each(read_past_a_paused_holder_in_slot);
 }
 
 /// The paused holder has this place among the replicas of the file's lease.
@@ -188,15 +171,12 @@ fn read_past_a_paused_holder_in_slot(slot: usize) {
 #[test]
 fn a_paused_primary_costs_the_reader_of_a_coded_chunk_only_a_moment() {
     Story::on(twelve_servers()).tell(async |cluster, client| {
-        let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
+        append_and_code(cluster, &client, "abcde").await;
         let (_, [primary, ..]) = append(cluster, &client, "f").await;
-        // If it holds a piece, the reader hedges around it, and so does the holder that decodes.
-        let hedges = 2 * u32::from(holders.iter().any(|holder| holder.addr == primary.addr));
-        let limit = SECOND / 2 + hedges * client.config().hedge_delay;
         primary.machine.pause();
         let began = runtime::now();
         assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
-        assert!(began.elapsed() < limit, "it took {:?}", began.elapsed());
+        assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
     });
 }
 
