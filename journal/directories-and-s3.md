@@ -11,7 +11,7 @@ One `FileSet` serves readers and consumers, and so the command line, the gateway
 | Is `/a[1]` a pattern? | Only if nothing has that path, since names may hold any character | A flag or a prefix, which every interface would need |
 | How is a backlog bounded? | Each file is first read to its end, sixteen at a time, and only then followed | Following all at once, which holds 8 MiB of read-ahead for each |
 | A file is moved out | Read it to its end, and drop it | Following it for ever, as Spark's stream does. A rotating log would reach any limit on files |
-| A file is removed under a follower | An error, unless gaps are allowed, as for one file. Nothing shows whether it had unread records, so a routine `rm` stops the follower too | A warning, which was built first. It turned "unknown" into a read that succeeded |
+| A file is removed under a follower | An error, unless gaps are allowed, as for one file. The cluster doesn't know how far a reader has got, so a routine `rm` stops the follower too | A warning, which was built first. It turned "unknown" into a read that succeeded |
 | A consumer's read-ahead | None | A pool's worker waits for the others at a file's end, and two that held claims on each other's next file would wait for ever |
 | The library for patterns | `glob`, name by name | `globset`, whose `?` matches one byte, and so would silently miss names that aren't ASCII |
 
@@ -23,10 +23,32 @@ So level 3 remembers all renames, in the same stored form, and a departure gives
 The oldest id among a consumer's files then says which moves it is owed, and nothing new is stored. A mark in commits' metadata was rejected, since a pool that has committed nothing can't write one.
 
 - Each start of `consume` asks about every file that has left the directory, as far back as the cluster remembers. That hasn't been timed.
-- A removal isn't a move, so a file that is made and removed between two looks leaves no trace that a reader's token can see.
+- A removal wasn't a move, so a file that was made and removed between two looks left no trace. [The next section](#removals) closes that.
 
 A first draft applied `--since` to the files that had come since a cursor was saved. A nightly `cat --since 2h --cursor` would then have skipped most of each new file, so a cursor now overrides the start for those too.
 Reading a window also showed an older gap: a directory's splits listed the files and then waited for the window's end, and so missed any that were made meanwhile.
+
+## Removals
+
+A follower or a cursor said nothing of a file that was made and removed between two looks. Neither did `consume` of a file that was removed while no worker ran, nor a Spark stream of any removal.
+From level 3 a removal is a move, so `ListDepartures` lists its files, and those that were moved away and removed later. A Kafka topic's deletion is such a removal. With each file comes its last number, and the consumer's place in it.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When is a file judged empty, or finished? | When somebody asks. The answer is final once the file's last lease is sealed, and a client waits for that | At the removal, when the lease is still open and its count lags. Every `rm` after a `consume` would have stopped the next run |
+| A removed directory | One move. The trash shows its files, and a purge leaves a trace of each node as it frees it | Listing its files in the removal's entry, which would no longer take one step |
+| What does a huge purge push out? | Traces belong to their removal's number, so only the moves up to that removal | Numbering them by the purge, a day later, which would have stopped every nightly cursor in the cluster |
+| A rename that replaces a file | One move with two nodes | Two moves, whose numbers would have run ahead of the log's indices |
+| How does `--allow-gaps` last? | The catalog keeps a place among the moves for each token, path and consumer's name | The newest epoch of the files' consumers. Joining a pool raises none, and an empty directory has none, so those would have stopped for ever |
+| A reader that had read the whole file | It still stops, since only its cursor knows that | Comparing a wide file's cursor with a trace, which would need each lease's end |
+
+That place also closes a miss that nobody had listed: a consumer that had only ever found its directory empty wasn't owed the files that then passed through it.
+So does remembering undeletes, since a file that was undeleted to another path had vanished from its removed directory's tree.
+
+- The table of places holds 65,536, and the token with the most loses its oldest. A consumer whose place is gone, or that has a new token, goes by its ids on the files, and may stop again at a removal that it had passed.
+- A removal that a running worker passes stops the next run too, unless that allows gaps. Only a start moves the place.
+- A purge keeps the places of 256 consumers of a file. Any other counts as unfinished.
+- `each_file_that_has_left_a_path_is_listed_through_later_moves_purges_and_undeletes` compares the list with listings before and after every entry. It agreed exactly in 4,000 random histories.
 
 ## Objects
 

@@ -66,7 +66,8 @@ impl PastMove {
     }
 
     fn bytes(&self) -> usize {
-        let paths = self.leavers().map(|(_, from, directories)| from.as_str().len() + size_of_val(directories));
+        let paths =
+            self.leavers().map(|(_, from, directories)| from.as_str().len() + size_of_val(directories));
         MOVE_OVERHEAD_BYTES + paths.sum::<usize>()
     }
 
@@ -149,7 +150,8 @@ impl Catalog {
         new_directory: FileId,
         replaced: Option<(FileId, &FilePath)>,
     ) {
-        let changes_directories = self.file(node).is_none() || self.ancestors(node).nth(1) != Some(new_directory);
+        let changes_directories =
+            self.file(node).is_none() || self.ancestors(node).nth(1) != Some(new_directory);
         if let Some((old, path)) = replaced.filter(|_| self.has(Feature::Renames)) {
             let kind = MoveKind::Replacing(old, path.clone(), self.ancestors(old).skip(1).collect());
             let number = self.push_move(node, from, kind);

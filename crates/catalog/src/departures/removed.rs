@@ -139,7 +139,9 @@ impl Catalog {
         let purged_place = |name| trace.places.iter().find(|(it, _)| it == name).map(|(_, place)| *place);
         let place = consumer.and_then(|name| self.place_of_consumer(id, name).or_else(|| purged_place(name)));
         let (end, is_final) = match self.node(id) {
-            Some(node) => node.file.as_ref().map(|_| (self.tallies.get(id).next(), self.has_final_numbers(id)))?,
+            Some(node) => {
+                node.file.as_ref().map(|_| (self.tallies.get(id).next(), self.has_final_numbers(id)))?
+            }
             None => trace.is_file.then_some((trace.end.unwrap_or(RecordNumber(u64::MAX)), true))?,
         };
         Some(Removal { move_number: trace.removal, end, is_final, place })

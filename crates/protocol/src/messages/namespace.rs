@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::consumers::ConsumerName;
 use crate::level::{Added, Hint, Since};
 use crate::{
-    Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, RecordNumber, Rights, Version,
+    Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, RecordNumber, Rights,
+    Version,
 };
 
 requests! {

@@ -105,7 +105,8 @@ fn a_file_that_is_made_and_removed_between_two_looks_stops_a_cursor_and_a_follow
 fn a_file_that_is_removed_while_no_worker_runs_stops_a_consumer_until_one_run_has_passed_it() {
     in_every_way(async |client, path, way, purges| {
         let options = ConsumeOptions { shared: way < WAYS / 2, ..ConsumeOptions::default() };
-        let run = async |allow_gaps| consume(client, path, ConsumeOptions { allow_gaps, ..options.clone() }).await;
+        let run =
+            async |allow_gaps| consume(client, path, ConsumeOptions { allow_gaps, ..options.clone() }).await;
         let none = Ok((String::new(), Vec::new()));
         come_and_go(client, Some("before it began"), way, purges).await;
         for committed in ["", "a"] {
@@ -154,7 +155,8 @@ fn those_that_follow_go_on_past_an_open_file_that_was_empty_or_committed_and_nam
         let (client, (options, gaps)) = (&cluster.client, noting_gaps(true));
         client.open("/d/empty", true).await.unwrap();
         put(client, "/d/done", "a").await;
-        let mut reader = client.read_files("/d", ReadOptions { allow_gaps: true, ..options }, None).await.unwrap();
+        let mut reader =
+            client.read_files("/d", ReadOptions { allow_gaps: true, ..options }, None).await.unwrap();
         let options = ConsumeOptions { follow: true, ..ConsumeOptions::default() };
         let mut consumer = client.consume_files("c", "/d", options).await.unwrap();
         consumer.next().await.unwrap().unwrap().commit().await.unwrap();
