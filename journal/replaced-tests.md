@@ -3149,3 +3149,19 @@ These have had no independent check.
 | `follow` lifts retention while a follower is behind | A run could then pass with no retention at all, and with the longer leases that this allows. `check` now measures `retention_pct`, and both scenarios demand 95 |
 | The two tests of `follow` in `e2e.rs` | They keep their demands, and add that a run with retention passes and one without it fails |
 | The gatherer's excuse for a trim | It is unchanged, but written once: a set that keeps everything has none |
+
+## Tests that were made strict again for 0.4.0
+
+These answer the table of looser tests in [the review up to 183f7d2a](#an-independent-review-of-the-changes-up-to-183f7d2a), and the entry on seed 2954. They have had no independent check.
+
+| Test | Change |
+|---|---|
+| The excuse for `MayRepeat` after a trim of a skipped lease, and its twin in `commit_once` | The checker now watches the leader's catalog at each heartbeat, and notes the range that a trim takes from a lease with no seal. The resend's bound must lie below that range's end, besides the old conditions |
+| `end_whole` in `readers_agree` | The copy must be below the file's start in a catalog, and not only released. It must also be within the length that its chunk was sealed at, in a chunk that no later lease was given. A chunk whose adoption the wiretap never saw still counts whole |
+| `an_append_across_the_kill_of_its_primary_waits_for_eight_syncs` | Its limits were 180 and 200 ms, and are 168 and 188, so it no longer has most of a sync to spare. In 36 runs on 12 seeds, 30 failovers had the log to themselves and took 164 to 166 ms. Six met another entry, and took 183 to 185. **The ninth sync is still allowed then.** Holding stamps back during failovers would save one sync of the leader's log, but would widen the time in which an old image goes unnoticed |
+| The mutant `code-without-giving-way` | It names a new test of the store, in which a read for coding beside appends must take four more turns' time than on an idle disk, and a read for repair must not. The test of the arithmetic stays. No test shows that appends need the pauses |
+| The workload's Kafka consumers | They rest after each fetch again, in every phase, in the two thirds of the seeds whose ports have ample memory. **In the rest they still hurry** in the liveness phase. With a rest, seed 3000000023 ran out of time there: its port had 120 KB, and so dropped each resting consumer's read-ahead, as it is [designed to](sharing-the-kafka-ports-memory.md). Each fetch then got one read of a 7 KB chunk |
+| The check that a spinning disk's log is drained | It also fails a segment in which no file has half of the bytes. The store's majority vote would have kept the last of three equal runs, so it now counts two files, by Misra and Gries's method. A unit test tries every order of six extents from four files |
+| `a_paused_holder_or_a_hung_disk…` | Its original fault is back, and its twin runs the holder in each slot with no mark, since [H1030](bugs/H1030-a-paused-primary-that-holds-a-piece.md) is fixed. `a_paused_primary_costs_the_reader…` no longer allows two hedges more |
+| The two marked tests of [X11](bugs/X11-backward-numbers.md#outcome) | They demanded that a reader at level 2 tell a liar from an honest writer that sends the same bytes. They now demand the stop at that record, and every record with repeats allowed |
+| `a_cursor_gets_the_files_that_have_left…` | Its warning must name the removed file, where it named the directory |

@@ -63,7 +63,7 @@ It considered three ways to keep the honest case from arising, and built none of
 
 Fixed in 0.4.0, at level 3. A resend is stored only in a window, with a bound that no trim has passed, and the leader searches once for all readers. A false bound can still stop readers if it spans a loss that was accepted within its window's reach. See [readers keep only a position](../readers-keep-only-a-position.md).
 
-At level 2 the two marked tests of 0.3.0 remain, since their writers send an honest writer's bytes. Two things had become worse there, and are mended:
+At level 2 the stops remain, since these writers send an honest writer's bytes. The two tests that were marked now demand the stop at that very record, and every record with repeats allowed. Two things had become worse there, and are mended:
 
 - A hole in an earlier lease counted. The search now ignores holes before the lease of the writer's later record, which would have had the copy (S8), if the reader began before that lease.
 - A read that allows repeats could search 128 GiB. It searches 256 MiB again, not counting what it has read itself, so that a busy file's honest resends are still dropped. The three tests of that limit are back. They allow the limit itself to be read, where 0.3.0 read nothing for a bound beyond it, since the copy is often much nearer than its bound.

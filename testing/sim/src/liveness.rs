@@ -498,19 +498,24 @@ fn is_spare_from_pool(path: &Path, files: &[(PathBuf, usize)]) -> bool {
     !files.iter().any(|(other, _)| is_later(other) || *other == path.with_extension("before"))
 }
 
-/// Whether two files each still have over a third of a segment. The store's vote then finds no leader, in whatever order it counts.
+/// Whether two files each still have over a third of a segment, or none has half of it. The store may have counted any of the bytes
+/// that are no longer live, so those count for each file and not for the others.
 fn is_interleaved(server: &Node, extents: &[(Handle, Extent)]) -> bool {
     let total_bytes: usize = extents.iter().map(|(_, extent)| extent.length as usize).sum();
     let mut lengths = BTreeMap::new();
     let mut live_bytes = BTreeMap::<FileId, usize>::new();
+    let mut bytes = live_bytes.clone();
     for &(handle, extent) in extents {
         let length = *lengths.entry(handle).or_insert_with(|| {
             server.stored_replica(handle).filter(|it| !it.name.is_whole).map_or(0, |it| it.length)
         });
+        *bytes.entry(handle.lease.file).or_default() += extent.length as usize;
         *live_bytes.entry(handle.lease.file).or_default() +=
             length.min(extent.end() as usize).saturating_sub(extent.position as usize);
     }
-    live_bytes.into_values().filter(|bytes| bytes * 3 > total_bytes).count() > 1
+    let total_live_bytes: usize = live_bytes.values().sum();
+    bytes.iter().all(|(file, bytes)| *bytes < total_live_bytes - live_bytes[file])
+        || live_bytes.into_values().filter(|bytes| bytes * 3 > total_bytes).count() > 1
 }
 
 /// Tries until it succeeds, and ends the run if that takes too long.

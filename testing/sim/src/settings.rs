@@ -13,6 +13,9 @@ pub(crate) const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
 /// About one seed in 64 has chunks with room for the largest record.
 const LARGE_CHUNK_BYTES: usize = 4 << 20;
 
+/// In a third of the seeds, a Kafka port has memory for only this many chunks.
+const SCARCE_KAFKA_CHUNKS: usize = 16;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub coordinators: usize,
@@ -121,7 +124,8 @@ impl Settings {
             racks: random.between(1..=4),
             clients: random.between(1..=3),
             files: *random.pick(&[1, 1, 2, 3]),
-            kafka_memory_bytes: chunk_bytes * if chunk_bytes.is_multiple_of(3) { 16 } else { 4096 },
+            kafka_memory_bytes: chunk_bytes
+                * if chunk_bytes.is_multiple_of(3) { SCARCE_KAFKA_CHUNKS } else { 4096 },
             network: Conditions {
                 latency: Duration::from_micros(20)..=randomizer.time_us(100, 10_000),
                 window_bytes: random.spread(2 << 10..=1 << 20),
@@ -176,6 +180,10 @@ impl Settings {
         self.has_kafka_groups = true;
         self.clients = self.clients.max(2);
         self.safety_phase_duration += Duration::from_secs(16);
+    }
+
+    pub(crate) fn is_kafka_short_of_memory(&self) -> bool {
+        self.kafka_memory_bytes <= SCARCE_KAFKA_CHUNKS * self.cluster.chunk_size.bytes() as usize
     }
 
     pub fn secure(&mut self, random: &Random) {

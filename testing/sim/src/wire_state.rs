@@ -25,6 +25,8 @@ pub(crate) struct WireState {
     pub alarm: Option<Duration>,
     pub epochs: BTreeMap<LogIndex, LeaderEpoch>,
     pub leases: BTreeMap<LeaseId, Lease>,
+    /// The offsets that each ended lease may have, until it is seen to be sealed or trimmed.
+    pub unsealed: BTreeMap<LeaseId, Range<Offset>>,
     pub chunks: BTreeMap<Handle, ReplicatedChunk>,
     pub files: BTreeMap<FileId, FileWireState>,
 }
@@ -39,6 +41,8 @@ pub(crate) struct ReplicatedChunk {
     pub early: Vec<(usize, Bytes)>,
     /// The chunk's length up to the end of the last record that was acknowledged.
     pub acknowledged_bytes: usize,
+    /// The greatest length at which a seal has had a disk adopt it.
+    pub sealed_bytes: Option<usize>,
     /// When `bytes` last grew.
     pub grown_at: Duration,
 }
@@ -64,6 +68,8 @@ pub(crate) struct FileWireState {
     pub versions: BTreeMap<ChunkIndex, (Version, Duration)>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
+    /// The end of the last range that a trim took from a lease with no seal.
+    pub trimmed_unsealed_below: Offset,
     /// The offsets of the frames that an operator has given up on.
     pub given_up: BTreeSet<Offset>,
     /// Where each run of voids begins on the disks, once the liveness phase has read them.
@@ -138,6 +144,11 @@ impl ReplicatedChunk {
         if self.served.len() > self.bytes.len() { &self.served } else { &self.bytes }
     }
 
+    /// The part of that which no seal is known to have cut off.
+    pub fn kept(&self) -> &[u8] {
+        self.sealed_bytes.and_then(|bytes| self.stored().get(..bytes)).unwrap_or(self.stored())
+    }
+
     pub fn note_read(&mut self, position: usize, bytes: &[u8]) {
         if (position..position + bytes.len()).contains(&self.stored().len()) {
             self.served = [self.stored(), &bytes[self.stored().len() - position..]].concat();
@@ -158,6 +169,7 @@ impl WireState {
             alarm: None,
             epochs: BTreeMap::new(),
             leases: BTreeMap::new(),
+            unsealed: BTreeMap::new(),
             chunks: BTreeMap::new(),
             files: BTreeMap::new(),
         }

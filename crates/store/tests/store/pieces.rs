@@ -81,6 +81,29 @@ fn a_piece_that_its_footer_does_not_describe_replaces_nothing_and_an_old_disk_ta
     });
 }
 
+/// Each read takes 20 ms, so its pause is four times that.
+#[test]
+fn coding_waits_after_each_turn_beside_appends_and_not_on_an_idle_disk() {
+    const TURN: Duration = Duration::from_millis(20);
+    in_a_process(async |disk| {
+        let store = open().await;
+        put(&store, cells_of(NUMBER)).await.unwrap();
+        let time_read = async |purpose| {
+            disk.evict();
+            let began = runtime::now();
+            store.pieces().read(name(NUMBER), 0..1000, purpose).await.unwrap();
+            began.elapsed()
+        };
+        disk.set_latency(sim_runtime::DiskLatency { call: TURN..=TURN, sync: TURN..=TURN });
+        let alone = time_read(Purpose::Conversion).await;
+        assert!(alone <= time_read(Purpose::Repair).await, "it paused on an idle disk");
+
+        Sample::new(1, [100]).write(&store, 1).await;
+        let (repair, coding) = (time_read(Purpose::Repair).await, time_read(Purpose::Conversion).await);
+        assert!(repair < alone + 2 * TURN && coding >= alone + 4 * TURN, "{alone:?}, {repair:?}, {coding:?}");
+    });
+}
+
 #[test]
 fn rot_is_never_served_and_is_reported_across_a_power_cut_until_the_piece_is_replaced() {
     let read = async |store: &Store, range| store.pieces().read(name(NUMBER), range, Purpose::Client).await;

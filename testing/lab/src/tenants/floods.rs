@@ -15,8 +15,8 @@ use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord,
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::coding::{self, CheckPieces, CodingRule, GetCoding};
 use protocol::messages::consumers::{
-    AdvanceDirectoryPlace, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle, FindConsumersHorizon,
-    GetCommittedRecords, GetConsumer, ListConsumers, RenewClaim,
+    AdvanceDirectoryPlace, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle,
+    FindConsumersHorizon, GetCommittedRecords, GetConsumer, ListConsumers, RenewClaim,
 };
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
 use protocol::messages::held::Held;
@@ -33,8 +33,8 @@ use protocol::messages::layout::{
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{
-    Creation, Departure, GetChunkSize, GetRemoval, List, ListDepartures, ListFiles, MakeDirectory, Open, Remove, Rename,
-    Stat,
+    Creation, Departure, GetChunkSize, GetRemoval, List, ListDepartures, ListFiles, MakeDirectory, Open,
+    Remove, Rename, Stat,
 };
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns,

@@ -43,6 +43,7 @@ mod same_bytes;
 mod saved_as_pieces;
 pub(crate) mod saved_on_three;
 pub(crate) mod stops;
+mod trimmed_leases;
 pub(crate) mod true_stops;
 
 use std::collections::BTreeMap;
@@ -82,6 +83,7 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
         one_primary::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
         one_history::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
+        trimmed_leases::look_at(cluster, &cluster.catalogs.of(&exchange.callee), true);
         if let Some(rules) = &heartbeat_reply.file_tokens {
             cluster.wire_state.borrow_mut().writer_key.get_or_insert(rules.writer_key);
         }

@@ -129,15 +129,20 @@ pub(crate) fn first_sent(cluster: &Cluster, file: FileId, offset: Offset) -> Off
     }
 }
 
-/// Whether a copy of this record was stored in a chunk that has since been released for trimming.
-pub(crate) fn has_released_copy(cluster: &Cluster, file: FileId, record: RecordId) -> bool {
+/// Whether a trim has taken a copy of this record that was part of the file, and so not one that a seal had cut off.
+pub(crate) fn has_trimmed_copy(cluster: &Cluster, file: FileId, record: RecordId) -> bool {
+    let catalogs = cluster.catalogs.all();
+    let start = catalogs.iter().filter_map(|(_, catalog)| Some(catalog.file(file)?.start)).max();
     let wire_state = cluster.wire_state.borrow();
-    let is_released = |handle: &Handle| {
-        handle.lease.file == file
-            && cluster.chunk_size().start_of(handle.index + 1) <= wire_state.files[&file].released_below
+    let is_trimmed = |Handle { lease, index }: &Handle| {
+        let was_given_again =
+            |later: &protocol::Lease| lease.version < later.id.version && later.first <= *index;
+        lease.file == file
+            && Some(cluster.chunk_size().start_of(*index + 1)) <= start
+            && !wire_state.leases_of(file).any(was_given_again)
     };
-    let released = wire_state.chunks.iter().filter(|(handle, _)| is_released(handle));
-    released.flat_map(|(_, chunk)| frames(chunk.stored())).any(|(header, _)| {
+    let trimmed = wire_state.chunks.iter().filter(|(handle, _)| is_trimmed(handle));
+    trimmed.flat_map(|(_, chunk)| frames(chunk.kept())).any(|(header, _)| {
         let sequences = header.sequence.0..header.sequence.0 + u64::from(header.records());
         header.writer == record.writer && sequences.contains(&record.sequence.0)
     })

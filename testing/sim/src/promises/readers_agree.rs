@@ -96,7 +96,7 @@ impl<'a> NumberedRead<'a> {
             // A trim that isn't orderly can take the first copy of a record whose acknowledged copy is a duplicate.
             let was_trimmed = || {
                 !self.cluster.are_trims_orderly()
-                    && one_number::has_released_copy(self.cluster, self.file, *id)
+                    && one_number::has_trimmed_copy(self.cluster, self.file, *id)
             };
             require!(
                 self.delivered.contains(id) || self.may_be_gone(*offset) || was_trimmed(),

@@ -82,6 +82,9 @@ fn on_coded_read(cluster: &Cluster, exchange: &Exchange, handle: Handle, positio
 /// A replica that takes a seal's version is as long as the seal, so a stale one never passes for current (S11).
 pub(crate) fn on_adoption(cluster: &Cluster, exchange: &Exchange, adopt: &Adopt) {
     let &Adopt { disk, handle, version, digest, .. } = adopt;
+    if let Some(chunk) = cluster.wire_state.borrow_mut().chunks.get_mut(&handle) {
+        chunk.sealed_bytes = chunk.sealed_bytes.max(Some(digest.length as usize));
+    }
     let server = cluster.node_or_twin(&exchange.callee).expect("a command goes to a server");
     // Only at its lease's version can a replica on the server's other disk be short by right.
     let ordered = server.length_on(disk, handle, version).filter(|_| version == handle.lease.version);

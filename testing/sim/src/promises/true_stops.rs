@@ -88,9 +88,10 @@ pub(crate) fn may_repeat(cluster: &Cluster, id: FileId, offset: Offset, resumed_
 /// verdict (W8), and leaves a leap.
 pub(crate) fn may_follow_trimmed_lease(cluster: &Cluster, id: FileId, offset: Offset) -> bool {
     let start = cluster.wire_state.borrow_mut().file(id).shown_start();
+    let end = super::trimmed_leases::end_of_last(cluster, id);
     let catalogs = cluster.catalogs.all();
     let mut leaps = catalogs.iter().flat_map(|(_, catalog)| runs_from(catalog, id, RecordNumber(0)).1);
-    earliest_copy(cluster, id, offset).is_some_and(|bound| bound < start)
+    earliest_copy(cluster, id, offset).is_some_and(|bound| bound < start.min(end))
         && leaps.any(|leap| leap.cause == LeapCause::TrimmedLease)
 }
 

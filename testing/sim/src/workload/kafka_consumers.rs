@@ -100,12 +100,12 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
         if let Err(failure) = consumer.poll().await {
             consumer.handle(failure);
         }
-        // A fetch may give only one batch, so a consumer that rested after each could take minutes to catch up.
+        // A port that is short of memory drops what it has read ahead for a consumer that rests, and then gives it a batch at a time.
         let has_advanced = before.iter().zip(consumer.positions()).any(|pair| match pair {
             (Position::At(before), Position::At(now)) => *before < now,
             _ => false,
         });
-        if !(has_advanced && cluster.is_liveness_phase.get()) {
+        if !(has_advanced && cluster.is_liveness_phase.get() && cluster.settings.is_kafka_short_of_memory()) {
             cluster.sleep_between_ms(50, 1000).await;
         }
     }

@@ -12,8 +12,9 @@ use tallyfs_sim::{Settings, Stop, Story};
 
 use crate::hidden_losses::story::{PATH, SECOND, append};
 
-/// Much longer than all the round trips together.
 const SYNC: Duration = Duration::from_millis(20);
+/// All of them together take 3 to 6 ms.
+const ROUND_TRIPS: Duration = Duration::from_millis(8);
 
 /// One ends the lease, one seals it, two witness its successor, one names the new replicas' files, and a disk's first commit group takes three.
 /// A ninth is allowed only if the log shows another entry, of progress or of stamps, that the failover's two could have waited behind.
@@ -24,7 +25,7 @@ fn an_append_across_the_kill_of_its_primary_waits_for_eight_syncs() {
         // Stamps are logged a quarter of a second apart, so the last of these tends to meet them.
         for after_entry in [None, Some(2 * SYNC), Some(10 * SYNC)] {
             let (took, entries) = append_across_a_kill(seed, after_entry);
-            let limit = if entries == 2 { 9 * SYNC } else { 10 * SYNC };
+            let limit = if entries == 2 { 8 * SYNC } else { 9 * SYNC } + ROUND_TRIPS;
             assert!(
                 took < limit,
                 "seed {seed}, {after_entry:?}: the append took {took:?} and {entries} entries"

@@ -209,28 +209,45 @@ fn a_hole_in_the_lease_of_a_writers_later_record_still_stops_a_reader_after_an_e
     });
 }
 
-/// Below level 3, this is an honest writer whose record 2 was outstanding, and had its first copy trimmed.
+/// The sequence numbers that a read gives, and the error that it then stops with.
+async fn read_until_stop(client: &Client, from: Start, allow_repeats: bool) -> (Vec<u64>, Option<Error>) {
+    let options = ReadOptions { from, allow_repeats, ..Default::default() };
+    let (mut reader, mut sequences) = (client.reader("/file", options).await.unwrap(), Vec::new());
+    loop {
+        match reader.next().await {
+            Ok(Some(record)) => sequences.push(record.sequence.0),
+            ended => return (sequences, ended.err()),
+        }
+    }
+}
+
+/// Below level 3, this may be an honest writer whose record 2 was outstanding, and had its first copy trimmed.
 #[test]
-#[should_panic(expected = "OutOfOrder")] // Known bug X11
-fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_trimmed_file() {
+fn below_level_3_backward_numbers_in_a_trimmed_file_stop_only_a_reader_that_allows_no_repeats() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, [first(0)]);
         trim_first_chunk(&cluster);
         add_backward_numbers(&cluster, 1);
-        assert_eq!(cluster.read(Start::Beginning).await, [5, 2, 9]);
+        let read =
+            async |allow_repeats| read_until_stop(&cluster.client, Start::Beginning, allow_repeats).await;
+        assert_eq!(read(false).await, (vec![5], Some(Error::OutOfOrder { offset: offset_of(2, 0) })));
+        assert_eq!(read(true).await, (vec![5, 2, 9], None));
     });
 }
 
-/// Below level 3, this is an honest writer that was paused, and whose first copy an earlier read may have given.
+/// Below level 3, this may be an honest writer that was paused, and whose first copy an earlier read has given.
 #[test]
-#[should_panic(expected = "MayRepeat")] // Known bug X11
-fn a_false_resend_stops_no_read_from_an_offset_of_a_trimmed_file() {
+fn below_level_3_a_resend_that_points_into_a_trim_stops_only_a_later_read_that_allows_no_repeats() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, [first(0)]);
         trim_first_chunk(&cluster);
         cluster.add_chunk(1, [first(1)]);
         cluster.add_frames(2, |_| vec![frame(1, first(2)), frame(6, resent(0)), frame(1, first(3))]);
-        assert_eq!(cluster.read(Start::Offset(offset_of(2, 0))).await, [2, 0, 3]);
+        let read = async |from, allow_repeats| read_until_stop(&cluster.client, from, allow_repeats).await;
+        let (later, stop) = (Start::Offset(offset_of(2, 0)), Error::MayRepeat { offset: offset_of(2, 1) });
+        assert_eq!(read(later.clone(), false).await, (vec![2], Some(stop)));
+        assert_eq!(read(later, true).await, (vec![2, 0, 3], None));
+        assert_eq!(read(Start::Beginning, false).await, (vec![1, 2, 0, 3], None));
     });
 }
 
