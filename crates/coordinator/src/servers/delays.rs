@@ -38,6 +38,9 @@ const FORGET_TIME_IN_USE: f64 = 200.0;
 /// A disk's lag raises its slowness only by what it exceeds this many times the median disk's swing from its usual lag. On
 /// noisy hosts a disk would otherwise seem ever slower as it was given less, since its delay doesn't fall with its rate.
 const NOISE_FACTOR: f64 = 3.0;
+/// A disk counts as faster than its peers only by what its lead exceeds this many times that. It is then given more, and keeping up
+/// with that confirms its speed. So on noisy hosts one lucky moment would double a server's load, and fill its link.
+const LUCK_FACTOR: f64 = 2.0;
 /// The time constant of a disk's usual lag, and of that median.
 const NOISE_TIME: f64 = 3.0;
 
@@ -219,7 +222,8 @@ impl Disk {
         let ratio = (lag + lag.max(0.0).powi(2)).exp();
         // Only a longer delay than its peers' shows that a disk is slower, and only a shorter one that it is faster.
         let max = if lag > 0.0 { SLOWNESS_MAX } else { self.slowness };
-        let min = (delay.max(peers.delay_floor) / peers.delay).powi(2).clamp(SLOWNESS_MIN, 1.0);
+        let luck = (LUCK_FACTOR * peers.chance_lag / peers.delay_weight).exp();
+        let min = (luck * delay.max(peers.delay_floor) / peers.delay).powi(2).clamp(SLOWNESS_MIN, 1.0);
         (ratio / load_factor(self.rate, peers.rate)).max(min.min(self.slowness)).min(max)
     }
 }

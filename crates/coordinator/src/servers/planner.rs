@@ -260,7 +260,9 @@ impl<'a> Planner<'a> {
             .map(|disk| weight(self.load(disk)))
             .collect();
         let weight = (weights.iter().sum::<f64>() + self.rate as f64 + LEASE_WEIGHT) / weights.len() as f64;
-        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate
+        // What it sends fills its link as what it receives does.
+        let sending_cost = load_factor(2.0 * weight, self.mean_disk_rate).powi(DELAY_POWER);
+        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate + sending_cost
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {

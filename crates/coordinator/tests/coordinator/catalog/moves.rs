@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::messages::heartbeat::{LeaseReport, Senders};
 use tallyfs_coordinator::balance::{Balancer, Config};
+use tallyfs_coordinator::servers::Heir;
 
 use super::placement::{Harness, MB, with_servers};
 use super::*;
@@ -44,6 +45,10 @@ impl<'a> Cluster<'a> {
         let files = 0..8 * disks.len();
         let unit = (disk_rate * disks.len() as u64 / 3) as f64 / files.clone().map(popularity).sum::<f64>();
         let rates: Vec<_> = files.map(|file| (unit * popularity(file)) as u64).collect();
+        Self::with_rates(harness, disks, rates)
+    }
+
+    fn with_rates(harness: &'a mut Harness, disks: Vec<Disk>, rates: Vec<u64>) -> Self {
         (0..rates.len() as u64).for_each(|file| _ = harness.place(file));
         let balancer = Balancer::new(Config::default(), harness.now);
         let mut cluster = Self {
@@ -328,16 +333,21 @@ impl Cluster<'_> {
     /// Runs on hosts like those of `journal/moving-fewer-leases.md`, whose noise partly lasts for ten seconds, and partly
     /// for one. Returns the share of appends that were a writer's first in a new lease.
     fn run_on_noisy_hosts(&mut self, seconds: u64) -> f64 {
+        self.run_on_noisy_hosts_with(seconds, |_, _| {})
+    }
+
+    fn run_on_noisy_hosts_with(&mut self, seconds: u64, mut each_second: impl FnMut(&mut Self, u64)) -> f64 {
         let normal = || (0..12).map(|_| runtime::random_below(1000) as f64 / 1000.0).sum::<f64>() - 6.0;
         let mut lasting = Vec::from_iter(self.disks.iter().map(|_| normal()));
         self.moved_writers = 0;
-        for _ in 0..seconds {
+        for second in 0..seconds {
             for (lasting, noise) in lasting.iter_mut().zip(&mut self.noise) {
                 *lasting = 0.89 * *lasting + 0.46 * normal();
                 let stall = if runtime::random_below(100) == 0 { 4.0 } else { 1.0 };
                 *noise = stall * (0.35 * *lasting + 0.35 * normal()).exp();
             }
             self.run(1);
+            each_second(self, second);
         }
         let appends = u64::from(senders(self.rates.iter().sum()).appends_per_second) * seconds;
         self.moved_writers as f64 / appends as f64
@@ -361,6 +371,44 @@ fn on_noisy_hosts_few_appends_meet_a_move_and_a_sick_disk_is_still_left() {
         assert_eq!(cluster.loads()[6], 0);
         cluster.run_on_noisy_hosts(7);
         assert_eq!(cluster.loads()[5], 0);
+    });
+}
+
+/// 100 files share 1 GB/s by Zipf's law, in leases of 15 to 30 MB/s at most, and retention ends each lease after 18 s.
+#[test]
+fn on_noisy_hosts_no_server_receives_or_sends_much_more_than_the_mean() {
+    const SERVERS: usize = 48;
+    with_servers(SERVERS as u64, 12, |harness| {
+        let leases_of = |rank: u64| {
+            let rate = 1000 * MB * 100 / 519 / rank;
+            let width =
+                if rate > 30 * MB { rate / (if rank % 2 == 0 { 15 } else { 25 } * MB) + 1 } else { 1 };
+            vec![rate / width; width as usize]
+        };
+        let rates = Vec::from_iter((1..=100).flat_map(leases_of));
+        let mean = 3.0 * rates.iter().sum::<u64>() as f64 / SERVERS as f64;
+        let mut cluster = Cluster::with_rates(harness, vec![SHARED_HOST; SERVERS], rates);
+        let (mut received, mut sent, mut rotations, mut new_primaries) = (0.0_f64, 0.0_f64, 0, 0);
+        let moved = cluster.run_on_noisy_hosts_with(180, |cluster, second| {
+            cluster.harness.heir = Some(Heir::Primary);
+            for (file, (_, servers, _)) in (0..).zip(cluster.leases()).skip(second as usize % 18).step_by(18)
+            {
+                rotations += 1;
+                new_primaries += usize::from(cluster.harness.place(file)[0] != servers[0]);
+            }
+            cluster.harness.heir = None;
+            let mut as_primary = [0; SERVERS];
+            cluster
+                .leases()
+                .into_iter()
+                .for_each(|(_, servers, rate)| as_primary[servers[0] as usize] += rate);
+            if second >= 60 {
+                received = received.max(cluster.loads().into_iter().max().unwrap() as f64 / mean);
+                sent = sent.max(2.0 * as_primary.into_iter().max().unwrap() as f64 / mean);
+            }
+        });
+        assert!(received < 1.6 && sent < 1.2, "{received}, {sent}");
+        assert!(new_primaries < rotations / 30 && moved < 0.001, "{new_primaries}, {moved}");
     });
 }
 

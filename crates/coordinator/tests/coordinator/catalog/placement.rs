@@ -4,7 +4,7 @@ use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseRepo
 use runtime::Instant;
 use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::{MAX_LEASES_PER_SERVER, ServerNumber};
-use tallyfs_coordinator::servers::{PlacementRequest, ServerRegistry};
+use tallyfs_coordinator::servers::{Heir, PlacementRequest, ServerRegistry};
 
 use super::*;
 
@@ -20,6 +20,8 @@ pub struct Harness {
     stalled: Vec<u64>,
     /// Stands in for the free space in these servers' heartbeats.
     free_bytes: BTreeMap<u64, u64>,
+    /// Whom placements are asked to prefer as the next primary.
+    pub heir: Option<Heir>,
 }
 
 /// Placement draws at random, so each test runs on a few fixed seeds.
@@ -34,6 +36,7 @@ pub fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy
                 now: Instant::BOOT,
                 stalled: Vec::new(),
                 free_bytes: BTreeMap::new(),
+                heir: None,
             });
         });
     }
@@ -102,8 +105,12 @@ impl Harness {
         let leases: Vec<_> = self.log.current_leases(file).map(|grant| grant.lease.clone()).collect();
         let predecessors: Vec<_> = leases.iter().map(|lease| lease.id.version).collect();
         let grantor = Some((&*self.log, None));
-        let request =
-            PlacementRequest { predecessors: &predecessors, grantor, ..PlacementRequest::new(file, count) };
+        let request = PlacementRequest {
+            predecessors: &predecessors,
+            grantor,
+            heir: self.heir,
+            ..PlacementRequest::new(file, count)
+        };
         let placed = self.registry.place(request, self.now).unwrap().replicas;
         let terms: Vec<_> =
             placed.iter().cloned().map(|replicas| LeaseTerms { replicas, chunk_allowance: 10 }).collect();
