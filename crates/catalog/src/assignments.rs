@@ -89,7 +89,7 @@ fn assignment(grant: &Grant) -> Assignment {
         phase: phase(grant.stage),
         follows_hand_over: grant.follows_hand_over,
         resends: grant.resends,
-        stays_when_idle: false.into(),
+        idling: Default::default(),
     }
 }
 

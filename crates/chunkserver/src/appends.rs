@@ -74,6 +74,9 @@ impl InOrder<Append> for Server {
             |entries| Some(Box::new(self.writer_table_pool.try_reserve(sender, entries)?) as Box<dyn Send>);
         let (file, payload_bytes) = (request.lease.file, records.payload_bytes());
         let client = responder.connection_label(request.writer.0);
+        if replica.primary.is_none() && records.count() > 0 {
+            replica.audience.lock().add(client, &responder);
+        }
         let call =
             AppendCall { responder, file, records: records.count(), payload_bytes, arrived, _credit: credit };
         let append =

@@ -99,7 +99,7 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         .call(server, renew_file_token);
 }
 
-async fn await_offers(
+pub(crate) async fn await_offers(
     server: Arc<Server>,
     past: LeaseId,
     bucket: Option<Bucket>,

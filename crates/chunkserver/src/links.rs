@@ -140,9 +140,21 @@ impl Links {
         let server = self.server.clone();
         let call = async move { drop(server.coordinators.call(&close, COORDINATOR_TIMEOUT).await) };
         self.closing = Some(Task::spawn(call));
+        self.tell_writers();
+    }
+
+    /// The task outlives the lease, which may be sealed before its successors are announced.
+    fn tell_writers(&self) {
+        if let Ok(replica) = self.server.leases.get(self.lease) {
+            let audience = std::mem::take(&mut *replica.audience.lock());
+            runtime::spawn(audience.tell_successors(self.server.clone(), self.lease));
+        }
     }
 
     pub fn release(&mut self, release: Release) {
+        if !release.idle && self.closing.is_none() {
+            self.tell_writers();
+        }
         let (server, closing) = (self.server.clone(), self.closing.take());
         self.ending = Some(Task::spawn(async move {
             if let Some(closing) = closing {

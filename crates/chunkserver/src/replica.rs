@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, LeaseId, Refusal};
 use tokio::sync::Notify;
 
+use crate::audience::Audience;
 use crate::driver::Driver;
 use crate::peers::Peer;
 
@@ -15,6 +17,8 @@ pub(crate) struct Replica {
     /// The lease's primary, unless this server is that.
     pub primary: Option<Arc<Peer>>,
     pub synced: Notify,
+    /// Empty unless this server is the primary.
+    pub audience: Mutex<Audience>,
 }
 
 impl Replica {

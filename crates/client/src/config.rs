@@ -44,7 +44,8 @@ pub struct Config {
     /// slow moves to a separate connection, so that backpressure on it doesn't delay other files.
     pub flood_bytes: usize,
     /// A record is sent with the commit mark that the client last heard, which bounds a reader's look-back for it
-    /// (S9). A mark older than this is refreshed first, to keep look-backs short.
+    /// (S9). A mark older than this is refreshed first, to keep look-backs short. On a lease that has hardly been growing, it may
+    /// be eight times as old.
     pub commit_mark_max_age: Duration,
 
     /// The most bytes that one read request asks for.
@@ -90,7 +91,7 @@ impl Default for Config {
             batch_bytes: 512 << 10,
             eager_requests: 16,
             flood_bytes: 1 << 20,
-            commit_mark_max_age: Duration::from_secs(2),
+            commit_mark_max_age: Duration::from_secs(5),
             read_bytes: 1 << 20,
             reads_ahead: 8,
             read_timeout: Duration::from_secs(10),

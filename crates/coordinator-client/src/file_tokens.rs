@@ -18,6 +18,9 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// However often chunkservers refuse a file token, the coordinator is asked no more often than this.
 const FETCH_INTERVAL_MIN: Duration = Duration::from_millis(100);
 
+/// A file token that isn't being used is renewed this many times, which keeps it for two or three minutes.
+const IDLE_RENEWALS_MAX: usize = 2;
+
 pub struct FileTokenCache {
     pub(crate) token: TokenKey,
     pub(crate) coordinators: Arc<CoordinatorClient>,
@@ -65,6 +68,21 @@ impl FileTokenCache {
     /// Makes sure of a valid file token without asking the coordinators, and returns whether it could.
     pub async fn ensure_at(&self, guide: &Connection, file: FileId) -> bool {
         self.valid(file).is_some() || self.renew_at(guide, file).await.is_ok_and(|is_renewed| is_renewed)
+    }
+
+    /// Has the guide renew the file token shortly before it expires, a few times, for a user that expects to need it again.
+    pub async fn keep_through_pause(&self, guide: &Connection, file: FileId) {
+        let due = || {
+            self.entries.lock().get(&file).map(|it| it.fetched_at + (it.expires_at - it.fetched_at) * 7 / 8)
+        };
+        for _ in 0..IDLE_RENEWALS_MAX {
+            while let Some(time) = due().filter(|time| runtime::now() < *time) {
+                runtime::sleep_until(time).await;
+            }
+            if !matches!(self.renew_at(guide, file).await, Ok(true)) {
+                return;
+            }
+        }
     }
 
     fn valid(&self, file: FileId) -> Option<FileToken> {

@@ -19,7 +19,7 @@ pub struct Config {
     pub own_writer_table_entries: usize,
     /// A lease with no appends for this long is given back.
     pub idle_timeout: Duration,
-    /// It has at least this long if the leader has said that its writers come back after pauses.
+    /// It has up to this long if its writers come back after pauses, and the leader allows that.
     pub quiet_idle_timeout: Duration,
     /// A hand-over after this long with no appends grants no successor, whose idle time would start afresh.
     pub successor_idle_timeout: Duration,

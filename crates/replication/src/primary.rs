@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::frame::FrameKey;
 use protocol::level::{Added, Feature};
 use protocol::messages::data::{Appended, CommitMark};
-use protocol::messages::heartbeat::{Assignment, Cause, Close, LeaseReport, Progress, Release};
+use protocol::messages::heartbeat::{Assignment, Cause, Close, Idling, LeaseReport, Progress, Release};
 use protocol::messages::replication::{Confirm, Replicate};
 use protocol::{ChunkIndex, ChunkSize, Incarnation, LeaseId, Offset, Refusal, TimeOfDay};
 
@@ -27,6 +27,9 @@ pub const OWN: usize = 0;
 
 /// A disk can finish other calls and never this one. An overloaded disk's queue looks the same, so this is long.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Writers that append at random times seldom pause for this many times as long as they ever have.
+const PAUSE_FACTOR: u32 = 10;
 
 /// An append, as the driver hands it over.
 pub struct IncomingAppend<A> {
@@ -54,7 +57,9 @@ pub(crate) struct Primary<A> {
     stage: Stage,
     live_until: Instant,
     last_append: Instant,
-    stays_when_idle: bool,
+    idling: Idling,
+    /// The longest time between two appends.
+    longest_pause: Duration,
     sequencer: Sequencer,
     inflights: Inflights,
     barrier: ReadBarrier,
@@ -109,7 +114,8 @@ impl<A> Primary<A> {
             stage: Stage::Serving,
             live_until: Instant::default(),
             last_append: now,
-            stays_when_idle: *assignment.stays_when_idle,
+            idling: *assignment.idling,
+            longest_pause: Duration::ZERO,
             sequencer: Sequencer::new(lease, chunk_size, frame_key, config).storing(*assignment.resends),
             inflights: Inflights::new(chunk_size, lease.first),
             barrier: ReadBarrier::default(),
@@ -140,6 +146,9 @@ impl<A> Primary<A> {
     ) {
         if !self.takes_appends(now) {
             return out.push(Action::Answer(call, Err(Refusal::NoLease)));
+        }
+        if !self.sequencer.is_unused() {
+            self.longest_pause = self.longest_pause.max(now - self.last_append);
         }
         self.last_append = now;
         let Some(writer) = records.headers.first().map(|header| header.writer) else {
@@ -432,10 +441,7 @@ impl<A> Primary<A> {
             return false;
         }
         self.sequencer.window.tick(now);
-        let idle = now - self.last_append;
-        if idle >= self.config.idle_timeout
-            && (!self.stays_when_idle || idle >= self.config.quiet_idle_timeout)
-        {
+        if now - self.last_append >= self.idle_timeout() {
             self.hand_over(true, out);
         }
         let (lease, waits) = (self.lease, self.waits(now));
@@ -457,6 +463,15 @@ impl<A> Primary<A> {
         }
         self.check_for_surge(now, out);
         self.inflights.count() > 0
+    }
+
+    fn idle_timeout(&self) -> Duration {
+        let Config { idle_timeout, quiet_idle_timeout, .. } = self.config;
+        idle_timeout.max(match self.idling {
+            Idling::Brief => Duration::ZERO,
+            Idling::ByPauses => quiet_idle_timeout.min(PAUSE_FACTOR * self.longest_pause),
+            Idling::Long => quiet_idle_timeout,
+        })
     }
 
     /// How long each replica has owed an answer, if it does.

@@ -33,7 +33,7 @@ const CONTENDED_UNREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Replies {
-    outbox: Outbox,
+    pub outbox: Outbox,
     pub identity: Identity,
     pub window: Arc<ReplyWindow>,
     /// Set when the connection has ended, or must.

@@ -56,6 +56,7 @@ impl Entry {
             driver: driver.clone(),
             primary: (!is_ours(0)).then(|| server.peers.get(lease.primary())),
             synced: Notify::new(),
+            audience: Default::default(),
         });
         let mode = if is_ours(1) { KeepaliveMode::Always } else { KeepaliveMode::WhileInUse };
         let watched = if is_ours(0) { &lease.replicas[1..] } else { &lease.replicas[..1] };

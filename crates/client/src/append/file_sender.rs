@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::messages::data::Appended;
+use protocol::messages::guides::LeaseMoved;
 use protocol::messages::layout::LeaseOffer;
 use protocol::messages::namespace::Opened;
-use protocol::{ChunkSize, FileId, Refusal, Version, WriterId};
+use protocol::{Addr, ChunkSize, FileId, Refusal, Version, WriterId};
 use rpc::{CallError, Connection};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -38,6 +39,19 @@ pub struct FileSenders(Mutex<FxHashMap<SenderKey, Weak<FileSender>>>);
 impl FileSenders {
     pub fn has_several(&self) -> bool {
         self.0.lock().len() > 1
+    }
+
+    /// Moves a lease's writers on when its primary names its successors. Those that keep to a bucket can't take just any.
+    pub fn handle_notice(&self, server: &Addr, LeaseMoved { past, offers, .. }: LeaseMoved) {
+        let sender = self.0.lock().get(&(past.file, None)).and_then(Weak::upgrade);
+        let Some(sender) = sender else { return };
+        let mut state = sender.state.lock();
+        if let Some(lease) = state.leases.get_mut(&past.version)
+            && lease.route.lease().is_some_and(|it| it.primary().addr == *server)
+            && lease.handle_offers(Ok(offers), lease.connection.clone())
+        {
+            lease.wake_supervisor.notify_one();
+        }
     }
 }
 
@@ -402,7 +416,7 @@ impl FileSender {
     /// If a lease has ended, moves each writer that is ready to one of the offers that were given for it (W2).
     fn move_writers(self: &Arc<Self>, state: &mut State, from: Version, now: Instant) {
         let old = state.lease_mut(from);
-        let Some(Successors { offers, .. }) = old.route.successors().cloned() else { return };
+        let Some(Successors { offers, was_fenced }) = old.route.successors().cloned() else { return };
         let (flood, offered_by) = (old.flood.for_next_lease(), old.successors_offered_by.clone());
         for (id, entry) in old.take_leavers() {
             if entry.writer.is_pinned() {
@@ -417,6 +431,9 @@ impl FileSender {
             let new = state.leases.entry(to).or_insert_with(|| {
                 let mut new = self.start(Some(offer.clone()), flood, now);
                 new.offered_by = offered_by.clone();
+                if !was_fenced && entry.writer.outstanding().is_empty() && !entry.is_detached {
+                    new.connect_ahead(&self.client, now);
+                }
                 new
             });
             new.expect_records(now);

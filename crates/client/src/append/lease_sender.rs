@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use protocol::messages::data::{Append, Appended};
 use protocol::messages::layout::{LeaseOffer, TaggedCommit};
-use protocol::{Refusal, WriterId};
+use protocol::{Lease, Refusal, WriterId};
 use rpc::{CallError, Connection, Payload};
 use runtime::Instant;
 use tokio::sync::Notify;
@@ -97,6 +97,12 @@ impl LeaseSender {
         }
     }
 
+    /// Begins the handshake with the primary, so that it is over before the next record comes.
+    pub fn connect_ahead(&mut self, client: &Client, now: Instant) {
+        self.set_apart = self.flood.is_on(now);
+        self.connection = self.route.lease().map(|lease| connect(client, lease, self.set_apart));
+    }
+
     /// Sends batches until there are none, or the lease has [`Config::wire_bytes`] in flight. `on_reply` makes the
     /// callback for each request's reply.
     pub fn send<F>(&mut self, client: &Client, now: Instant, on_reply: impl Fn(SentRequest) -> F)
@@ -113,16 +119,13 @@ impl LeaseSender {
             self.connection = None;
             self.set_apart = !self.set_apart;
         }
-        let pool = if self.set_apart { &client.shared.floods } else { &client.shared.appends };
         while self.queue.wire_bytes() < config.wire_bytes
             && let Some((lease, mark)) = self.route.poll_lease(now, config)
         {
             let send = |writer, batch: Batch<'_, AckSender>| {
                 self.connection.take_if(|connection| connection.is_closed());
-                let connection = self.connection.get_or_insert_with(|| {
-                    client.learn_servers(lease);
-                    pool.get(&lease.primary().addr)
-                });
+                let connection =
+                    self.connection.get_or_insert_with(|| connect(client, lease, self.set_apart));
                 let request = Append {
                     lease: lease.id,
                     writer: batch.writer(),
@@ -167,7 +170,7 @@ impl LeaseSender {
         }
         let reply = match reply {
             Ok(Appended { offsets, commit, commit_tag, ordinals }) => {
-                self.route.handle_commit_mark(TaggedCommit { mark: commit, tag: commit_tag }, now);
+                self.route.handle_commit_mark(TaggedCommit { mark: commit, tag: commit_tag }, now, config);
                 self.route.handle_reply_time(now - sent.at, config);
                 self.offered_by = None;
                 self.has_carried_full_packets |= sent.bytes >= FULL_PACKET_BYTES;
@@ -292,6 +295,16 @@ impl LeaseSender {
         let last_error = self.last_coordinator_error.as_ref().or(self.last_primary_error.as_ref());
         last_error.cloned().unwrap_or_else(silence)
     }
+}
+
+fn connect(client: &Client, lease: &Lease, is_set_apart: bool) -> Connection {
+    client.learn_servers(lease);
+    let pool = if is_set_apart { &client.shared.floods } else { &client.shared.appends };
+    let (connection, shared) = (pool.get(&lease.primary().addr), Arc::downgrade(&client.shared));
+    connection.listen(move |server, notice| {
+        shared.upgrade().inspect(|shared| shared.senders.handle_notice(server, notice));
+    });
+    connection
 }
 
 pub fn lease_ended() -> Error {

@@ -13,6 +13,9 @@ use crate::Config;
 /// What new writers have in place of a lease's version, until they are offered one.
 pub const NO_LEASE: Version = Version(0);
 
+/// A quiet lease's commit mark is good for this many times as long as another's, since little lies between it and the lease's end.
+const QUIET_MARK_AGE_FACTOR: u32 = 8;
+
 pub struct Route {
     /// `None` on the route where new writers wait for their first lease.
     offer: Option<LeaseOffer>,
@@ -24,6 +27,10 @@ pub struct Route {
     /// When a commit mark last arrived. It is `None` after a failure, so that an empty request finds out whether the
     /// primary is back.
     mark_received_at: Option<Instant>,
+    /// An earlier mark, and when it arrived.
+    sample: (Offset, Instant),
+    /// The lease hardly grew between the last two samples.
+    is_quiet: bool,
     /// Nothing is sent before this.
     backoff_until: Option<Instant>,
     /// Failures since the last acknowledgement.
@@ -61,8 +68,11 @@ pub struct StallChecks {
 
 impl Route {
     pub fn new(offer: Option<LeaseOffer>, chunk_size: ChunkSize, now: Instant) -> Self {
+        let mark = offer.as_ref().map_or(Offset(0), |offer| chunk_size.start_of(offer.lease.unrecorded));
         Self {
-            mark: offer.as_ref().map_or(Offset(0), |offer| chunk_size.start_of(offer.lease.unrecorded)),
+            mark,
+            sample: (mark, now),
+            is_quiet: false,
             offer,
             tagged_commit: None,
             mark_received_at: Some(now),
@@ -83,6 +93,10 @@ impl Route {
         self.lease().map_or(NO_LEASE, |lease| lease.id.version)
     }
 
+    pub fn is_quiet(&self) -> bool {
+        self.is_quiet
+    }
+
     pub fn tagged_commit(&self) -> Option<TaggedCommit> {
         self.tagged_commit
     }
@@ -101,7 +115,8 @@ impl Route {
     /// The lease to send under, and the commit mark to send with. `None` if there is no lease, during back-off, and
     /// once the lease has ended.
     pub fn poll_lease(&self, now: Instant, config: &Config) -> Option<(&Lease, KnownCommitMark)> {
-        let is_fresh = self.mark_received_at.is_some_and(|heard| now - heard <= config.commit_mark_max_age);
+        let max_age = config.commit_mark_max_age * if self.is_quiet { QUIET_MARK_AGE_FACTOR } else { 1 };
+        let is_fresh = self.mark_received_at.is_some_and(|heard| now - heard <= max_age);
         let lease = self.lease().filter(|_| self.successors.is_none() && !self.is_backing_off(now))?;
         Some((lease, KnownCommitMark { offset: self.mark, is_fresh }))
     }
@@ -129,8 +144,13 @@ impl Route {
         offers.map(|offer| LeaseOffer { past_was_fenced: true, ..offer.clone() }).collect()
     }
 
-    pub fn handle_commit_mark(&mut self, commit: TaggedCommit, now: Instant) {
+    pub fn handle_commit_mark(&mut self, commit: TaggedCommit, now: Instant, config: &Config) {
         self.mark = self.mark.max(commit.mark);
+        let (earlier, then) = self.sample;
+        if now - then >= config.commit_mark_max_age {
+            self.is_quiet = self.mark.0 - earlier.0 < config.flood_bytes as u64;
+            self.sample = (self.mark, now);
+        }
         self.tagged_commit = self.tagged_commit.max(Some(commit));
         self.mark_received_at = Some(now);
     }

@@ -1,6 +1,7 @@
 //! The background task of one lease's sender. It detects stalls, finds the lease's successors, asks the leader for late
 //! writers, and fails the records that time out.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -54,15 +55,28 @@ pub async fn supervise(sender: Arc<FileSender>, version: Version, wake: Arc<Noti
         }
         let mut timer =
             checks.map_or_else(Fuse::terminated, |checks| runtime::sleep_until(checks.next_check).fuse());
+        let is_pausing = checks.is_none() && sender.inspect(version, |lease| lease.route.is_quiet());
+        let mut keeping_token =
+            if is_pausing { keep_file_token(&sender, version).boxed().fuse() } else { Fuse::terminated() };
         tokio::select! {
             biased;
             count = &mut awaiting_lease => before_the_end = count,
             () = &mut checking_primary => {}
             Some(()) = asking.next(), if !asking.is_empty() => {}
             () = wake.notified() => {}
+            never = &mut keeping_token => match never {},
             () = &mut timer => lateness = checks.map_or(Duration::ZERO, |it| it.next_check.elapsed()),
         }
     }
+}
+
+/// A quiet file's next record may come after its file token has expired, and would then wait for the leader.
+async fn keep_file_token(sender: &FileSender, version: Version) -> Infallible {
+    let primary = sender.inspect(version, |lease| lease.connection.clone());
+    if let Some((file_tokens, primary)) = sender.client.shared.file_tokens.as_ref().zip(primary) {
+        file_tokens.keep_through_pause(&primary, sender.file).await;
+    }
+    std::future::pending().await
 }
 
 /// How many replies a connection had brought at some moment, to tell later whether it has fallen silent.

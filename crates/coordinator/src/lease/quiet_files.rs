@@ -2,12 +2,12 @@
 //!
 //! A file whose writers come back every few minutes would otherwise cost a grant and a short chunk each time. But most files
 //! that fall idle are finished, and each lease that they kept would be one more to fail over when a rack dies. So a file
-//! gives its lease back once, and keeps the next for longer if it comes back soon.
+//! keeps a lease for longer only if its writers have paused and come back, under that lease or soon after giving one back.
 
 use std::collections::VecDeque;
 
 use protocol::FileId;
-use protocol::messages::heartbeat::Assignment;
+use protocol::messages::heartbeat::{Assignment, Idling};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -27,11 +27,11 @@ impl QuietFiles {
     pub fn mark(&self, assignment: &mut Assignment, cx: Context) {
         let id = assignment.lease.id;
         // A wide file narrows as its idle leases lapse, and idle leases mustn't use up a quota that other files need.
-        let stays = self.counts.contains_key(&id.file)
-            && cx.catalog.lease(id).is_some_and(|grant| {
-                cx.catalog.concurrent_lease(grant).is_none() && cx.catalog.has_leases_to_spare(grant)
-            });
-        assignment.stays_when_idle = stays.into();
+        let may_stay = cx.catalog.lease(id).is_some_and(|grant| {
+            cx.catalog.concurrent_lease(grant).is_none() && cx.catalog.has_leases_to_spare(grant)
+        });
+        let if_staying = if self.counts.contains_key(&id.file) { Idling::Long } else { Idling::ByPauses };
+        assignment.idling = if may_stay { if_staying } else { Idling::Brief }.into();
     }
 
     pub fn prune(&mut self, cx: Context) {

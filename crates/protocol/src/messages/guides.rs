@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Visitor;
-use super::layout::{AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, Watch};
+use super::layout::{AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, LeaseOffer, Watch};
 use crate::level::Added;
-use crate::{Access, Principal, Request};
+use crate::{Access, LeaseId, Principal, Request};
 
 /// Chunkserver to leader: a client's request, whose reply is this one's. The leader checks the client's rights, and counts the
 /// request against its quotas and limits.
@@ -36,6 +37,23 @@ impl<R: Request> Request for Guided<R> {
     fn relayed_for(&self) -> Option<Principal> {
         Some(self.principal)
     }
+}
+
+/// A message that a server sends on a caller's connection, unasked and with no call's number.
+pub trait Notice: Serialize + DeserializeOwned {
+    const METHOD: u16;
+}
+
+/// Primary to each client that has appended under a lease that is being handed over: the leader's answer to [`AwaitLease`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseMoved {
+    pub added: Added<3>,
+    pub past: LeaseId,
+    pub offers: Vec<LeaseOffer>,
+}
+
+impl Notice for LeaseMoved {
+    const METHOD: u16 = 399;
 }
 
 pub(super) fn visit(visitor: &mut impl Visitor) {

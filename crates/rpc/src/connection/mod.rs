@@ -14,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::level::Level;
 use protocol::messages::data::Ping;
+use protocol::messages::guides::Notice;
 use protocol::messages::reach::Identify;
 use protocol::messages::upgrade::{GetLevel, Supports};
 use protocol::wire::encode_at;
@@ -24,6 +25,7 @@ use tokio::sync::{SetOnce, oneshot};
 
 use crate::callee::Callee;
 use crate::levels::KnownLevel;
+use crate::notices::{self, NoticeHandler};
 use crate::outbox::{Outbox, Payload};
 use crate::{CallError, Identity};
 
@@ -53,6 +55,7 @@ struct Shared {
     /// Set when the handshake is done and the level is known, or the connection has closed before that.
     opened: SetOnce<()>,
     incarnation: Arc<OnceLock<Incarnation>>,
+    notice_handler: OnceLock<NoticeHandler>,
 }
 
 #[derive(Default)]
@@ -98,6 +101,7 @@ impl Connection {
             closed: SetOnce::new(),
             opened: SetOnce::new(),
             incarnation: Arc::default(),
+            notice_handler: OnceLock::new(),
         });
         shared.outbox.push_without_call(Identify::METHOD, &shared.identity.identify(&shared.addr));
         if shared.asks_level {
@@ -123,6 +127,11 @@ impl Connection {
     pub fn count_replies_in(self, count: Arc<AtomicU64>) -> Self {
         self.shared.calls.lock().shared_count = Some(count);
         self
+    }
+
+    /// Has `take` run on the connection's own task for each such notice from the server. Only the first call counts.
+    pub fn listen<N: Notice>(&self, take: impl Fn(&Addr, N) + Send + Sync + 'static) {
+        self.shared.notice_handler.get_or_init(|| notices::handler(take));
     }
 
     /// Opens a second connection to the same server.

@@ -108,6 +108,8 @@ impl Shared {
                     self.check_callee(&message)?;
                 } else if envelope.method == GetLevel::METHOD {
                     self.handle_level(decode_at(envelope.level, &message).map_err(io::Error::other)?)?;
+                } else if let Some(handle_notice) = self.notice_handler.get() {
+                    handle_notice(&self.addr, envelope, &message).map_err(io::Error::other)?;
                 }
                 continue;
             }

@@ -4,6 +4,7 @@
 //! The nodes are started here, and not by `Cluster`, whose checkers are too slow for thousands of records.
 
 mod cold_starts;
+mod planned_changes;
 mod stalled_clients;
 
 use std::future::pending;
