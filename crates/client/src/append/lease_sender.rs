@@ -151,7 +151,7 @@ impl LeaseSender {
                     .map_err(|error| (sent, error))
             };
             match self.queue.send_next(mark, config, send) {
-                Some(Ok(())) => {}
+                Some(Ok(())) => self.route.handle_sent(now),
                 Some(Err((sent, error))) => self.handle_reply(sent, Err(error), now, config),
                 None => return,
             }

@@ -31,6 +31,8 @@ pub struct Route {
     sample: (Offset, Instant),
     /// The lease hardly grew between the last two samples.
     is_quiet: bool,
+    /// When the first request since the last commit mark was sent.
+    asked_at: Option<Instant>,
     /// Nothing is sent before this.
     backoff_until: Option<Instant>,
     /// Failures since the last acknowledgement.
@@ -73,6 +75,7 @@ impl Route {
             mark,
             sample: (mark, now),
             is_quiet: false,
+            asked_at: None,
             offer,
             tagged_commit: None,
             mark_received_at: Some(now),
@@ -116,7 +119,9 @@ impl Route {
     /// once the lease has ended.
     pub fn poll_lease(&self, now: Instant, config: &Config) -> Option<(&Lease, KnownCommitMark)> {
         let max_age = config.commit_mark_max_age * if self.is_quiet { QUIET_MARK_AGE_FACTOR } else { 1 };
-        let is_fresh = self.mark_received_at.is_some_and(|heard| now - heard <= max_age);
+        // A record that is sent to a silent primary can only end up in doubt.
+        let is_silent = self.asked_at.is_some_and(|asked| now - asked > 2 * config.ping_interval);
+        let is_fresh = !is_silent && self.mark_received_at.is_some_and(|heard| now - heard <= max_age);
         let lease = self.lease().filter(|_| self.successors.is_none() && !self.is_backing_off(now))?;
         Some((lease, KnownCommitMark { offset: self.mark, is_fresh }))
     }
@@ -153,6 +158,11 @@ impl Route {
         }
         self.tagged_commit = self.tagged_commit.max(Some(commit));
         self.mark_received_at = Some(now);
+        self.asked_at = None;
+    }
+
+    pub fn handle_sent(&mut self, now: Instant) {
+        self.asked_at.get_or_insert(now);
     }
 
     pub fn handle_progress(&mut self, now: Instant) {

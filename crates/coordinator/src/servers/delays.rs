@@ -40,7 +40,9 @@ const FORGET_TIME_IN_USE: f64 = 200.0;
 const NOISE_FACTOR: f64 = 3.0;
 /// A disk counts as faster than its peers only by what its lead exceeds this many times that. It is then given more, and keeping up
 /// with that confirms its speed. So on noisy hosts one lucky moment would double a server's load, and fill its link.
-const LUCK_FACTOR: f64 = 2.0;
+const LUCK_FACTOR: f64 = 5.0;
+/// Luck up to this lag can shift little load, and is ignored.
+const LUCK_NEGLIGIBLE: f64 = 0.2;
 /// The time constant of a disk's usual lag, and of that median.
 const NOISE_TIME: f64 = 3.0;
 
@@ -222,7 +224,7 @@ impl Disk {
         let ratio = (lag + lag.max(0.0).powi(2)).exp();
         // Only a longer delay than its peers' shows that a disk is slower, and only a shorter one that it is faster.
         let max = if lag > 0.0 { SLOWNESS_MAX } else { self.slowness };
-        let luck = (LUCK_FACTOR * peers.chance_lag / peers.delay_weight).exp();
+        let luck = (LUCK_FACTOR * (peers.chance_lag / peers.delay_weight - LUCK_NEGLIGIBLE).max(0.0)).exp();
         let min = (luck * delay.max(peers.delay_floor) / peers.delay).powi(2).clamp(SLOWNESS_MIN, 1.0);
         (ratio / load_factor(self.rate, peers.rate)).max(min.min(self.slowness)).min(max)
     }

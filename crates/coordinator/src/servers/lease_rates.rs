@@ -54,6 +54,7 @@ pub struct LeaseRate {
     pub rate: u64,
     /// Its primary's latest report.
     pub report: Option<LeaseReport>,
+    pub first_reported: Option<Instant>,
     /// That report more than doubled its rate.
     pub is_surging: bool,
     /// How many reports its rate is an average of.
@@ -73,6 +74,7 @@ impl LeaseRate {
             disks,
             rate: rate.min(RATE_MAX),
             report: None,
+            first_reported: None,
             is_surging: false,
             report_count: 0,
             slow_link_reports: 0,
@@ -154,6 +156,10 @@ impl LeaseRates {
 
     pub fn busy_lease_count(&self) -> usize {
         self.totals.busy.len() / 3
+    }
+
+    pub fn lease_count(&self) -> u64 {
+        self.totals.lease_count
     }
 
     /// The sum of all leases' rates.
@@ -276,7 +282,7 @@ impl LeaseRates {
     }
 
     /// Updates the lease's rate. The first report replaces what it inherited.
-    pub fn handle_report(&mut self, report: LeaseReport) {
+    pub fn handle_report(&mut self, report: LeaseReport, now: Instant) {
         let file = self.files.get_mut(&report.lease.file);
         let Some(lease) = file.and_then(|file| file.leases.get_mut(&report.lease.version)) else { return };
         let reported = report.bytes_per_second.min(RATE_MAX);
@@ -287,6 +293,7 @@ impl LeaseRates {
             lease.rate = (earlier * lease.rate + reported) / (earlier + 1);
             lease.report_count = earlier + 1;
             lease.report = Some(report);
+            lease.first_reported.get_or_insert(now);
         });
     }
 }

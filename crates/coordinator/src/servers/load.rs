@@ -45,7 +45,7 @@ impl ServerRegistry {
             else {
                 continue;
             };
-            self.lease_rates.handle_report(*report);
+            self.lease_rates.handle_report(*report, now);
             let usual = disks.map(|disk| self.delays.delay(disk).unwrap_or_default());
             let is_slow = shows_slow_link(report.delays, usual, self.config.balance.delay_floor);
             if self.lease_rates.count_slow_link(report.lease, is_slow) >= SLOW_LINK_REPORTS {
@@ -135,6 +135,11 @@ impl ServerRegistry {
     pub fn measured_mean_disk_rate(&self) -> f64 {
         let busiest = self.busiest_primary.map_or(0, |server| self.primary_rate(server));
         3.0 * (self.lease_rates.total_rate() - busiest) as f64 / self.survey.disk_count.max(1) as f64
+    }
+
+    /// How many leases the mean disk has a replica of.
+    pub(super) fn mean_lease_count(&self) -> f64 {
+        3.0 * self.lease_rates.lease_count() as f64 / self.survey.disk_count.max(1) as f64
     }
 
     /// The sum of the rates of the leases that the server is the primary of.

@@ -21,6 +21,9 @@ const DETOUR_COUNT: usize = 32;
 
 /// What a lease weighs on top of its rate, in bytes a second, so that idle leases are spread too.
 const LEASE_WEIGHT: f64 = 32_000.0;
+/// For a lease that is known to be busy, all the leases of the mean disk weigh at most this part of its rate. Thousands of idle ones
+/// would otherwise hide which disks are busy.
+const LEASE_WEIGHTS_SHARE_MAX: f64 = 0.25;
 /// An append waits for the slowest of its three disks. A sum of such high powers of their expected delays is decided by
 /// the slowest, while the other two still break ties. A healthy disk at the mean rate costs 1.
 const DELAY_POWER: i32 = 6;
@@ -50,6 +53,7 @@ pub struct Planner<'a> {
     siblings_by_machine: FxHashMap<Machine, u32>,
     siblings_by_server: FxHashMap<ServerNumber, u32>,
     mean_disk_rate: f64,
+    lease_weight: f64,
     /// The servers that the present search has costed. It meets each in many copysets.
     candidates: RefCell<FxHashMap<ServerNumber, Candidate>>,
 }
@@ -87,8 +91,13 @@ impl<'a> Planner<'a> {
             siblings_by_machine: FxHashMap::default(),
             siblings_by_server: FxHashMap::default(),
             mean_disk_rate: registry.mean_disk_rate(),
+            lease_weight: LEASE_WEIGHT,
             candidates: RefCell::default(),
         };
+        if !predecessors.is_empty() && planner.rate as f64 > LEASE_WEIGHT {
+            let most = LEASE_WEIGHTS_SHARE_MAX * planner.mean_disk_rate / registry.mean_lease_count();
+            planner.lease_weight = LEASE_WEIGHT.min(most);
+        }
         let predecessor = |&version| lease_rates.lease(LeaseId { file, version });
         for lease in predecessors.iter().filter_map(predecessor).filter(|lease| !lease.is_replaced) {
             planner.add_load(lease.disks, lease.rate, -1);
@@ -236,7 +245,7 @@ impl<'a> Planner<'a> {
 
         let failures = state.history.failures.count(self.now, &registry.config).min(8);
         let lease_count = load.lease_count + 1 + u64::from(failures);
-        let weight = lease_count as f64 * LEASE_WEIGHT / registry.space_weight(disk);
+        let weight = lease_count as f64 * self.lease_weight / registry.space_weight(disk);
         let rate = (load.rate + self.rate + extra_rate) as f64 + weight;
         let delay = self.delay_at(disk, rate);
 
@@ -252,17 +261,21 @@ impl<'a> Planner<'a> {
     fn primary_cost(&self, disk: DiskNumber) -> f64 {
         let weight = |load: DiskLoad| {
             let appends = load.primary_appends.saturating_sub(APPENDS_NEGLIGIBLE);
-            (load.primary_rate + appends * APPEND_WEIGHT) as f64 + load.primary_count as f64 * LEASE_WEIGHT
+            (load.primary_rate + appends * APPEND_WEIGHT) as f64
+                + load.primary_count as f64 * self.lease_weight
         };
         let weights: Vec<_> = self
             .registry
             .disks_with_space(self.server_of(disk))
             .map(|disk| weight(self.load(disk)))
             .collect();
-        let weight = (weights.iter().sum::<f64>() + self.rate as f64 + LEASE_WEIGHT) / weights.len() as f64;
-        // What it sends fills its link as what it receives does.
-        let sending_cost = load_factor(2.0 * weight, self.mean_disk_rate).powi(DELAY_POWER);
-        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate + sending_cost
+        let weight =
+            (weights.iter().sum::<f64>() + self.rate as f64 + self.lease_weight) / weights.len() as f64;
+        // Once it sends more than the mean disk receives, that is what fills its link.
+        let slowness = self.registry.delays.slowness(disk);
+        let sending = slowness.min(1.0) * load_factor(2.0 * weight, self.mean_disk_rate);
+        let sending_cost = (sending.powi(DELAY_POWER) - 1.0).max(0.0);
+        PRIMARY_COST * slowness * weight / self.mean_disk_rate + sending_cost
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {

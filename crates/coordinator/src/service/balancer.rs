@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::messages::admin::BalanceTotals;
@@ -19,6 +20,10 @@ use crate::servers::ServerRegistry;
 const REVIEWS_PER_INTERVAL: u32 = 50;
 /// The watched files are reviewed, and leases moved, this many times in each.
 const ROUNDS_PER_INTERVAL: u32 = 5;
+
+/// A lease that follows a failover isn't split for this long. It first takes all that its writers had queued, which says nothing of
+/// their rate, and a split would cost each of them another handshake just then.
+const CATCH_UP_TIME: Duration = Duration::from_secs(3);
 
 /// Other tasks get a turn after this many reviews, however many files were reported.
 const REVIEWS_PER_TURN: usize = 256;
@@ -104,6 +109,9 @@ fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> Le
     let is_concurrent = catalog.concurrent_lease(grant).is_some();
     let used_bytes = grant.commit.0 - catalog.chunk_size().start_of(grant.lease.first).0;
     let left_bytes = catalog.chunk_size().start_of(grant.lease.limit).0 - grant.commit.0;
+    let first_reported = registry.lease_rate(id).and_then(|lease| lease.first_reported);
+    let is_catching_up =
+        grant.has_open_window() && first_reported.is_some_and(|at| at.elapsed() < CATCH_UP_TIME);
     LeaseLoad {
         version: id.version,
         is_active: grant.stage == Stage::Active,
@@ -111,7 +119,7 @@ fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> Le
         rate: rate as f64,
         senders: registry.lease_rate(id).map(|lease| lease.senders()).unwrap_or_default(),
         delay: report.and_then(|report| report.delays.into_iter().max()).unwrap_or_default(),
-        divisible_into: report.map_or(1, |report| report.divisible_into),
+        divisible_into: report.filter(|_| !is_catching_up).map_or(1, |report| report.divisible_into),
         is_backlogged: report.is_some_and(|report| report.is_backlogged),
         is_surging: registry.lease_rate(id).is_some_and(|lease| lease.is_surging),
         is_running_out: is_concurrent

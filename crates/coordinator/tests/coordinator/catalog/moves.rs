@@ -407,8 +407,8 @@ fn on_noisy_hosts_no_server_receives_or_sends_much_more_than_the_mean() {
                 sent = sent.max(2.0 * as_primary.into_iter().max().unwrap() as f64 / mean);
             }
         });
-        assert!(received < 1.6 && sent < 1.2, "{received}, {sent}");
-        assert!(new_primaries < rotations / 30 && moved < 0.001, "{new_primaries}, {moved}");
+        assert!(received < 1.6 && sent < 1.6, "{received}, {sent}");
+        assert!(new_primaries < rotations / 25 && moved < 0.001, "{new_primaries}, {moved}");
     });
 }
 

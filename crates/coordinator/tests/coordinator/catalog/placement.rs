@@ -223,6 +223,24 @@ fn other_files_keep_away_from_a_hot_one() {
 }
 
 #[test]
+fn busy_leases_are_spread_by_their_rates_however_unevenly_the_idle_ones_lie() {
+    with_servers(12, 3, |harness| {
+        for nth in 0..300 {
+            let (file, terms) = (
+                harness.log.create(&format!("/idle/{nth}")),
+                vec![terms([0, 1, 2].map(|it| it + nth % 2 * 3))],
+            );
+            harness.log.apply(Command::Grant { file, past: Version(0), terms }).unwrap();
+            harness.registry.refresh_lease_rates(&harness.log, file);
+        }
+        harness.load(48, MB / 3);
+        harness.registry.survey(Duration::ZERO, harness.now);
+        let replicas = tally((0..48).flat_map(|file| harness.place(file)));
+        assert!(replicas.values().all(|count| *count <= 17), "the mean is 12: {replicas:?}");
+    });
+}
+
+#[test]
 fn a_lease_is_surging_only_while_its_reports_more_than_double_its_rate() {
     with_servers(30, 5, |harness| {
         harness.place(0);

@@ -1,6 +1,8 @@
 //! What writers with few records wait for while nothing fails, on a network whose round trips outweigh all else.
 
+use protocol::Version;
 use protocol::messages::housekeeping::{Retention, SetRetention};
+use protocol::messages::layout::AwaitLease;
 use protocol::messages::width::WidthLimits;
 use sim_runtime::Conditions;
 
@@ -97,6 +99,44 @@ fn most_writers_of_a_lease_that_is_split_have_shaken_hands_before_their_next_rec
         let ((_, slow), ()) = futures::join!(append_for(&crowd, 4 * SECOND, SECOND * 3 / 4), widening);
         assert!(crowd.status(&world).await.lease_move_count >= 1);
         assert!(slow.len() < crowd.clients.len() / 4);
+    });
+}
+
+#[test]
+fn the_backlog_of_a_failover_does_not_widen_a_file() {
+    sim_runtime::run(0, move |world| async move {
+        let crowd = writers(&world, 8, |_| "/queue".to_owned()).await;
+        let writing = crowd.clients.iter().map(|(machine, appenders)| {
+            let appender = appenders[0].clone();
+            machine.spawn(async move {
+                for _ in 0..40 {
+                    let record = Vec::from_iter((0..10_000).flat_map(|_| runtime::random().to_le_bytes()));
+                    drop(appender.append(record).await.unwrap());
+                    runtime::sleep(SECOND / 6).await;
+                }
+                appender.flush().await.unwrap();
+            })
+        });
+        let connecting = Client::connect(crowd.members());
+        let observer = world.machine("observer");
+        let asking = observer.run(async move {
+            let client = connecting.await.unwrap();
+            let request =
+                AwaitLease { file: client.open("/queue", false).await.unwrap().file, past: Version(0) };
+            client.call(&request).await.unwrap()[0].lease.primary().addr.clone()
+        });
+        let primary = asking.await;
+        let stalling = async {
+            runtime::sleep(2 * SECOND).await;
+            crowd.coordinators.iter().for_each(Machine::pause);
+            crowd.servers.iter().find(|it| addr(it) == primary).unwrap().crash();
+            runtime::sleep(SECOND).await;
+            crowd.coordinators.iter().for_each(Machine::resume);
+        };
+        futures::join!(join_all(writing), stalling);
+        let status = crowd.status(&world).await;
+        assert!(status.failover_count > 0);
+        assert_eq!(status.lease_move_count, status.failover_count);
     });
 }
 

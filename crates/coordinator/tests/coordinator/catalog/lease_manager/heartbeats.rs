@@ -101,7 +101,10 @@ impl Held {
             since => assert_eq!(since, self.as_of),
         }
         self.leases.retain(|lease, _| !reply.sealed.contains(lease));
-        self.leases.extend(reply.assignments.into_iter().map(|it| (it.lease.id, it)));
+        // The leader adds this hint itself, so the catalog has none to compare.
+        let unhinted =
+            reply.assignments.into_iter().map(|it| Assignment { idling: Default::default(), ..it });
+        self.leases.extend(unhinted.map(|it| (it.lease.id, it)));
         self.as_of = Some(reply.log_position);
     }
 }
