@@ -3148,6 +3148,8 @@ These have had no independent check.
 | `50000-clients` and its short form, in `55bad9a2` | Each writer has its own client, where four shared one. They gain 20,000 quiet files, 10,000 consumers and 30 s of bursts, each with its own bounds. The crowd's load, windows and bounds are unchanged. The score for the followers' lag now names the tails, so that the consumers don't dilute it |
 | `follow` lifts retention while a follower is behind | A run could then pass with no retention at all, and with the longer leases that this allows. `check` now measures `retention_pct`, and both scenarios demand 95 |
 | The two tests of `follow` in `e2e.rs` | They keep their demands, and add that a run with retention passes and one without it fails |
+| `follow` compares replicas for 20 s at the end, and not until it has them all | That step fetched three times what retention had left, which took longer than the run. Every record is still read back and judged, and a chunk that is listed on too few servers or racks is still fetched. **This is looser:** a wrong replica of a chunk that isn't fetched goes unseen, so the report counts those chunks. `gather` and `run` still compare all |
+| `a_server_holds_exactly_its_leases…` | It compares assignments without their hint on idling, which the leader now sets on most leases and the catalog doesn't have |
 | The gatherer's excuse for a trim | It is unchanged, but written once: a set that keeps everything has none |
 
 ## Tests that were made strict again for 0.4.0

@@ -182,6 +182,9 @@ struct FollowArgs {
     /// How long the retention rule keeps a finished chunk
     #[arg(long, value_name = "SECONDS")]
     retain_s: u64,
+    /// For how long it fetches and compares the replicas that are left at the end. The report counts those that it doesn't get to
+    #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+    fetch_s: u64,
 }
 
 #[derive(Args)]
@@ -371,8 +374,9 @@ impl GatherArgs {
         let history = HistoryBundle::read(&self.history)?;
         let inspector = Inspector::new(self.cluster.access()?);
         let scenario = Scenario::from_source(&history.source)?;
-        let evidence =
-            async { Gatherer::new(&inspector, &scenario, &history.root, self.share).await?.finish().await };
+        let evidence = async {
+            Gatherer::new(&inspector, &scenario, &history.root, self.share).await?.finish(None).await
+        };
         tokio::runtime::Runtime::new()?.block_on(evidence)?.write(&self.out)
     }
 }
@@ -389,8 +393,8 @@ impl FollowArgs {
             runtime::sleep_until(start).await;
             let load_end = start + Duration::from_secs_f64(scenario.duration_s);
             gatherer.follow(Duration::from_secs(self.retain_s), start, load_end).await?;
-            runtime::sleep_until(start + Duration::from_secs_f64(scenario.end_s())).await;
-            gatherer.finish().await
+            gatherer.catch_up(start + Duration::from_secs_f64(scenario.end_s())).await;
+            gatherer.finish(Some(Duration::from_secs(self.fetch_s))).await
         };
         tokio::runtime::Runtime::new()?.block_on(evidence)?.write(out)
     }

@@ -116,9 +116,14 @@ pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration)
         .iter()
         .flat_map(|history| &history.exits)
         .for_each(|exit| findings.violations.add(Breach::Exit, exit));
+    let unfetched = scan.unfetched.len();
+    let effects = Vec::from_iter((unfetched > 0).then(|| {
+        format!("{unfetched} chunks were read and are listed on three servers, but their replicas weren't compared.")
+    }));
     let replicas = scan.replicas.into_values().map(|replicas| replicas.len()).sum();
     history_files.par_iter_mut().for_each(|history_file| history_file.retain(Report::needs));
-    let context = RunContext { replicas, machines, checked_in: began.elapsed(), ..RunContext::default() };
+    let context =
+        RunContext { replicas, machines, effects, checked_in: began.elapsed(), ..RunContext::default() };
     Ok(Report::new(&scenario, &history_files, &findings, context))
 }
 
@@ -133,6 +138,6 @@ async fn read_cluster(
     let origin = runtime::Instant::BOOT
         + runtime::now().since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
     let listed = evidence::listed_replicas(inspector, inspector.files(&sets, LISTING_TIMEOUT).await?).await?;
-    let scan = evidence::from_servers(inspector, listed, &payloads).await?;
+    let scan = evidence::from_servers(inspector, listed, &payloads, None).await?;
     Ok((evidence::read_back(inspector, &sets, &payloads, &space.dirs.scratch, origin).await?, scan))
 }

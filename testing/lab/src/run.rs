@@ -353,6 +353,7 @@ impl Run<'_> {
                 &self.payloads,
             )),
             lacking_in_time: observed.lacking_in_time,
+            unfetched: BTreeSet::new(),
         };
         let mut violations = Violations::default();
         failures.iter().for_each(|failure| violations.add(Breach::Exit, failure));

@@ -375,6 +375,31 @@ fn retention_waits_for_a_follower_that_is_behind() {
     assert_eq!(held_back["passed"], false, "a run with no retention passed");
 }
 
+#[test]
+fn an_offered_chunk_falls_to_exactly_one_follower() {
+    use tallyfs_lab::gather::hand_offs::{Ticket, claim_offered};
+    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
+    let shape = Shape { coordinators: 1, servers: 3, ..Shape::default() };
+    let cluster =
+        LocalCluster::start(Plan::new(&TALLYFS, &dir.path().join("cluster"), shape).unwrap()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = &client::Client::connect(cluster.addrs().split(',').map(Into::into)).await.unwrap();
+        let tickets = Vec::from_iter(
+            (0..12).map(|index| Ticket::new("/lab", protocol::FileId(7), protocol::ChunkIndex(index))),
+        );
+        futures::future::join_all(tickets[1..].iter().map(|ticket| ticket.offer(client))).await;
+        let claim = |count| claim_offered(client, "/lab", count, |_| true);
+        let early = claim(3).await;
+        let keeping = futures::future::join_all(tickets.iter().map(|ticket| ticket.take_up(client)));
+        let (kept, first, second) = futures::join!(keeping, claim(4), claim(4));
+        assert!(kept[0] && early.len() == 3);
+        let own = (0..).zip(kept).filter(|(_, is_kept)| *is_kept).map(|(index, _)| index);
+        let mut read = Vec::from_iter([early, first, second].concat().iter().map(|it| it.1.0).chain(own));
+        read.sort_unstable();
+        assert_eq!(read, Vec::from_iter(0..12));
+    });
+}
+
 /// Runs a load and one follower, which has this share. Gives a way to run a check, and to get its verdict.
 fn check_after_retention(share: &str) -> impl Fn(&str) -> serde_json::Value {
     let (permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());

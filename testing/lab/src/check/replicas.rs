@@ -22,6 +22,8 @@ pub struct ReplicaScan {
     pub lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
     /// Where retention has left each file starting. The chunks below were read before they went, and have no replicas.
     pub trimmed_before: BTreeMap<FileId, Offset>,
+    /// The chunks that were read, and listed on three servers, but whose replicas a follower had no time to fetch.
+    pub unfetched: BTreeSet<(FileId, ChunkIndex)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,6 +81,9 @@ pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violati
         let kept = &acks[acks.partition_point(|ack| ack.offset < start)..];
         for acks in kept.chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset)) {
             let index = size.index_of(acks[0].offset);
+            if scan.unfetched.contains(&(file.id(), index)) {
+                continue;
+            }
             let replicas = scan.replicas.get(&(file.id(), index)).map_or(&[][..], Vec::as_slice);
             let chunk = Chunk {
                 name: format!("chunk {index} of file {}", file.id()),

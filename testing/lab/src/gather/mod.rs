@@ -3,10 +3,12 @@
 //! Each machine fetches a share of the replicas, and reads a share of the chunks, so a hot file is spread like any
 //! other. The checker is given a file's chunks end to end, as one read.
 
+pub mod hand_offs;
 mod listings;
 mod roll_call;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,11 +21,12 @@ use protocol::messages::admin::Status;
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset};
 use rayon::prelude::*;
 use runtime::Instant;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
+use self::hand_offs::Ticket;
 use self::listings::Listings;
 use self::roll_call::RollCall;
 use crate::check::ReplicaScan;
@@ -33,11 +36,13 @@ use crate::observe::Inspector;
 use crate::observe::evidence::{self, ListedReplica};
 use crate::scenario::Scenario;
 
-const MAGIC: &[u8] = b"tallyfs evidence 4\n";
+const MAGIC: &[u8] = b"tallyfs evidence 5\n";
 const CHUNKS_AT_ONCE: usize = 4;
 const LISTINGS_AT_ONCE: usize = 32;
 /// A follower lists the files this many times while retention keeps a chunk.
 const LISTINGS_PER_AGE: u32 = 12;
+/// How often a follower offers the chunks that have waited too long, or looks for such offers.
+const HAND_OFF_INTERVAL: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What one machine found, which `gather` writes and `check` reads.
@@ -119,10 +124,11 @@ pub struct Gatherer<'a> {
     chunk_size: ChunkSize,
     /// The chunks that have been read, or are being read.
     begun: BTreeSet<(FileId, ChunkIndex)>,
-    /// Each gives the trim that it saw too.
-    reads: JoinSet<(ChunkRead, Option<(Time, Event)>)>,
+    /// Each gives the trim that it saw too, or nothing if another follower has taken its chunk.
+    reads: JoinSet<Option<(ChunkRead, Option<(Time, Event)>)>>,
     /// When each read was begun, from the oldest that may be unfinished.
-    backlog: VecDeque<(Instant, AbortHandle)>,
+    backlog: VecDeque<(Instant, AbortHandle, Arc<Ticket>)>,
+    paths: BTreeMap<FileId, String>,
     turns: Arc<Semaphore>,
     listings: BTreeMap<FileId, Listings>,
     /// `None` unless it has followed the load. No trim then has any excuse.
@@ -148,6 +154,7 @@ impl<'a> Gatherer<'a> {
             begun: BTreeSet::new(),
             reads: JoinSet::new(),
             backlog: VecDeque::new(),
+            paths: BTreeMap::new(),
             turns: Arc::new(Semaphore::new(CHUNKS_AT_ONCE)),
             listings: BTreeMap::new(),
             rule: None,
@@ -180,7 +187,7 @@ impl<'a> Gatherer<'a> {
                     self.events.push((at, Event::Retention { is_in_force: !is_held_back }));
                 }
             }
-            runtime::sleep_until(next_listing.min(until)).await;
+            self.share_work(age, next_listing.min(until)).await;
         }
         if self.deal.share.index == 0 {
             self.events.push((load_start.elapsed().as_secs_f64(), Event::Retention { is_in_force: false }));
@@ -188,10 +195,40 @@ impl<'a> Gatherer<'a> {
         self.set_retention(None).await
     }
 
+    /// Goes on reading finished chunks, with no retention, while the cluster settles.
+    pub async fn catch_up(&mut self, until: Instant) {
+        while runtime::now() < until {
+            _ = self.read_finished_chunks().await;
+            self.share_work(Duration::ZERO, until.min(runtime::now() + TIMEOUT / 4)).await;
+        }
+    }
+
+    /// Offers the chunks that have waited for an eighth of `age`, and takes others' whenever it has a turn to spare.
+    async fn share_work(&mut self, age: Duration, until: Instant) {
+        let client = &self.inspector.client;
+        while self.deal.share.count > 1 && runtime::now() < until {
+            let waiting = self.backlog.iter().filter(|(_, read, _)| !read.is_finished());
+            for (_, _, ticket) in waiting.skip(CHUNKS_AT_ONCE).filter(|(since, ..)| since.elapsed() > age / 8)
+            {
+                _ = runtime::timeout_at(until, ticket.offer(client)).await;
+            }
+            let spare = self.turns.available_permits().saturating_sub(CHUNKS_AT_ONCE / 2);
+            if spare > 0 {
+                let knows = |file| self.paths.contains_key(&file);
+                for (file, index) in hand_offs::claim_offered(client, &self.root, spare, knows).await {
+                    eprintln!("reading chunk {index} of file {file} for a follower that is behind");
+                    self.spawn_read(&self.paths[&file].clone(), file, index);
+                }
+            }
+            runtime::sleep_until(until.min(runtime::now() + HAND_OFF_INTERVAL)).await;
+        }
+        runtime::sleep_until(until).await;
+    }
+
     /// How long the oldest unread chunk has waited.
     fn lag(&mut self) -> Duration {
-        while self.backlog.pop_front_if(|(_, read)| read.is_finished()).is_some() {}
-        self.backlog.front().map_or(Duration::ZERO, |(began, _)| began.elapsed())
+        while self.backlog.pop_front_if(|(_, read, _)| read.is_finished()).is_some() {}
+        self.backlog.front().map_or(Duration::ZERO, |(began, ..)| began.elapsed())
     }
 
     async fn set_retention(&self, age: Option<Duration>) -> Result<()> {
@@ -229,6 +266,7 @@ impl<'a> Gatherer<'a> {
                     self.events.extend(Event::holders_of(chunk).map(|event| (0.0, event)));
                 }
             }
+            self.paths.insert(file, path);
             self.listings.entry(file).or_default().add(&pages, self.chunk_size);
             let last = self.rule_of(file).zip(pages.last());
             self.events.extend(last.map(|(rule, page)| rule.trim_seen(file, page.start)));
@@ -243,14 +281,22 @@ impl<'a> Gatherer<'a> {
 
     /// Whether the chunk is in this share, and new to it.
     fn begin_read(&mut self, path: &str, Handle { lease: LeaseId { file, .. }, index }: Handle) -> bool {
-        if !self.deal.has(file, index) || !self.begun.insert((file, index)) {
-            return false;
+        let is_new = self.deal.has(file, index) && self.begun.insert((file, index));
+        if is_new {
+            self.spawn_read(path, file, index);
         }
+        is_new
+    }
+
+    fn spawn_read(&mut self, path: &str, file: FileId, index: ChunkIndex) {
+        let ticket = Arc::new(Ticket::new(&self.root, file, index));
+        let own_ticket = ticket.clone();
         let (client, path, chunk_size) = (self.inspector.client.clone(), path.to_owned(), self.chunk_size);
         let (payloads, turns) = (self.payloads.clone(), self.turns.clone());
         let rule = self.rule_of(file);
         let read = self.reads.spawn(async move {
             let _turn = turns.acquire().await;
+            own_ticket.take_up(&client).await.then_some(())?;
             let (start, frames) = match read_chunk(&client, &path, index, chunk_size, &payloads).await {
                 Ok(frames) => (frames.file_start, Ok(frames)),
                 Err(client::Error::Trimmed { start }) if rule.is_some() => {
@@ -258,14 +304,14 @@ impl<'a> Gatherer<'a> {
                 }
                 Err(error) => (Offset(0), Err(Unread::Failed(error.to_string()))),
             };
-            (ChunkRead { file, index, frames }, rule.map(|rule| rule.trim_seen(file, start)))
+            Some((ChunkRead { file, index, frames }, rule.map(|rule| rule.trim_seen(file, start))))
         });
-        self.backlog.push_back((runtime::now(), read));
-        true
+        self.backlog.push_back((runtime::now(), read, ticket));
     }
 
-    /// Reads the chunks that have yet to be read, and fetches the replicas of all that are left.
-    pub async fn finish(mut self) -> Result<Evidence> {
+    /// Reads the chunks that have yet to be read, and fetches the replicas of all that are left. After `fetching_time`, it
+    /// fetches only those of chunks whose listing looks short.
+    pub async fn finish(mut self, fetching_time: Option<Duration>) -> Result<Evidence> {
         let mut files = BTreeMap::new();
         for names in &self.sets {
             let listed = self.inspector.list(names, TIMEOUT).await?;
@@ -283,8 +329,10 @@ impl<'a> Gatherer<'a> {
             |file| (self.rule.is_some() && self.deal.has_any_of(file)) || self.deal.has(file, ChunkIndex(0));
         let wanted = files.iter().filter(|(file, _)| is_wanted(**file));
         self.list_and_read(wanted.map(|(file, (path, _))| (path.clone(), *file)).collect()).await?;
-        let (mut chunks, trims): (Vec<_>, Vec<_>) = self.reads.join_all().await.into_iter().unzip();
-        let mut scan = fetch_replicas(self.inspector, &self.sets, &self.deal, listed, &self.payloads).await?;
+        let (mut chunks, trims): (Vec<_>, Vec<_>) = self.reads.join_all().await.into_iter().flatten().unzip();
+        let deadline = fetching_time.map(|time| runtime::now() + time);
+        let mut scan =
+            fetch_replicas(self.inspector, &self.sets, &self.deal, listed, &self.payloads, deadline).await?;
         scan.trimmed_before = files.iter().map(|(file, (_, start))| (*file, *start)).collect();
         let mut events = Vec::from_iter(trims.into_iter().flatten().chain(self.events));
         for (file, listings) in self.listings {
@@ -307,9 +355,16 @@ impl Evidence {
         let mut events = Vec::new();
         for share in shares {
             scan.replicas.extend(share.scan.replicas);
+            scan.unfetched.extend(share.scan.unfetched);
             events.extend(share.events);
             for ChunkRead { file, index, frames } in share.chunks {
-                files.entry(file).or_default().insert(index, frames);
+                // Two followers may have read it, and one of them too late.
+                let chunks = files.entry(file).or_default();
+                if matches!(chunks.get(&index), None | Some(Err(Unread::TrimmedAfterListing)))
+                    || frames.is_ok()
+                {
+                    chunks.insert(index, frames);
+                }
             }
         }
         let reads = files.into_par_iter().map(|(file, chunks)| as_one_read(file, chunks, at));
@@ -342,19 +397,26 @@ async fn fetch_replicas(
     inspector: &Inspector,
     sets: &[FileNames],
     deal: &Deal,
-    listed: Vec<ListedReplica>,
+    mut listed: Vec<ListedReplica>,
     payloads: &Payloads,
+    deadline: Option<Instant>,
 ) -> Result<ReplicaScan> {
-    let mut scan = evidence::from_servers(inspector, listed.clone(), payloads).await?;
+    // The small files come first, and then some chunks of every other.
+    listed.sort_by_key(|(_, handle, _)| {
+        (!deal.whole_files.contains(&handle.lease.file), FxBuildHasher.hash_one(handle), *handle)
+    });
+    let mut scan = evidence::from_servers(inspector, listed.clone(), payloads, deadline).await?;
+    listed.retain(|(_, handle, _)| !scan.unfetched.contains(&(handle.lease.file, handle.index)));
     if scan.replicas.values().map(Vec::len).sum::<usize>() < listed.len() {
         let mut relisted = list_share(inspector, sets, deal).await?;
+        relisted.retain(|(_, handle, _)| !scan.unfetched.contains(&(handle.lease.file, handle.index)));
         let changed: Vec<_> = relisted
             .iter()
             .filter(|replica| !listed.contains(replica))
             .map(|&(_, handle, _)| handle)
             .collect();
         relisted.retain(|(_, handle, _)| changed.contains(handle));
-        scan.replicas.extend(evidence::from_servers(inspector, relisted, payloads).await?.replicas);
+        scan.replicas.extend(evidence::from_servers(inspector, relisted, payloads, None).await?.replicas);
     }
     Ok(scan)
 }

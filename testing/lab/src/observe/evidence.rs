@@ -159,11 +159,13 @@ pub async fn listed_replicas(
     Ok(of_files.buffer_unordered(READ_BACK_TASKS).concat().await)
 }
 
-/// Where the disks are on other machines, has each holder send its raw bytes.
+/// Where the disks are on other machines, has each holder send its raw bytes. After the `deadline`, it passes over each chunk that
+/// is listed on three servers in enough racks, if its replicas follow each other in `wanted`.
 pub async fn from_servers(
     inspector: &Inspector,
     wanted: Vec<ListedReplica>,
     payloads: &Payloads,
+    deadline: Option<Instant>,
 ) -> Result<ReplicaScan> {
     let chunk_size = inspector.client.call(&Status).await?.chunk_size;
     let servers = inspector.client.call(&ListServers).await?;
@@ -183,11 +185,23 @@ pub async fn from_servers(
             frames: replica_files::intact_frames(&bytes, handle, payloads),
         })
     };
+    let (racks_min, mut unfetched) = (racks.values().collect::<BTreeSet<_>>().len().min(2), BTreeSet::new());
+    let is_fetched = |chunk: &&[ListedReplica]| {
+        let servers = BTreeSet::from_iter(chunk.iter().map(|(holder, ..)| &holder.addr));
+        let its_racks = BTreeSet::from_iter(servers.iter().filter_map(|server| racks.get(*server)));
+        let is_passed = deadline.is_some_and(|at| at < runtime::now())
+            && servers.len() >= 3
+            && its_racks.len() >= racks_min;
+        unfetched.extend(is_passed.then(|| (chunk[0].1.lease.file, chunk[0].1.index)));
+        !is_passed
+    };
+    let fetched = wanted.chunk_by(|a, b| a.1 == b.1).filter(is_fetched).flatten().cloned();
     let replicas: Vec<_> =
-        futures::stream::iter(wanted).map(fetch).buffer_unordered(READ_BACK_TASKS).collect().await;
+        futures::stream::iter(fetched).map(fetch).buffer_unordered(READ_BACK_TASKS).collect().await;
     Ok(ReplicaScan {
         chunk_size,
-        racks: racks.values().collect::<BTreeSet<_>>().len().min(2),
+        racks: racks_min,
+        unfetched,
         replicas: by_chunk(replicas.into_iter().flatten().collect()),
         lacking_in_time: BTreeSet::new(),
         trimmed_before: BTreeMap::new(),

@@ -91,6 +91,7 @@ impl Story {
             racks: 2,
             replicas: BTreeMap::from([((FILE, ChunkIndex(0)), self.replicas)]),
             lacking_in_time: BTreeSet::new(),
+            unfetched: BTreeSet::new(),
         };
         check::check(&history_files, &scan, load::Content::Random, self.skew_s).violations.kinds()
     }
@@ -349,6 +350,7 @@ fn following(chunks: &[u64], read_back: &[Event], at: f64) -> Vec<Breach> {
         racks: 2,
         replicas: BTreeMap::new(),
         lacking_in_time: BTreeSet::new(),
+        unfetched: BTreeSet::new(),
     };
     let history_files = [Story::new(&acks).appends, read_back].map(|events| HistoryFile::of(&events));
     check::check(&history_files, &scan, load::Content::Random, 0.0).violations.kinds()

@@ -25,8 +25,15 @@ fn with(more: &str) -> Scenario {
 }
 
 fn no_replicas() -> ReplicaScan {
-    let (replicas, lacking_in_time, trimmed_before) = Default::default();
-    ReplicaScan { chunk_size: ChunkSize::DEFAULT, racks: 2, replicas, lacking_in_time, trimmed_before }
+    let (replicas, lacking_in_time, trimmed_before, unfetched) = Default::default();
+    ReplicaScan {
+        chunk_size: ChunkSize::DEFAULT,
+        racks: 2,
+        replicas,
+        lacking_in_time,
+        trimmed_before,
+        unfetched,
+    }
 }
 
 #[test]
