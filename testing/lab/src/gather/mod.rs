@@ -63,6 +63,9 @@ struct ChunkRead {
     frames: Result<Frames, Unread>,
 }
 
+/// A read, and the trim that it saw.
+type ReadAndTrim = (ChunkRead, Option<(Time, Event)>);
+
 /// Why a chunk wasn't read.
 #[derive(Serialize, Deserialize)]
 enum Unread {
@@ -124,8 +127,8 @@ pub struct Gatherer<'a> {
     chunk_size: ChunkSize,
     /// The chunks that have been read, or are being read.
     begun: BTreeSet<(FileId, ChunkIndex)>,
-    /// Each gives the trim that it saw too, or nothing if another follower has taken its chunk.
-    reads: JoinSet<Option<(ChunkRead, Option<(Time, Event)>)>>,
+    /// Each gives nothing if another follower has taken its chunk.
+    reads: JoinSet<Option<ReadAndTrim>>,
     /// When each read was begun, from the oldest that may be unfinished.
     backlog: VecDeque<(Instant, AbortHandle, Arc<Ticket>)>,
     paths: BTreeMap<FileId, String>,

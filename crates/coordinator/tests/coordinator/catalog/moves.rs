@@ -381,8 +381,11 @@ fn on_noisy_hosts_no_server_receives_or_sends_much_more_than_the_mean() {
     with_servers(SERVERS as u64, 12, |harness| {
         let leases_of = |rank: u64| {
             let rate = 1000 * MB * 100 / 519 / rank;
-            let width =
-                if rate > 30 * MB { rate / (if rank % 2 == 0 { 15 } else { 25 } * MB) + 1 } else { 1 };
+            let width = if rate > 30 * MB {
+                rate / (if rank.is_multiple_of(2) { 15 } else { 25 } * MB) + 1
+            } else {
+                1
+            };
             vec![rate / width; width as usize]
         };
         let rates = Vec::from_iter((1..=100).flat_map(leases_of));
