@@ -73,6 +73,7 @@ def main() -> None:
     parser.add_argument("--dir", required=True)
     parser.add_argument("--rate", default="100,135,170,200,250,330", help="MB/s of payload, which rise until one misses")
     parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--warmup", type=float, default=40, help="unmeasured seconds at the first rate, in which the disk recovers from being filled")
     parser.add_argument("--footprint-gb", type=float, default=30)
     options = parser.parse_args()
     length = max(1, round(options.footprint_gb * 1e9 / WRITERS / WRITE_BYTES_MAX)) * WRITE_BYTES_MAX
@@ -81,7 +82,10 @@ def main() -> None:
         rings = [Ring(Path(directory, str(writer)), length) for writer in range(WRITERS)]
         with ThreadPoolExecutor(WRITERS) as pool:
             list(pool.map(Ring.fill, rings))
-        for rate in map(int, options.rate.split(",")):
+        rates = [int(rate) for rate in options.rate.split(",")]
+        if options.warmup:
+            p99_ms(rings, rates[0], options.warmup)
+        for rate in rates:
             steps.append({"offered_mb_s": rate, "measured_s": options.seconds, "p99_ms": p99_ms(rings, rate, options.seconds)})
             if steps[-1]["p99_ms"] > SLO_MS:
                 break
