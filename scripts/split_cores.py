@@ -4,8 +4,16 @@
 import os
 import sys
 
-cores = sorted(os.sched_getaffinity(0))
-if not (sys.argv[1].isdigit() and 0 < int(sys.argv[1]) < len(cores)):
-    sys.exit(f"--cluster-cores must be above 0, and leave the load some of these {len(cores)} cores")
-first = int(sys.argv[1])
-print(*(",".join(map(str, part)) for part in (cores[:first], cores[first:])))
+
+def split_cores(cluster_count: int) -> tuple[list[int], list[int]]:
+    """Returns the cluster's cores and the load's. With a count of 0, they share them all."""
+    cores = sorted(os.sched_getaffinity(0))
+    if not 0 <= cluster_count < len(cores):
+        sys.exit(f"--cluster-cores must leave the load some of these {len(cores)} cores, or be 0 to share them all")
+    return cores[:cluster_count] or cores, cores[cluster_count:]
+
+
+if __name__ == "__main__":
+    if not sys.argv[1].isdecimal():
+        sys.exit("--cluster-cores takes a whole number")
+    print(*(",".join(map(str, part)) for part in split_cores(int(sys.argv[1]))))
