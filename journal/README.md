@@ -70,6 +70,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
 - [The peers' first figures](peers-first-figures.md): Kafka, BookKeeper and HDFS, in bursts.
+- [Performance before 0.4.0](performance-before-0.4.0.md): the first minutes on a disk and on tmpfs, and every figure that the present report left out.
 - [Performance while 0.2.0 was being built](performance-during-0.2.0.md): the first sustained rates, lines of text and Kafka's own tools.
 - [Performance until 0.1.0](performance-until-0.1.0.md): that release's report, with the comparison with BookKeeper and Kafka.
 - [The steady state](steady-state.md): spinning disks drain from memory, and flash is written once.
@@ -108,6 +109,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Turns on a spinning disk](turns-on-a-spinning-disk.md): one short call between two groups, writing once, a pool of segments, and a design for names in the log.
 - [Births in the log](births.md): a spinning disk syncs new replicas' names later, and a short call waits for a turn that an append can afford.
 - [One pass over a group](one-pass.md): parity and checksums together, why a growing log takes two writes, and the bytes written on flash.
+- [Tuning the peers](tuning-the-peers.md): Kafka on twelve cores, BookKeeper for whole minutes, and why plain commands replaced the comparing script.
 - [Comparing six systems in one sitting](one-sitting.md): being fair to BookKeeper, and what fits in an hour.
 - [A sustained rate on flash](sustained-on-flash.md): spacing groups out, cleaning sooner, and a disk that throttles.
 - [What limits the sustained rate](what-limits-the-sustained-rate.md): the first runs on the defaults, the disk's slow spells, and pauses that follow its load.

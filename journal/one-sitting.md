@@ -37,7 +37,7 @@ Kafka keeps segments of 64 MiB, since it syncs each one that it closes.
 
 ## What the sitting showed
 
-[The report](../docs/performance.md) and [its data](../docs/performance.csv) have the figures. The sitting took 48 minutes after its builds, and was stopped after the first round of text, Kafka's tools and the peers' bursts. No run failed its check.
+[The report](performance-before-0.4.0.md) and [its data](one-sitting.csv) have the figures. The sitting took 48 minutes after its builds, and was stopped after the first round of text, Kafka's tools and the peers' bursts. No run failed its check.
 
 - **Our headline fell from 160 MB/s to 90.** The 160 came from windows of 20 s, of an earlier build on another VM. Here 120 MB/s had a p99 of 9 ms while the logs grew, and 70 to 94 ms in each of three minutes of cleaning. That build didn't run here, so a regression since then isn't ruled out.
 - **Short steps flattered BookKeeper too.** After 14 ms at 160 MB/s in the trial above, it missed at 90 over a minute. Its settings were chosen on short steps, so better ones may exist. Its one minute at 65 MB/s counts although its space was still growing.

@@ -1,6 +1,6 @@
 # The runs at scale
 
-This is the record of every run. [The performance report](../docs/performance.md#scale) has the current figures.
+This is the record of every run. [The performance report](../docs/performance.md#earlier-builds) has the current figures.
 
 Tallyfs is meant for 4,000 servers holding 47 million chunks, and taking 2 GB/s. This is what has been measured of that, on
 what, and what should give way first. [journal/growing-to-size.md](growing-to-size.md) has what was changed on the way.

@@ -9,7 +9,7 @@ A corrected benchmark isn't a gain, so 0.3.0's servers ran under the same rules,
 
 ## The runs
 
-These six runs alternated 0.3.0 (`7c8f7889`) with `183f7d2a` on a VM with 32 AMD EPYC cores. [The performance report](../docs/performance.md#on-tmpfs) has the command, and the figures of each whole minute.
+These six runs alternated 0.3.0 (`7c8f7889`) with `183f7d2a` on a VM with 32 AMD EPYC cores. [The report of that time](performance-before-0.4.0.md#on-tmpfs) has the command, and the figures of each whole minute.
 Every run was verified, and no step was cut short. Each began with 6 s at 400 MB/s, while the log was still growing.
 
 | Run | Servers | Cores' wait for the host, s | At 400 MB/s: p50 and p99 in ms, and CPU s/GB | The log's growth for each byte, in the two minutes |
@@ -34,4 +34,4 @@ They ran on the same day and the same kind of machine, in three rounds of 10 s s
 
 BookKeeper's harness had given no figures in two of three earlier runs on tmpfs. It now retries a read that times out, where it used to halt, and all three rounds gave figures. We didn't prove that this was the earlier cause.
 
-Kafka with no sync filled its twelve cores at every rate, even 200 MB/s. Its threads and other settings were tuned for 32 cores and for syncing, so **that isn't yet a fair figure**, and we claim no ratio to it.
+Kafka with no sync filled its twelve cores at every rate, even 200 MB/s. Its threads and other settings were tuned for 32 cores and for syncing, so **that isn't yet a fair figure**, and we claimed no ratio to it. [It has been tuned since](tuning-the-peers.md).
