@@ -17,6 +17,9 @@ use tokio::time::{Instant, timeout_at};
 /// How long a look-up is waited for, if there is an earlier answer.
 const PATIENCE: Duration = Duration::from_millis(50);
 
+/// A look-up takes a thread, which costs more than the connection that it is for. So an answer is used again for this long.
+const ANSWER_KEPT: Duration = Duration::from_millis(500);
+
 /// How long a fork waits for the look-ups that are under way. One that takes longer is waiting for a name server.
 const FORK_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -28,9 +31,16 @@ static NAMES: Mutex<Names> = Mutex::new(BTreeMap::new());
 #[derive(Clone, Default)]
 struct Name {
     last_answer: Option<Vec<SocketAddr>>,
+    answered_at: Option<Instant>,
     under_way: Option<Arc<LookUp>>,
     /// The addresses at which a connection brought nothing, the latest last.
     silent: Vec<SocketAddr>,
+}
+
+impl Name {
+    fn recent_answer(&self) -> Option<Vec<SocketAddr>> {
+        self.answered_at.filter(|at| at.elapsed() < ANSWER_KEPT).and_then(|_| self.last_answer.clone())
+    }
 }
 
 struct LookUp {
@@ -43,8 +53,13 @@ pub async fn resolve(addr: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(numeric) = addr.parse() {
         return Ok(vec![numeric]);
     }
-    let mut addrs = resolve_with(addr, |addr| Ok(addr.to_socket_addrs()?.collect())).await?;
-    if let Some(Name { silent, .. }) = names().get_mut(&(std::process::id(), addr.to_owned())) {
+    let key = (std::process::id(), addr.to_owned());
+    let recent = names().get(&key).and_then(Name::recent_answer);
+    let mut addrs = match recent {
+        Some(recent) => recent,
+        None => resolve_with(addr, |addr| Ok(addr.to_socket_addrs()?.collect())).await?,
+    };
+    if let Some(Name { silent, .. }) = names().get_mut(&key) {
         silent.retain(|addr| addrs.contains(addr));
         addrs.sort_by_key(|addr| silent.iter().position(|it| it == addr));
     }
@@ -94,6 +109,7 @@ fn begin(addr: &str, ask: Ask) -> io::Result<(Arc<LookUp>, Option<Vec<SocketAddr
         name.under_way = None;
         if let Ok(answer) = &answer {
             name.last_answer = Some(answer.clone());
+            name.answered_at = Some(answered.began);
         }
         drop(all);
         let _ = answered.answer.set(answer);
