@@ -38,7 +38,8 @@ EXCHANGE_BYTES = 46 << 10  # The mean record of the main job.
 EXCHANGE_BOUNDS = [0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 1, math.inf]
 EXCHANGE_PORT = 7900
 COUNTS = (GROUP_WRITES, "process_open_fds", "tallyfs_lease_moves_total", "tallyfs_failovers_total")
-SCRAPED = (LATENCY, GROUP, GROUP_WAIT, *BATCH_PARTS, *COUNTS)
+REQUESTS = "tallyfs_coordinator_requests_total"
+SCRAPED = (LATENCY, GROUP, GROUP_WAIT, REQUESTS, *BATCH_PARTS, *COUNTS)
 
 
 def kernel_counters() -> Iterator[tuple[str, float]]:
@@ -169,6 +170,7 @@ def figures(samples: list[Sample], interface: str) -> Sample:
         "Connections opened a second": grown["ActiveOpens"] / seconds,
         "Segments sent again a second": grown["RetransSegs"] / seconds,
         "Most descriptors": max(sample.get("process_open_fds", 0) for sample in samples),
+        "The leader's requests a second": grown[REQUESTS] / seconds,
         "Leases ended a second": grown["tallyfs_lease_moves_total"] / seconds,
         "Of those, failovers": grown["tallyfs_failovers_total"] / seconds,
         **latencies(grown, LATENCY, "From a record's arrival at its primary to its acknowledgement"),

@@ -75,6 +75,7 @@ async fn scrape(stats: CoordinatorStats, observer: &Observer) -> Scrape {
     scrape.gauge("node_healthy", "Whether /health says ok", stats.health.is_ok());
     scrape.gauge("coordinator_leader", "Whether this coordinator leads", stats.leads);
     scrape.gauge("coordinator_applied_index", "How much of the log it has applied", stats.applied.0);
+    scrape.counter("coordinator_requests", "Requests that it has taken as the leader", stats.requests);
     if let Some(overview) = overview
         && let Ok(status) = &overview.status
     {

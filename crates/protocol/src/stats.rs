@@ -83,4 +83,6 @@ pub struct CoordinatorStats {
     pub health: Result<(), &'static str>,
     pub leads: bool,
     pub applied: LogIndex,
+    /// How many requests it has taken as the leader.
+    pub requests: u64,
 }
