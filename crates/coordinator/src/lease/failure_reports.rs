@@ -112,7 +112,10 @@ impl LeaseManager {
         cx: Context,
     ) -> Option<Command> {
         // A closed lease's writers have somewhere to go already, and a fence would only have the others resend.
-        let grant = cx.catalog.lease(lease).filter(|grant| grant.is_serving())?;
+        let grant = cx
+            .catalog
+            .lease(lease)
+            .filter(|grant| grant.is_serving() && !self.failovers.has_failed(lease))?;
         let primary = cx.catalog.server_of_incarnation(grant.lease.primary().incarnation)?;
         let lifecycle = self.lifecycle(lease)?;
         if let Some(reported_at) = lifecycle.unreachable_at {

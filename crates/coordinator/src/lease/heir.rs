@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use protocol::messages::admin::Reason;
+use protocol::messages::heartbeat::Cause;
 use runtime::Instant;
 
 use super::LeaseManager;
@@ -11,7 +13,7 @@ use crate::servers::Heir;
 
 /// The writers of a lease that has lasted this long meet a new primary seldom enough, so its file is spread over other servers.
 const RENEWAL_AGE_MAX: Duration = Duration::from_secs(600);
-/// A younger lease may have failed because the last one's fault was put down to the wrong server.
+/// A younger lease may have failed because the last one's fault was put down to the wrong server, unless a process has gone.
 const FAILOVER_AGE_MIN: Duration = Duration::from_secs(3);
 
 impl LeaseManager {
@@ -19,11 +21,14 @@ impl LeaseManager {
         let lifecycle = self.lifecycle(grant.lease.id)?;
         let age = now - lifecycle.since;
         match (grant.stage, lifecycle.hand_over_cause) {
-            (Stage::Ending { suspect: Some(suspect), .. }, _) if age >= FAILOVER_AGE_MIN => {
+            (Stage::Ending { suspect: Some(suspect), reason }, _)
+                if age >= FAILOVER_AGE_MIN
+                    || matches!(reason, Reason::Reported(Cause::Gone) | Reason::LeaseUnacknowledged) =>
+            {
                 Some(if suspect == grant.lease.primary().incarnation {
                     Heir::FirstSecondary
                 } else {
-                    Heir::Primary
+                    Heir::SurvivingPrimary
                 })
             }
             (Stage::HandOver, Some(HandOverCause::Rotation | HandOverCause::RangeEnding)) => {

@@ -55,7 +55,9 @@ pub struct LeaseRate {
     /// Its primary's latest report.
     pub report: Option<LeaseReport>,
     pub first_reported: Option<Instant>,
-    /// That report more than doubled its rate.
+    /// How many clients it has lately had, or has inherited. Unlike [`senders`](Self::senders), this outlasts a stall.
+    pub clients: u32,
+    /// The latest report more than doubled its rate.
     pub is_surging: bool,
     /// How many reports its rate is an average of.
     report_count: u64,
@@ -75,6 +77,7 @@ impl LeaseRate {
             rate: rate.min(RATE_MAX),
             report: None,
             first_reported: None,
+            clients: 0,
             is_surging: false,
             report_count: 0,
             slow_link_reports: 0,
@@ -111,6 +114,7 @@ struct Totals {
     rate: u64,
     lease_count: u64,
     appends: u64,
+    clients: u64,
     move_cost: u64,
 }
 
@@ -126,6 +130,7 @@ pub struct DiskLoad {
     pub primary_count: u64,
     /// The appends a second that it takes as a primary.
     pub primary_appends: u64,
+    pub primary_clients: u64,
 }
 
 impl DiskLoad {
@@ -172,6 +177,11 @@ impl LeaseRates {
         self.totals.appends
     }
 
+    /// A client counts once for each of its leases.
+    pub fn total_clients(&self) -> u64 {
+        self.totals.clients
+    }
+
     pub fn total_move_cost(&self) -> u64 {
         self.totals.move_cost
     }
@@ -208,12 +218,14 @@ impl LeaseRates {
         rate: u64,
     ) {
         let load = self.files.entry(file).or_default();
+        let mut clients = 0;
         for version in predecessors {
             if let Some(lease) = load.leases.get_mut(version) {
+                clients += lease.clients / successors.len().max(1) as u32;
                 self.totals.change(LeaseId { file, version: *version }, lease, |it| it.is_replaced = true);
             }
         }
-        for lease in successors.iter().map(|disks| LeaseRate::new(*disks, rate)) {
+        for lease in successors.iter().map(|disks| LeaseRate { clients, ..LeaseRate::new(*disks, rate) }) {
             self.totals.add(None, &lease, 1);
             load.placed.push((lease, predecessors.first().copied()));
         }
@@ -246,7 +258,7 @@ impl LeaseRates {
         for &(version, disks, is_active) in current {
             let lease = load.leases.entry(version).or_insert_with(|| {
                 let as_placed = placed.iter().rfind(|lease| lease.disks == disks);
-                let lease = LeaseRate::new(disks, as_placed.map_or(share, |lease| lease.rate));
+                let lease = as_placed.copied().unwrap_or_else(|| LeaseRate::new(disks, share));
                 self.totals.add(Some(id(version)), &lease, 1);
                 load.unassigned_rate = None;
                 lease
@@ -294,6 +306,7 @@ impl LeaseRates {
             lease.report_count = earlier + 1;
             lease.report = Some(report);
             lease.first_reported.get_or_insert(now);
+            lease.clients = report.senders.clients.min(SENDERS_MAX).max(lease.clients / 2);
         });
     }
 }
@@ -316,7 +329,10 @@ impl Totals {
         let appends_change = sign * i64::from(lease.senders().appends_per_second);
         self.appends = self.appends.strict_add_signed(appends_change);
         self.move_cost = self.move_cost.strict_add_signed(sign * lease.move_cost() as i64);
+        let clients_change = sign * i64::from(lease.clients);
+        self.clients = self.clients.strict_add_signed(clients_change);
         let primary = self.by_disk.get_or_default(lease.disks[0]);
+        primary.primary_clients = primary.primary_clients.strict_add_signed(clients_change);
         primary.primary_appends = primary.primary_appends.strict_add_signed(appends_change);
         for (slot, &disk) in lease.disks.iter().enumerate() {
             let load = self.by_disk.get_or_default(disk);

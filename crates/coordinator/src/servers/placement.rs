@@ -34,6 +34,8 @@ pub enum Heir {
     Primary,
     /// The lease is being moved off its slowest disk, which may be the primary's.
     PrimaryUnlessSlowest,
+    /// The primary has outlived a secondary.
+    SurvivingPrimary,
     /// It is the guide that they turn to when their primary fails.
     FirstSecondary,
 }

@@ -35,9 +35,15 @@ const PRIMARY_COST: f64 = 0.1;
 const APPENDS_NEGLIGIBLE: u64 = 200;
 const APPEND_WEIGHT: u64 = 16_000;
 
-/// A lease with this many clients is followed by one on its [`Heir`], unless another place costs this many times less.
+/// A lease with this many clients is followed by one on its [`Heir`], unless it is handed over and another place costs this many
+/// times less.
 const CROWD_CLIENTS_MIN: u32 = 8;
 const HEIR_COST_FACTOR: f64 = 2.0;
+
+/// No primary gets more than this many times the mean server's clients, however quick its disk is, unless they are fewer than the
+/// second number. Each client takes a descriptor, and all of them need a handshake if it fails.
+const CLIENTS_FACTOR_MAX: u64 = 2;
+const CLIENTS_NEGLIGIBLE: u64 = 2000;
 
 /// Places one request's leases in turn, each on the cluster as it would be after those before.
 pub struct Planner<'a> {
@@ -45,6 +51,8 @@ pub struct Planner<'a> {
     request: PlacementRequest<'a>,
     /// Of each new lease, in bytes a second.
     pub rate: u64,
+    /// Of each new lease.
+    clients: u64,
     now: Instant,
     /// The disks whose load differs from the registry's.
     changed: FxHashMap<DiskNumber, DiskLoad>,
@@ -65,6 +73,7 @@ struct Candidate {
     disk: DiskNumber,
     cost: Cost,
     primary_cost: f64,
+    would_be_crowded: bool,
     is_avoided: bool,
 }
 
@@ -74,6 +83,7 @@ struct Cost {
     unreachable_rank: Option<usize>,
     /// By its load, a stalled disk would come first.
     stalled_count: usize,
+    is_primary_crowded: bool,
     load: f64,
 }
 
@@ -85,6 +95,7 @@ impl<'a> Planner<'a> {
             registry,
             request,
             rate: lease_rates.successor_rate(file, predecessors, count),
+            clients: 0,
             now,
             changed: FxHashMap::default(),
             changed_links: FxHashMap::default(),
@@ -99,8 +110,11 @@ impl<'a> Planner<'a> {
             planner.lease_weight = LEASE_WEIGHT.min(most);
         }
         let predecessor = |&version| lease_rates.lease(LeaseId { file, version });
-        for lease in predecessors.iter().filter_map(predecessor).filter(|lease| !lease.is_replaced) {
-            planner.add_load(lease.disks, lease.rate, -1);
+        for lease in predecessors.iter().filter_map(predecessor) {
+            planner.clients += u64::from(lease.clients / count.max(1));
+            if !lease.is_replaced {
+                planner.add_load(lease.disks, lease.rate, lease.clients.into(), -1);
+            }
         }
         for disks in lease_rates.disks_of(file, predecessors) {
             planner.add_sibling(disks);
@@ -120,7 +134,7 @@ impl<'a> Planner<'a> {
             disks.sort_by_key(|disk| self.unreachable_rank(*disk));
             disks
         };
-        self.add_load(disks, self.rate, 1);
+        self.add_load(disks, self.rate, self.clients, 1);
         self.add_sibling(disks);
         self.candidates.get_mut().clear();
         disks
@@ -163,7 +177,7 @@ impl<'a> Planner<'a> {
             registry.disk_entries.get(&lease.disks[usize::from(heir == Heir::FirstSecondary)])?.server;
         let [own, first, second] = lease.disks.map(|disk| self.expected_delay(disk));
         let is_left = heir == Heir::PrimaryUnlessSlowest && own >= first.max(second);
-        if is_left || lease.senders().clients < CROWD_CLIENTS_MIN {
+        if is_left || lease.clients < CROWD_CLIENTS_MIN {
             return None;
         }
         let with_primary = |mut servers: [ServerNumber; 3]| {
@@ -177,7 +191,14 @@ impl<'a> Planner<'a> {
         // It would otherwise fill up with a file that keeps everything.
         let has_space =
             best.iter().any(|disk| registry.space_weight(*disk) <= registry.space_weight(disks[0]));
-        let is_kept = has_space && cost <= Cost { load: HEIR_COST_FACTOR * best_cost.load, ..best_cost };
+        // After a failure many crowds move at once, and the balancer can even out the load when they have recovered.
+        let is_kept = match heir {
+            Heir::SurvivingPrimary => {
+                cost <= Cost { is_primary_crowded: true, load: f64::INFINITY, ..best_cost }
+            }
+            Heir::FirstSecondary => cost <= Cost { load: f64::INFINITY, ..best_cost },
+            _ => has_space && cost <= Cost { load: HEIR_COST_FACTOR * best_cost.load, ..best_cost },
+        };
         is_kept.then(|| {
             runtime::cover("a crowd's next primary is a server that it is connected to");
             disks
@@ -187,8 +208,23 @@ impl<'a> Planner<'a> {
     fn candidate(&self, server: ServerNumber) -> Candidate {
         *self.candidates.borrow_mut().entry(server).or_insert_with(|| {
             let (cost, disk) = self.best_disk(server);
-            Candidate { disk, cost, primary_cost: self.primary_cost(disk), is_avoided: self.avoids(server) }
+            Candidate {
+                disk,
+                cost,
+                primary_cost: self.primary_cost(disk),
+                would_be_crowded: self.would_be_crowded(server),
+                is_avoided: self.avoids(server),
+            }
         })
+    }
+
+    fn would_be_crowded(&self, primary: ServerNumber) -> bool {
+        let registry = self.registry;
+        let mean = registry.lease_rates.total_clients() / registry.copysets.len().max(1) as u64;
+        let disks = registry.states[&primary].server.disks.iter();
+        let clients: u64 = disks.map(|disk| self.load(*disk).primary_clients).sum();
+        self.clients >= CROWD_CLIENTS_MIN.into()
+            && clients + self.clients > CLIENTS_NEGLIGIBLE.max(CLIENTS_FACTOR_MAX * mean)
     }
 
     fn delay_at(&self, disk: DiskNumber, rate: f64) -> f64 {
@@ -224,6 +260,7 @@ impl<'a> Planner<'a> {
         Cost {
             unreachable_rank: self.unreachable_rank(primary.disk),
             stalled_count: costs.iter().map(|cost| cost.stalled_count).sum(),
+            is_primary_crowded: primary.would_be_crowded,
             load: costs.iter().map(|cost| cost.load).sum::<f64>() + primary.primary_cost,
         }
     }
@@ -254,6 +291,7 @@ impl<'a> Planner<'a> {
         Cost {
             unreachable_rank: None,
             stalled_count: registry.is_stalled(disk).into(),
+            is_primary_crowded: false,
             load: delay.powi(DELAY_POWER) + f64::from(sibling_count) * SIBLING_COST,
         }
     }
@@ -295,10 +333,13 @@ impl<'a> Planner<'a> {
         changed.unwrap_or_else(|| self.registry.lease_rates.link_rate(link.0, link.1))
     }
 
-    fn add_load(&mut self, disks: ReplicaDisks, rate: u64, sign: i64) {
+    fn add_load(&mut self, disks: ReplicaDisks, rate: u64, clients: u64, sign: i64) {
         for (slot, disk) in disks.into_iter().enumerate() {
             let load = self.changed.entry(disk).or_insert_with(|| self.registry.lease_rates.disk_load(disk));
             load.add(rate, slot == 0, sign);
+            if slot == 0 {
+                load.primary_clients = load.primary_clients.strict_add_signed(sign * clients as i64);
+            }
         }
         for link in links(disks) {
             self.changed_links.insert(link, self.link_rate(link).strict_add_signed(sign * rate as i64));

@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseReport};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseReport, Senders};
 use runtime::Instant;
 use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::{MAX_LEASES_PER_SERVER, ServerNumber};
@@ -659,5 +659,28 @@ fn the_successors_of_a_merge_count_once_though_each_of_its_leases_has_them_place
             harness.registry.place(request, harness.now).unwrap();
         }
         assert_eq!(total(harness), before);
+    });
+}
+
+/// Three hot files leave three servers idle, and twenty files with hardly any bytes then have 500 clients each.
+#[test]
+fn idle_servers_do_not_become_the_primaries_of_every_crowd() {
+    with_servers(12, 3, |harness| {
+        harness.load(3, 300 * MB);
+        for file in 3..23 {
+            let primary = harness.place(file)[0];
+            let report = LeaseReport {
+                lease: harness.leases(file)[0],
+                bytes_per_second: 1000,
+                divisible_into: 1,
+                is_backlogged: false,
+                batches: 0,
+                delays: [Duration::ZERO; 3],
+                senders: Senders { appends_per_second: 10, writers: 500, clients: 500 }.into(),
+            };
+            harness.report(primary, vec![report]);
+        }
+        let primaries = tally((3..23).map(|file| harness.place(file)[0]));
+        assert!(primaries.values().all(|leases| leases * 500 <= 2500), "{primaries:?}");
     });
 }
