@@ -418,6 +418,7 @@ impl FileSender {
         let old = state.lease_mut(from);
         let Some(Successors { offers, was_fenced }) = old.route.successors().cloned() else { return };
         let (flood, offered_by) = (old.flood.for_next_lease(), old.successors_offered_by.clone());
+        let slowest_reply = old.route.slowest_reply();
         for (id, entry) in old.take_leavers() {
             if entry.writer.is_pinned() {
                 state.lease_of.remove(&id);
@@ -434,6 +435,8 @@ impl FileSender {
                 if !was_fenced && entry.writer.outstanding().is_empty() && !entry.is_detached {
                     new.connect_ahead(&self.client, now);
                 }
+                // The slowness may be the whole cluster's, or this machine's.
+                new.route.handle_reply_time(slowest_reply / 2, self.client.config());
                 new
             });
             new.expect_records(now);

@@ -20,7 +20,7 @@ use super::flood::Flood;
 use super::late::still_searching;
 use super::offers::OfferPicker;
 use super::queue::{SendQueue, WriterEntry};
-use super::route::Route;
+use super::route::{Failure, Route};
 use super::writer::{Batch, Reply, RequestId};
 use crate::{Client, Config, Error};
 
@@ -218,7 +218,13 @@ impl LeaseSender {
     fn handle_failure(&mut self, error: CallError, now: Instant, config: &Config) -> Reply {
         self.has_carried_full_packets = false;
         let reply = if error.is_in_doubt() { Reply::InDoubt } else { Reply::Refused };
-        if self.route.handle_failure(!matches!(error, CallError::Refused(_)), now, config) {
+        let failure = match error {
+            CallError::Refused(Refusal::NoLease) => Failure::NoLease,
+            CallError::Refused(_) => Failure::Refused,
+            CallError::Lost { .. } => Failure::ConnectionLost,
+            CallError::Unreachable { .. } => Failure::Unreachable,
+        };
+        if self.route.handle_failure(failure, now, config) {
             self.last_primary_error = Some(match error {
                 CallError::Refused(refusal) => refusal.into(),
                 // Not `Unreachable`, which is for a cluster whose coordinators don't answer.

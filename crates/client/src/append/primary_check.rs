@@ -21,9 +21,6 @@ use super::guides;
 use super::supervisor::{ReplyCount, has_moved};
 use crate::{Client, Config};
 
-/// How many times a primary that is out of reach is reported before the reports back off.
-const QUICK_REPORTS: u32 = 4;
-
 /// What a client's stalled leases on one server share, since they all stall together.
 #[derive(Default)]
 pub struct PrimaryCheck {
@@ -77,13 +74,17 @@ pub async fn check_primary(sender: &FileSender, version: Version, is_out_of_reac
             client.deprioritize(&lease.primary().addr);
             sender.inspect(version, |lease| lease.wake_supervisor.notify_one());
             shared.report(sender, &lease).await;
-            // The leader acts on a second report soon after the first. If that hasn't helped, more of them won't.
-            let backoff = Backoff::new(config.stall_timeout, 2 * config.ping_interval);
-            runtime::sleep(jitter(backoff.delay(failures.saturating_sub(QUICK_REPORTS)))).await;
+            // The leader acts on a second report that comes 300 ms after the first. If that hasn't helped, more of them won't.
+            let backoff = Backoff::new(4 * config.stall_timeout, 2 * config.ping_interval);
+            runtime::sleep(jitter(backoff.delay(failures.saturating_sub(1)))).await;
             failures = failures.saturating_add(1);
         } else {
             failures = 0;
-            runtime::sleep_until(began + jitter(3 * config.ping_delay)).await;
+            // With no sign of a fault, the next ping or probe would most likely only add to an overload.
+            let has_sign = silence.was_cut
+                || has_moved(sender, version)
+                || sender.inspect(version, |it| it.may_drop_data());
+            runtime::sleep_until(began + jitter(config.ping_delay * if has_sign { 3 } else { 5 })).await;
         }
         silence.length += began.elapsed().min(2 * config.ping_interval.max(2 * config.ping_delay));
     }
@@ -106,7 +107,10 @@ impl PrimaryCheck {
 
     async fn examine_silence(&self, sender: &FileSender, lease: &Lease, silence: &mut Silence) -> Finding {
         let (client, config, addr) = (&sender.client, sender.client.config(), &lease.primary().addr);
-        if !self.is_within_reach(config, lease).await {
+        // A connection that has just been accepted has shown what a probe would.
+        let is_accepted =
+            silence.count.connection.handshake_age().is_some_and(|age| age < 2 * config.ping_delay);
+        if !is_accepted && !self.is_within_reach(config, lease).await {
             silence.was_cut = true;
             return Finding::OutOfReach;
         }

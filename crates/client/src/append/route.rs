@@ -1,6 +1,7 @@
 //! What a client knows of one lease: its commit mark, the back-off after failures, whether it has stalled, and where
 //! its writers go once it has ended. All of the client's writers on that lease share it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::messages::layout::{LeaseOffer, TaggedCommit};
@@ -15,6 +16,22 @@ pub const NO_LEASE: Version = Version(0);
 
 /// A quiet lease's commit mark is good for this many times as long as another's, since little lies between it and the lease's end.
 const QUIET_MARK_AGE_FACTOR: u32 = 8;
+/// A connection that can't be opened counts as this many failures. Its process has probably gone, and its lease with it.
+const UNREACHABLE_FAILURES: u32 = 4;
+
+/// A handshake costs as much as a dozen appends, so a writer first waits for about this many of its slowest recent replies. The
+/// lease's servers allow for slow replies too, and wouldn't have reported the primary much sooner.
+const REPLIES_BEFORE_CONNECTING: u32 = 8;
+
+/// How a request to the primary failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The lease is ending, or has run out.
+    NoLease,
+    Refused,
+    ConnectionLost,
+    Unreachable,
+}
 
 pub struct Route {
     /// `None` on the route where new writers wait for their first lease.
@@ -37,6 +54,10 @@ pub struct Route {
     backoff_until: Option<Instant>,
     /// Failures since the last acknowledgement.
     failures: u32,
+    /// The primary's last answer was [`Failure::NoLease`].
+    is_lease_refused: bool,
+    /// A long poll for the successors has a clone of this while it waits at the primary.
+    poll_at_primary: Arc<()>,
     /// When the last acknowledgement came, or when the lease went from idle to having records outstanding.
     last_progress: Instant,
     /// How much of the wait since then has been put down to this process's own lateness.
@@ -81,6 +102,8 @@ impl Route {
             mark_received_at: Some(now),
             backoff_until: None,
             failures: 0,
+            is_lease_refused: false,
+            poll_at_primary: Arc::default(),
             last_progress: now,
             excused: Duration::ZERO,
             slowest_reply: Duration::ZERO,
@@ -122,8 +145,24 @@ impl Route {
         // A record that is sent to a silent primary can only end up in doubt.
         let is_silent = self.asked_at.is_some_and(|asked| now - asked > 2 * config.ping_interval);
         let is_fresh = !is_silent && self.mark_received_at.is_some_and(|heard| now - heard <= max_age);
-        let lease = self.lease().filter(|_| self.successors.is_none() && !self.is_backing_off(now))?;
+        let is_held_back = self.successors.is_some() || self.is_backing_off(now) || self.is_ending();
+        let lease = self.lease().filter(|_| !is_held_back)?;
         Some((lease, KnownCommitMark { offset: self.mark, is_fresh }))
+    }
+
+    /// A primary whose lease has only run out is out of touch with the leader, and refuses the poll too. So one that keeps the poll
+    /// would only refuse the appends again.
+    fn is_ending(&self) -> bool {
+        self.is_lease_refused && Arc::strong_count(&self.poll_at_primary) > 1
+    }
+
+    pub fn is_lease_refused(&self) -> bool {
+        self.is_lease_refused
+    }
+
+    /// To be kept for as long as a poll for the successors is waiting at the primary.
+    pub fn begin_poll_at_primary(&self) -> Arc<()> {
+        self.poll_at_primary.clone()
     }
 
     /// Takes the reply to an `AwaitLease` for this lease, and returns whether it is news: that the lease has ended, or
@@ -159,6 +198,7 @@ impl Route {
         self.tagged_commit = self.tagged_commit.max(Some(commit));
         self.mark_received_at = Some(now);
         self.asked_at = None;
+        self.is_lease_refused = false;
     }
 
     pub fn handle_sent(&mut self, now: Instant) {
@@ -180,6 +220,16 @@ impl Route {
         usual.max(2 * self.slowest_reply)
     }
 
+    /// Like [`patience`](Self::patience), for a wait that ends in a new connection.
+    pub fn patience_before_connecting(&self, usual: Duration, config: &Config) -> Duration {
+        let in_an_overload = (REPLIES_BEFORE_CONNECTING * self.slowest_reply).min(config.silence_timeout / 2);
+        self.patience(usual).max(runtime::jitter(in_an_overload.max(Duration::from_micros(1))))
+    }
+
+    pub fn slowest_reply(&self) -> Duration {
+        self.slowest_reply
+    }
+
     /// Puts the checks off if the supervisor's timer was late, since the reply is then probably waiting for its turn too.
     pub fn handle_lateness(&mut self, lateness: Duration, now: Instant, config: &Config) {
         if lateness > config.stall_timeout / 4 && now - self.last_progress < config.ping_delay + lateness {
@@ -191,10 +241,15 @@ impl Route {
 
     /// Starts a back-off, unless one is running, and returns whether it did. Many requests fail together, and they
     /// count as one failure. After a lost connection the next attempt costs a handshake, so the back-off grows faster and further.
-    pub fn handle_failure(&mut self, is_connection_lost: bool, now: Instant, config: &Config) -> bool {
+    pub fn handle_failure(&mut self, failure: Failure, now: Instant, config: &Config) -> bool {
         self.mark_received_at = None;
+        self.is_lease_refused = failure == Failure::NoLease;
         let is_new = !self.is_backing_off(now);
         if is_new {
+            if failure == Failure::Unreachable {
+                self.failures = self.failures.max(UNREACHABLE_FAILURES);
+            }
+            let is_connection_lost = matches!(failure, Failure::ConnectionLost | Failure::Unreachable);
             let mut delay = config.backoff(self.failures);
             if is_connection_lost && !delay.is_zero() {
                 delay = runtime::jitter(delay * (1 << (self.failures / 2).min(2)));

@@ -14,7 +14,7 @@ use runtime::Instant;
 
 use super::framing::Frame;
 use super::offers::OfferPicker;
-use super::route::Route;
+use super::route::{Failure, Route};
 use super::writer::{Deadlines, KnownCommitMark, Outcome, Reply, RequestId, Writer};
 use crate::Config;
 
@@ -253,7 +253,10 @@ fn a_silent_primary_is_checked_in_stages_and_still_sent_to() {
 #[test]
 fn a_failed_lease_is_tried_again_without_the_coordinator() {
     let (mut route, config) = (Route::new(Some(offer(1, 0)), ChunkSize::DEFAULT, at(0)), Config::default());
-    assert!(route.handle_failure(false, at(1), &config) && !route.handle_failure(false, at(2), &config));
+    assert!(
+        route.handle_failure(Failure::Refused, at(1), &config)
+            && !route.handle_failure(Failure::Refused, at(2), &config)
+    );
     assert!(route.poll_lease(at(2), &config).is_none());
     let (_, mark) = route.poll_lease(route.stall_checks(at(2), &config).next_check, &config).unwrap();
     assert!(!mark.is_fresh);

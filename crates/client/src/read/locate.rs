@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{Layout, TailViaLeader, UnsealedLease};
-use protocol::{ConcurrentLease, Lease, Offset, Version};
+use protocol::{ConcurrentLease, Lease, Offset, Refusal, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
 
@@ -59,6 +59,8 @@ pub struct Locator {
     lease_watch: Option<LeaseWatch>,
     /// When the failures since the last progress began, and how many there have been.
     failing_since: Option<(Instant, u32)>,
+    /// It follows the file, and the leader has just failed to reach the primary too.
+    awaits_failover: bool,
     /// It sees only frames that no seal can cut (S16).
     is_committed_only: bool,
     /// The last place of the reader's that [follows a pad](Place::after_pad).
@@ -84,6 +86,7 @@ impl Locator {
             watch: None,
             lease_watch: None,
             failing_since: None,
+            awaits_failover: false,
             after_pad: None,
             seal_wait: None,
         }
@@ -317,8 +320,10 @@ impl Locator {
     }
 
     /// Chooses the route for the next tail read: through the leader if the primary was silent, and otherwise direct.
-    fn tail_failed(&self, lease: &Lease, was_via_leader: bool, error: CallError) -> Error {
+    fn tail_failed(&mut self, lease: &Lease, was_via_leader: bool, error: CallError) -> Error {
         let is_silent = !was_via_leader && !matches!(error, CallError::Refused(_));
+        self.awaits_failover =
+            self.follows() && was_via_leader && matches!(error, CallError::Refused(Refusal::Unavailable(_)));
         let client = &self.source.client;
         let duration = if is_silent { client.config().deprioritize_duration } else { Duration::ZERO };
         client.shared.replica_selector.set_unreachable_for(lease.primary().incarnation, duration);
@@ -355,6 +360,7 @@ impl Locator {
 
     pub fn handle_progress(&mut self) {
         self.failing_since = None;
+        self.awaits_failover = false;
     }
 
     /// Backs off before a retry with a fresh layout. It returns the error instead if that is permanent, or the reader
@@ -382,12 +388,20 @@ impl Locator {
             (_, Error::Damaged { .. }) => config.finalize_timeout.min(self.source.give_up_after),
             _ => self.source.give_up_after,
         };
-        if since.elapsed() >= timeout {
+        let waited = since.elapsed();
+        if waited >= timeout {
             return Err(error);
         }
         tracing::debug!(file = %self.source.file, %error, "a reader waits");
         self.failing_since = Some((since, failures.saturating_add(1)));
-        _ = runtime::timeout(runtime::jitter(config.backoff(failures)), self.await_new_version(None)).await;
+        // Each step of a failover raises the file's version, and asking meanwhile would only slow the leader.
+        let delay = match (std::mem::take(&mut self.awaits_failover), &error) {
+            (true, _) => 4 * config.ping_interval,
+            (_, Error::Unsealed { .. }) => config.ping_interval,
+            _ => config.backoff(failures),
+        };
+        _ = runtime::timeout(runtime::jitter(delay).min(timeout - waited), self.await_new_version(None))
+            .await;
         Ok(())
     }
 }

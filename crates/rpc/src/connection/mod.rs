@@ -347,7 +347,7 @@ impl Connection {
     }
 
     /// How long the handshake has taken since the connection was accepted, if it is still under way.
-    pub(crate) fn handshake_age(&self) -> Option<Duration> {
+    pub fn handshake_age(&self) -> Option<Duration> {
         let calls = self.shared.calls.lock();
         calls.accepted_at.filter(|_| !calls.established && !self.is_closed()).map(|at| at.elapsed())
     }

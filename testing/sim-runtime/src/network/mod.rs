@@ -168,6 +168,11 @@ impl Network {
         self.tcp().held_connections(caller.hardware.id, callee.hardware.id)
     }
 
+    /// How many connections the machine has tried to open, with its probes.
+    pub fn connect_count(&self, machine: &Machine) -> usize {
+        self.tcp().interfaces[machine.hardware.id.0].connect_count
+    }
+
     /// Resets one in so many of the machine's connections.
     pub fn reset_connections(&self, machine: &Machine, one_in: usize) {
         self.tcp().reset_some(machine.hardware.id, one_in);
@@ -225,6 +230,7 @@ impl Network {
     ) -> io::Result<T> {
         let (name, port) = split(addr)?;
         let callee = self.tcp().resolve(caller, name)?;
+        self.tcp().interfaces[caller.0].connect_count += 1;
         for _ in 0..CONNECT_TRIES {
             let (there, back) = {
                 let tcp = self.tcp();

@@ -52,6 +52,7 @@ pub(super) struct Interface {
     pub stale_name: Option<MachineId>,
     /// Longer writes don't reach this machine.
     pub packet_bytes_max: usize,
+    pub connect_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -156,6 +157,7 @@ impl TcpState {
             accept_queue_max: usize::MAX,
             stale_name: None,
             packet_bytes_max: usize::MAX,
+            connect_count: 0,
         });
         MachineId(self.interfaces.len() - 1)
     }

@@ -5,6 +5,7 @@
 
 mod cold_starts;
 mod planned_changes;
+mod slow_failovers;
 mod stalled_clients;
 
 use std::future::pending;

@@ -1,0 +1,171 @@
+//! What a crowd sends while its failovers take seconds, as they do when a rack's death has put the leader behind.
+
+use std::cell::Cell;
+
+use sim_runtime::Conditions;
+use tallyfs_sim::RequestTap;
+
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// What some clients did, on average.
+#[derive(Debug)]
+struct Cost {
+    /// With probes, and with attempts that failed.
+    connections: f64,
+    to_servers: f64,
+    to_coordinators: f64,
+}
+
+struct Meter {
+    world: World,
+    tap: RequestTap,
+}
+
+impl Meter {
+    fn new(world: &World) -> Self {
+        let latency = MILLISECOND..=4 * MILLISECOND;
+        world.network().set_conditions(Conditions { latency, ..Conditions::default() });
+        Self { world: world.clone(), tap: RequestTap::new(world) }
+    }
+
+    async fn cost_of(&mut self, clients: &[Machine], work: impl Future<Output = ()>) -> Cost {
+        let connects = || clients.iter().map(|it| self.world.network().connect_count(it)).sum::<usize>();
+        let before = connects();
+        self.tap.take();
+        work.await;
+        let mut sent = self.tap.take();
+        sent.retain(|it| it.method.is_some() && clients.iter().any(|client| *client.name() == *it.caller));
+        let each = |count: usize| count as f64 / clients.len() as f64;
+        let count = |callee| each(sent.iter().filter(|it| it.callee.starts_with(callee)).count());
+        let cost = Cost {
+            connections: each(connects() - before),
+            to_servers: count("server"),
+            to_coordinators: count("coordinator"),
+        };
+        println!("{cost:?}");
+        cost
+    }
+}
+
+async fn lease_of(crowd: &Crowd, world: &World, path: &'static str) -> protocol::Lease {
+    let connecting = Client::connect(crowd.members());
+    let asking = async move {
+        let client = connecting.await.unwrap();
+        let file = client.open(path, false).await.unwrap().file;
+        let request = protocol::messages::layout::AwaitLease { file, past: protocol::Version(0) };
+        client.call(&request).await.unwrap().remove(0).lease
+    };
+    world.machine("observer").run(asking).await
+}
+
+/// Does the `fault` to one of a lease's servers, while the others' answers to the leader are late. Each writer then appends a record.
+fn cost_to_writers(slot: usize, fault: fn(&Machine)) -> Cost {
+    sim_runtime::run(0, move |world| async move {
+        let mut meter = Meter::new(&world);
+        let crowd = Crowd::without_clients(&world).await;
+        let (clients, mut appenders) = (machines(&world, "client", 0..40), Vec::new());
+        for machine in &clients {
+            let connecting = Client::connect(crowd.members());
+            let opening = async move { connecting.await.unwrap().appender("/queue").await.unwrap() };
+            appenders.push(Rc::new(machine.run(opening).await));
+        }
+        let append_to_all = async || {
+            let appends = clients.iter().zip(appenders.clone()).map(|(machine, appender)| {
+                machine.run(async move {
+                    runtime::sleep(runtime::jitter(100 * MILLISECOND)).await;
+                    appender.append("record").await.unwrap().await.unwrap();
+                })
+            });
+            join_all(appends).await;
+        };
+        for _ in 0..150 {
+            append_to_all().await;
+        }
+        let victim = lease_of(&crowd, &world, "/queue").await.replicas[slot].addr.clone();
+        let slow = DiskLatency { sync: SECOND / 2..=SECOND / 2, ..DiskLatency::default() };
+        crowd.coordinators.iter().for_each(|it| it.disk().set_latency(slow.clone()));
+        fault(crowd.servers.iter().find(|it| addr(it) == victim).unwrap());
+        let began = runtime::now();
+        let cost = meter.cost_of(&clients, append_to_all()).await;
+        assert!(began.elapsed() > SECOND, "the failover was quick");
+        cost
+    })
+}
+
+/// The primary's reports show no load meanwhile, which must not hide its crowd.
+#[test]
+fn a_secondarys_death_costs_a_writer_no_connection_and_few_requests_however_slow_the_failover() {
+    for fault in [Machine::crash, Machine::cut_power] {
+        let cost = cost_to_writers(1, fault);
+        assert!(
+            cost.connections == 0.0 && cost.to_servers <= 14.0 && cost.to_coordinators == 0.0,
+            "{cost:?}"
+        );
+    }
+}
+
+#[test]
+fn a_writer_spends_few_attempts_and_reports_on_a_primary_that_has_failed() {
+    let faults: [(fn(&Machine), _); 3] =
+        [(Machine::crash, 5.0), (Machine::pause, 3.6), (Machine::cut_power, 10.0)];
+    for (fault, connections_max) in faults {
+        let cost = cost_to_writers(0, fault);
+        assert!(cost.connections <= connections_max && cost.to_servers <= 14.0, "{cost:?}");
+    }
+}
+
+/// Each consumer has a client and a quiet file of its own. One of six servers fails while the leader is short of CPU.
+fn cost_to_consumers(fault: fn(&Machine)) -> Cost {
+    sim_runtime::run(0, move |world| async move {
+        let mut meter = Meter::new(&world);
+        let crowd = Crowd::without_clients(&world).await;
+        let (clients, consumed) = (machines(&world, "client", 0..150), Rc::new(Cell::new(0)));
+        let connecting = Client::connect(crowd.members());
+        let opening = async move {
+            let client = connecting.await.unwrap();
+            let open = async |nth| client.appender(&format!("/quiet/{nth}")).await.unwrap();
+            Rc::new(join_all((0..600).map(open)).await)
+        };
+        let (writer, count) = (world.machine("writer"), clients.len());
+        let appenders = writer.run(opening).await;
+        for (nth, machine) in clients.iter().enumerate() {
+            let (connecting, consumed) = (Client::connect(crowd.members()), consumed.clone());
+            machine.spawn(async move {
+                let options = client::ConsumeOptions { follow: true, ..Default::default() };
+                let client = connecting.await.unwrap();
+                let mut consumer =
+                    client.consumer("reader", &format!("/quiet/{nth}"), options).await.unwrap();
+                loop {
+                    consumer.next().await.unwrap().unwrap().commit().await.unwrap();
+                    consumed.set(consumed.get() + 1);
+                }
+            });
+        }
+        let append_to_all = async || {
+            let (appenders, goal) = (appenders.clone(), consumed.get() + count);
+            let append = async |it: &Appender| _ = it.append("record").await.unwrap().await.unwrap();
+            writer.run(async move { join_all(appenders.iter().map(append)).await }).await;
+            while consumed.get() < goal {
+                runtime::sleep(10 * MILLISECOND).await;
+            }
+        };
+        append_to_all().await;
+        runtime::sleep(5 * SECOND).await;
+        crowd.coordinators.iter().for_each(|it| it.set_cpu_quota(Some(COORDINATOR_CPU)));
+        let slow = DiskLatency { sync: SECOND / 5..=SECOND / 5, ..DiskLatency::default() };
+        crowd.coordinators.iter().for_each(|it| it.disk().set_latency(slow.clone()));
+        fault(&crowd.servers[0]);
+        let cost = meter.cost_of(&clients, runtime::sleep(5 * SECOND)).await;
+        crowd.coordinators.iter().for_each(|it| it.set_cpu_quota(None));
+        append_to_all().await;
+        cost
+    })
+}
+
+#[test]
+fn consumers_of_quiet_files_wait_for_their_failovers_without_polling_the_leader() {
+    let cost = cost_to_consumers(Machine::crash);
+    assert!(cost.to_coordinators <= 5.5, "{cost:?}");
+}
