@@ -43,10 +43,12 @@ From level 3 a removal is a move, so `ListDepartures` lists its files, and those
 | A reader that had read the whole file | It still stops, since only its cursor knows that | Comparing a wide file's cursor with a trace, which would need each lease's end |
 
 That place also closes a miss that nobody had listed: a consumer that had only ever found its directory empty wasn't owed the files that then passed through it.
-So does remembering undeletes, since a file that was undeleted to another path had vanished from its removed directory's tree.
+A worker that was starting also missed a file that left between its listing and its question about departures.
+And undeletes are now remembered, since a file that was undeleted to another path had vanished from its removed directory's tree.
 
 - The table of places holds 65,536, and the token with the most loses its oldest. A consumer whose place is gone, or that has a new token, goes by its ids on the files, and may stop again at a removal that it had passed.
 - A removal that a running worker passes stops the next run too, unless that allows gaps. Only a start moves the place.
+- Level 2 keeps no such trace, so until the upgrade is finalized a directory can be read, but not followed or resumed. A cursor from then fails once. A Spark stream goes on as in 0.3.0.
 - A purge keeps the places of 256 consumers of a file. Any other counts as unfinished.
 - `each_file_that_has_left_a_path_is_listed_through_later_moves_purges_and_undeletes` compares the list with listings before and after every entry. It agreed exactly in 4,000 random histories.
 

@@ -311,7 +311,7 @@ pub enum Feature {
     Objects,
 
     /// The catalog remembers removals, and renames within a directory too, and numbers each move by its entry of the log.
-    #[error("following files through renames")]
+    #[error("following files through renames and removals")]
     Renames,
 
     /// Only a lease with a window stores resends, and a later writer asks the leader.

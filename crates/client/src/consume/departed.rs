@@ -27,10 +27,11 @@ pub(super) async fn left_unfinished<S: Source>(plan: &Plan<S>, name: &ConsumerNa
     };
     let page = selection.departures(client, Some(0), Some(name.clone())).await?;
     let moves = page.departures.iter().zip(page.paths.0).map(|(it, path)| (it.file, (it.move_number, path)));
-    let last_moves = BTreeMap::from_iter(moves.filter(|(file, _)| !present.contains(file)));
+    // These include files that were listed, since those may have left just afterwards.
+    let last_moves = BTreeMap::from_iter(moves);
 
     let live = last_moves.keys().filter(|file| !page.removed.contains_key(file));
-    let files = Vec::from_iter(present.iter().chain(live).copied());
+    let files = BTreeSet::from_iter(present.iter().chain(live).copied());
     let asking = stream::iter(files).map(|file| state_of(client, file, name));
     let states: BTreeMap<_, _> = asking.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
     let handles = || states.values().flatten().flatten().map(|state| state.handle);
@@ -50,6 +51,7 @@ pub(super) async fn left_unfinished<S: Source>(plan: &Plan<S>, name: &ConsumerNa
             continue;
         }
         match &states[&file] {
+            Ok(_) if present.contains(&file) => candidates.push((file, path, None)),
             Ok(Some(state)) => candidates.push((file, path, Some(state.clone()))),
             Ok(None) if began < number => candidates.push((file, path, None)),
             Err(error) if seen_below <= Some(number) => {

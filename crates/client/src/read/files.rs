@@ -5,6 +5,7 @@ use std::fmt;
 use futures::FutureExt;
 use imbl::OrdMap;
 use parking_lot::Mutex;
+use protocol::level::Feature;
 use protocol::{ClusterId, FileId, Offset, RecordNumber};
 
 use super::files_cursor::{FilesCursor, ManyPlaces, Places, checksum_of};
@@ -12,6 +13,9 @@ use super::seal_wait::SealWaits;
 use super::{Cursor, ReadOptions, Reader, Record, SealWatch, Start, Stop};
 use crate::file_set::{FileSet, Known, Observer, Plan, Selection, Source};
 use crate::{Client, Error, FoundFile};
+
+/// No cluster remembers this move.
+const UNKNOWN_MOVE: u64 = u64::MAX;
 
 /// Returns the records of a file, of all the files beneath a directory, or of those that a pattern matches.
 ///
@@ -28,6 +32,8 @@ enum Files {
 struct Many {
     set: FileSet<FileReader, OrdMap<FileId, Cursor>>,
     cluster: ClusterId,
+    /// Otherwise the cluster's level left no trace of them, so a read from this one's cursor can't tell what it has missed.
+    knows_removals: bool,
     first_skipped: Option<Error>,
 }
 
@@ -102,6 +108,10 @@ impl Client {
         // Opening a reader waits for the time at which it stops, so there is nothing to follow afterwards.
         let has_stop = read.to.is_some();
         read.follow &= !has_stop || read.offset_order;
+        let knows_removals = self.snapshot.is_some() || self.known_level().has(Feature::Renames);
+        if !knows_removals && (saved.is_some() || read.follow && !has_stop) {
+            self.known_level().require(Feature::Renames)?;
+        }
         if saved.is_some() {
             // A cursor overrides the start, for the files that have come since it was saved too.
             read.from = Start::Beginning;
@@ -129,7 +139,7 @@ impl Client {
             // A file may have been made during that wait.
             set.look_again().await?;
         }
-        Ok(Many { set, cluster, first_skipped: None })
+        Ok(Many { set, cluster, knows_removals, first_skipped: None })
     }
 }
 
@@ -279,14 +289,14 @@ impl FilesReader {
 
     /// The position after the last record that was returned. Save it only once every record so far has been processed.
     pub fn cursor(&self) -> FilesCursor {
-        let Many { set, cluster, .. } = match &self.0 {
+        let Many { set, cluster, knows_removals, .. } = match &self.0 {
             Files::One(reader) => return FilesCursor(Places::One(reader.cursor())),
             Files::Many(many) => &**many,
         };
         FilesCursor(Places::Many(ManyPlaces {
             cluster: *cluster,
             path_checksum: checksum_of(&set.plan.selection.path),
-            next_move: set.next_move,
+            next_move: if *knows_removals { set.next_move } else { Some(UNKNOWN_MOVE) },
             cursors: set.observer.clone(),
             current: set.current().map(|entry| entry.source().reader.cursor()),
         }))

@@ -13,6 +13,7 @@ mod consumers;
 mod crowded_seals;
 mod cut_records;
 mod dead_disks;
+mod directories;
 mod ended_tokens;
 mod exhausted_servers;
 mod failover_limits;

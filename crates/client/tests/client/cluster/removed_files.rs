@@ -1,5 +1,6 @@
 //! Files that are removed from a directory or a pattern before a reader or a consumer has finished them.
 
+use futures::FutureExt;
 use protocol::messages::housekeeping::Undelete;
 use protocol::{LogIndex, Nonce};
 use tallyfs_client::*;
@@ -175,5 +176,35 @@ fn those_that_follow_go_on_past_an_open_file_that_was_empty_or_committed_and_nam
         drop(consumer.next().await.unwrap().unwrap());
         client.remove("/d/uncommitted", false).await.unwrap();
         assert_eq!(consumer.next().await.unwrap_err(), stop_at("/d/uncommitted"));
+    });
+}
+
+#[test]
+fn a_file_that_leaves_while_a_worker_starts_is_consumed_or_stops_it() {
+    on_cluster_of_seed(0, async |cluster| {
+        let client = &cluster.client;
+        for nth in 0..200 {
+            let (directory, is_removed) = (format!("/{nth}"), nth % 2 == 0);
+            let (path, options) = (format!("{directory}/file"), ConsumeOptions::default());
+            client.make_directory(&directory).await.unwrap();
+            consume(client, &directory, options.clone()).await.unwrap();
+            put(client, &path, "a").await;
+            let leaving = async {
+                match is_removed {
+                    true => client.remove(&path, false).await.unwrap(),
+                    false => client.rename(&path, &format!("/moved{nth}"), false).await.unwrap(),
+                }
+            };
+            let leaving = runtime::sleep(SECOND / 20_000 * nth).then(|()| leaving);
+            match tokio::join!(consume(client, &directory, options), leaving).0 {
+                Ok((texts, _)) => assert_eq!(texts, "a", "{nth}"),
+                Err(error) => {
+                    assert!(
+                        is_removed && matches!(error.cause(), Error::RemovedMidway | Error::Removed),
+                        "{error}"
+                    )
+                }
+            }
+        }
     });
 }
