@@ -228,6 +228,23 @@ fn a_writer_that_can_reach_no_coordinator_has_its_file_token_renewed_and_follows
     });
 }
 
+#[test]
+fn a_writer_that_pauses_keeps_a_valid_file_token_for_a_while_and_then_falls_silent() {
+    story(async |cluster| {
+        let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/").await);
+        let appender = client.appender(FILE).await.unwrap();
+        let lifetime = cluster.settings.coordinator.file_token_lifetime;
+        for pause in [lifetime / 6, lifetime + SECOND, lifetime + SECOND, 3 * lifetime] {
+            append(&appender).await.unwrap();
+            runtime::sleep(pause).await;
+        }
+        assert!(!cluster.world.coverage().contains_key("a chunkserver refuses a file token"));
+        let renewals = renewals_by_guides(&cluster);
+        runtime::sleep(2 * lifetime).await;
+        assert_eq!(renewals_by_guides(&cluster), renewals);
+    });
+}
+
 /// A server is told of a revocation for only fifteen minutes, which a ticket outlasts.
 #[test]
 fn a_ticket_renews_a_file_token_only_for_an_hour_and_only_while_its_token_is_good() {
