@@ -37,6 +37,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Moving fewer leases](moving-fewer-leases.md): a lease moves only for lasting slowness, a new leader announces none again, and a quiet file may keep its own.
 - [Changing leases between two records](between-two-records.md): the round trips that a writer with few records no longer makes.
 - [Keeping every server's link from filling](even-links.md): how luck doubled a server's load.
+- [The leader's descriptors](the-leaders-descriptors.md): what they are, and why 144 servers need over 600.
 - [Placing leases by rate and delay](placing-by-delay.md): rates decide how wide a file is, and delay beside its peers' decides which disks are used.
 - [Placement](placement.md): hashed rings for few copysets, and the least busy of them for each lease.
 - [Measuring what a disk can do](disk-capacity.md): from its own syncs and its server's CPU time. Placement no longer uses it.

@@ -314,3 +314,7 @@ In the first two, the rack held only open chunks, which were back at three copie
 500 writers on one client machine reached 128 MB/s, which is about one disk's speed. With the data in memory it was 171 to 181 MB/s
 in three runs: the primary sends that twice, so about 80% of what four plain connections carry.
 [A chain](fan-out-or-chain.md) did worse. In the small campaign, runs of 3 s gave 148 to 169 MB/s on disks, and 112 to 241 in memory.
+
+## Judging 93 million records
+
+`check` took 265 bytes a record at its peak, in one run of 4 million, so the run of 50,000 clients needs about 25 GB. It took 23 s for 8.7 million on a VM, which makes about five minutes. Neither has been tried at that size.
