@@ -39,8 +39,11 @@ class Ring:
         self.position = (self.position + written) % self.length
         return written
 
-    def fill(self) -> None:
-        for _ in range(self.length // WRITE_BYTES_MAX):
+    def fill(self, bytes_s: float) -> None:
+        """Keeps to the pace, as a growing log does. A virtual disk's host takes minutes to write back a burst."""
+        began = time.monotonic()
+        for done in range(0, self.length, WRITE_BYTES_MAX):
+            time.sleep(max(0, began + done / bytes_s - time.monotonic()))
             self.write(WRITE_BYTES_MAX)
 
     def pace(self, bytes_s: float, seconds: float) -> collections.Counter[int]:
@@ -61,10 +64,13 @@ class Ring:
         return waits
 
 
+def writer_bytes_s(payload_mb_s: int) -> float:
+    return payload_mb_s * 1e6 * REPLICAS / WRITERS
+
+
 def p99_ms(rings: list[Ring], payload_mb_s: int, seconds: float) -> int:
-    bytes_s = payload_mb_s * 1e6 * REPLICAS / WRITERS
     with ThreadPoolExecutor(WRITERS) as pool:
-        waits = sum(pool.map(lambda ring: ring.pace(bytes_s, seconds), rings), collections.Counter[int]())
+        waits = sum(pool.map(lambda ring: ring.pace(writer_bytes_s(payload_mb_s), seconds), rings), collections.Counter[int]())
     return sorted(waits.elements())[int(0.99 * waits.total())]
 
 
@@ -73,18 +79,15 @@ def main() -> None:
     parser.add_argument("--dir", required=True)
     parser.add_argument("--rate", default="100,135,170,200,250,330", help="MB/s of payload, which rise until one misses")
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--warmup", type=float, default=40, help="unmeasured seconds at the first rate, in which the disk recovers from being filled")
     parser.add_argument("--footprint-gb", type=float, default=30)
     options = parser.parse_args()
     length = max(1, round(options.footprint_gb * 1e9 / WRITERS / WRITE_BYTES_MAX)) * WRITE_BYTES_MAX
+    rates = [int(rate) for rate in options.rate.split(",")]
     best, steps = 0, []
     with tempfile.TemporaryDirectory(dir=options.dir, prefix="tallyfs-paced.") as directory:
         rings = [Ring(Path(directory, str(writer)), length) for writer in range(WRITERS)]
         with ThreadPoolExecutor(WRITERS) as pool:
-            list(pool.map(Ring.fill, rings))
-        rates = [int(rate) for rate in options.rate.split(",")]
-        if options.warmup:
-            p99_ms(rings, rates[0], options.warmup)
+            list(pool.map(lambda ring: ring.fill(writer_bytes_s(rates[0])), rings))
         for rate in rates:
             steps.append({"offered_mb_s": rate, "measured_s": options.seconds, "p99_ms": p99_ms(rings, rate, options.seconds)})
             if steps[-1]["p99_ms"] > SLO_MS:
