@@ -107,10 +107,10 @@ impl FileTokenCache {
 
     async fn renew(&self, file: FileId, guide: Connection) {
         runtime::cover("a client renews a file token");
-        let is_renewed = match runtime::timeout(RENEWAL_TIMEOUT, self.renew_at(&guide, file)).await {
+        let is_renewed = match runtime::timeout(2 * RENEWAL_TIMEOUT, self.renew_at(&guide, file)).await {
             Ok(Ok(true)) => true,
             // A server that is behind sends none of its clients to the coordinators until they are short of time.
-            Ok(Err(_)) | Err(_) if self.has_half_its_life_left(file) => false,
+            Ok(Err(_)) | Err(_) if self.has_time_left(file) => false,
             _ => self.fetch(Purpose::Background, file, RENEWAL_TIMEOUT).await.is_ok(),
         };
         if !is_renewed {
@@ -118,9 +118,9 @@ impl FileTokenCache {
         }
     }
 
-    fn has_half_its_life_left(&self, file: FileId) -> bool {
+    fn has_time_left(&self, file: FileId) -> bool {
         let entries = self.entries.lock();
-        entries.get(&file).is_some_and(|it| it.fetched_at.elapsed() < (it.expires_at - it.fetched_at) / 2)
+        entries.get(&file).is_some_and(|it| it.fetched_at.elapsed() < (it.expires_at - it.fetched_at) * 3 / 4)
     }
 
     fn retry_renewal(&self, file: FileId) {
@@ -175,7 +175,7 @@ impl AuthorizationSource for FileTokenCache {
             expires_at: now,
         });
         // A renewal that is long overdue has vanished with its tokio runtime.
-        if entry.renew_at.unwrap_or(entry.renewal_began + 3 * RENEWAL_TIMEOUT) <= now {
+        if entry.renew_at.unwrap_or(entry.renewal_began + 4 * RENEWAL_TIMEOUT) <= now {
             entry.renew_at = None;
             entry.renewal_began = now;
             let (cache, guide) = (self.clone(), connection.clone());

@@ -93,7 +93,9 @@ pub async fn check_primary(sender: &FileSender, version: Version, is_out_of_reac
 impl PrimaryCheck {
     async fn examine(&self, sender: &FileSender, lease: &Lease, silence: &mut Silence) -> Finding {
         let (connection, config) = (silence.count.connection.clone(), sender.client.config());
-        let patience = sender.inspect(lease.id.version, |it| it.route.patience(config.ping_delay / 2));
+        let patience = sender.inspect(lease.id.version, |it| {
+            it.route.patience_before_connecting(config.ping_delay / 2, config)
+        });
         let has_answered = connection.answers_within(patience).await;
         if connection.incarnation().is_some_and(|it| it != lease.primary().incarnation) {
             return Finding::OutOfReach;
@@ -110,7 +112,8 @@ impl PrimaryCheck {
         // A connection that has just been accepted has shown what a probe would.
         let is_accepted =
             silence.count.connection.handshake_age().is_some_and(|age| age < 2 * config.ping_delay);
-        if !is_accepted && !self.is_within_reach(config, lease).await {
+        let grace = sender.inspect(lease.id.version, |it| it.route.patience(GRACE));
+        if !is_accepted && !self.is_within_reach(config, lease, grace).await {
             silence.was_cut = true;
             return Finding::OutOfReach;
         }
@@ -151,7 +154,7 @@ impl PrimaryCheck {
     /// against it, since a connection to a process that has gone breaks by itself.
     ///
     /// A full accept queue drops probes too. So their silence is a reason to report the primary, but not to close a connection.
-    async fn is_within_reach(&self, config: &Config, lease: &Lease) -> bool {
+    async fn is_within_reach(&self, config: &Config, lease: &Lease, grace: Duration) -> bool {
         let asked_at = runtime::now();
         let mut last_probe = self.last_probe.lock().await;
         if let Some((_, is_answered)) = last_probe.filter(|(at, _)| *at + config.stall_timeout > asked_at) {
@@ -161,9 +164,9 @@ impl PrimaryCheck {
         let again = async {
             runtime::sleep(config.ping_delay / 2).await;
             let (primary, secondary) =
-                futures::join!(timeout_unpaused(GRACE, probe(0)), timeout_unpaused(GRACE, probe(1)));
+                futures::join!(timeout_unpaused(grace, probe(0)), timeout_unpaused(grace, probe(1)));
             // If the secondary is silent too, this machine is more likely to be behind than both are to be out of reach.
-            primary.is_ok() || (secondary.is_err() && timeout_unpaused(2 * GRACE, probe(0)).await.is_ok())
+            primary.is_ok() || (secondary.is_err() && timeout_unpaused(2 * grace, probe(0)).await.is_ok())
         };
         let is_answered = tokio::select! {
             biased;
