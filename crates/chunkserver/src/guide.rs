@@ -30,6 +30,8 @@ const FILE_KEPT: Duration = Duration::from_secs(600);
 /// The calls share the heartbeats' connection, so they must stay well within the leader's window for it.
 const CALLS_MAX: usize = 4096;
 const HELD_WATCHES_MAX: usize = 2048;
+/// How long a client's own watch is held. Its file token has to outlast that.
+const WATCH_HELD: Duration = Duration::from_secs(10);
 /// A server that has had no heartbeat reply for this long sends its clients to the coordinators.
 const OUT_OF_TOUCH_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -95,6 +97,7 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         })
         .call_as(server, await_fence)
         .call_as(server, watch)
+        .call_as(server, hold_watch)
         .call_as(server, cannot_reach)
         .call(server, renew_file_token);
 }
@@ -138,6 +141,21 @@ async fn watch(server: Arc<Server>, request: Watch, principal: Principal) -> Res
     let asking = async move { guide.ask_leader(past.file, principal, &guided).await };
     let asking = server.guide.versions.join(past, |_| Duration::ZERO, asking);
     unless_isolated(&server, past, server.guide.held_versions.poll(past, asking, hold)).await
+}
+
+async fn hold_watch(
+    server: Arc<Server>,
+    held: Held<Watch>,
+    principal: Principal,
+) -> Result<Version, Refusal> {
+    let began = runtime::now();
+    loop {
+        let asked = runtime::now();
+        let version = watch(server.clone(), held.request.clone(), principal).await?;
+        if !held.has_had(&version) || asked.elapsed() < Watch::MAX_WAIT / 2 || began.elapsed() >= WATCH_HELD {
+            return Ok(version);
+        }
+    }
 }
 
 /// Each report is answered only once the leader has had its commit mark, or a higher one.

@@ -8,6 +8,8 @@ use bytes::BytesMut;
 use protocol::level::Level;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::MAX_APPEND_BYTES;
+use protocol::messages::held::Held;
+use protocol::messages::layout::Watch;
 use protocol::messages::upgrade::Supports;
 use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request};
 use protocol::{Access, Refusal, Request, level};
@@ -164,7 +166,9 @@ impl IncomingConnection {
         let kept_bytes = TASK_BYTES + envelope.payload_bytes.min(ALLOWANCE_BYTES);
         let (task_bytes, work_bytes) = match dispatch {
             Dispatch::InOrder => (0, 0),
-            Dispatch::Task if R::MAX_WAIT == LONG_POLL => (kept_bytes, LONG_POLL_WORK_BYTES),
+            Dispatch::Task if R::MAX_WAIT == LONG_POLL || R::METHOD == Held::<Watch>::METHOD => {
+                (kept_bytes, LONG_POLL_WORK_BYTES)
+            }
             Dispatch::Task => (kept_bytes, WORK_BYTES),
         };
         let charge =

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::future::select_all;
 use parking_lot::Mutex;
 use protocol::level::Feature;
+use protocol::messages::held::Held;
 use protocol::messages::layout::{LeaseList, ListLeases, Watch};
 use protocol::{Addr, ConcurrentLease, Lease, Offset, Version};
 use runtime::Task;
@@ -114,11 +115,26 @@ async fn refresh(source: SourceFile, newest: Arc<NewestList>) {
     }
 }
 
+/// Like [`watch`], for a follower that is also waiting at the lease's primary. That tells it if the `guide` stops, so it needn't ask
+/// every second.
+pub async fn watch_beside_tail(source: SourceFile, past: Version, guide: Option<Addr>) -> Version {
+    let (client, held) = (&source.client, Held::new(Watch { file: source.file, past }, &past));
+    while let Some(guide) = guide.as_ref().filter(|_| client.known_level().has(Feature::Guides)) {
+        let pause = runtime::sleep(client.config().stall_timeout);
+        match client.call_server(guide, &held, client.config().ping_interval).await {
+            Ok(version) if version > past => return version,
+            Ok(_) => pause.await,
+            Err(_) => break,
+        }
+    }
+    watch(source, past, Vec::new()).await
+}
+
 /// Long-polls until the file's version is above `past`. On a permanent error, such as a removal, it returns `past`,
 /// and the next `Locate` reports the error.
 ///
 /// It asks the `guides`, which share one poll of the leader between all their readers, and the coordinators once one of those fails.
-pub async fn watch(source: SourceFile, past: Version, mut guides: Vec<Addr>) -> Version {
+async fn watch(source: SourceFile, past: Version, mut guides: Vec<Addr>) -> Version {
     let (client, request) = (&source.client, &Watch { file: source.file, past });
     guides.retain(|_| client.known_level().has(Feature::Guides));
     loop {

@@ -13,7 +13,7 @@ use rpc::CallError;
 use runtime::{Instant, Task};
 
 use super::history::History;
-use super::lease_watch::{LeaseWatch, watch};
+use super::lease_watch::{LeaseWatch, watch_beside_tail};
 use super::offset_set::OffsetSet;
 use super::plan::{MAX_FRAME_BYTES, ReadPlan};
 use super::position::{LeasePosition, Place};
@@ -346,12 +346,12 @@ impl Locator {
     async fn await_new_version(&mut self, open: Option<&Lease>) {
         let (source, past) = (&self.source, self.version);
         // The primary says so itself if a secondary stops, and this is for when the primary does.
-        let guide = open.iter().map(|lease| lease.secondaries()[0].addr.clone());
+        let guide = open.map(|lease| lease.secondaries()[0].addr.clone());
         self.version = match (&self.scope, &self.lease_watch) {
             (Scope::Lease(version), Some(lease_watch)) => lease_watch.await_end_of(*version, past).await,
             _ => {
                 self.watch
-                    .get_or_insert_with(|| Task::spawn(watch(source.clone(), past, guide.collect())))
+                    .get_or_insert_with(|| Task::spawn(watch_beside_tail(source.clone(), past, guide)))
                     .await
             }
         };

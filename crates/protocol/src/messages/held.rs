@@ -1,6 +1,7 @@
 //! Long polls that the leader repeats by itself, so that a file with followers and no news costs it no request each second.
 //!
-//! A follower or a guide keeps one of these at the leader, and meanwhile gives its clients' own polls the last reply again.
+//! A follower or a guide keeps one of these at the leader, and meanwhile gives its clients' own polls the last reply again. A guide
+//! takes one from a client too.
 
 use std::time::Duration;
 

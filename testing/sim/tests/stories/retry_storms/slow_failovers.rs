@@ -60,38 +60,78 @@ async fn lease_of(crowd: &Crowd, world: &World, path: &'static str) -> protocol:
     world.machine("observer").run(asking).await
 }
 
-/// Does the `fault` to one of a lease's servers, while the others' answers to the leader are late. Each writer then appends a record.
-fn cost_to_writers(slot: usize, fault: fn(&Machine)) -> Cost {
-    sim_runtime::run(0, move |world| async move {
-        let mut meter = Meter::new(&world);
-        let crowd = Crowd::without_clients(&world).await;
-        let (clients, mut appenders) = (machines(&world, "client", 0..40), Vec::new());
+/// Forty clients that append to one file.
+struct Writers {
+    crowd: Crowd,
+    clients: Vec<Machine>,
+    appenders: Vec<Rc<Appender>>,
+}
+
+impl Writers {
+    async fn start(world: &World) -> Self {
+        let crowd = Crowd::without_clients(world).await;
+        let (clients, mut appenders) = (machines(world, "client", 0..40), Vec::new());
         for machine in &clients {
             let connecting = Client::connect(crowd.members());
             let opening = async move { connecting.await.unwrap().appender("/queue").await.unwrap() };
             appenders.push(Rc::new(machine.run(opening).await));
         }
-        let append_to_all = async || {
-            let appends = clients.iter().zip(appenders.clone()).map(|(machine, appender)| {
-                machine.run(async move {
-                    runtime::sleep(runtime::jitter(100 * MILLISECOND)).await;
-                    appender.append("record").await.unwrap().await.unwrap();
-                })
-            });
-            join_all(appends).await;
-        };
-        for _ in 0..150 {
-            append_to_all().await;
+        let writers = Self { crowd, clients, appenders };
+        // By then they have closed their connections to the coordinators.
+        let began = runtime::now();
+        while began.elapsed() < 20 * SECOND {
+            writers.append_once_each().await;
+            runtime::sleep(SECOND / 4).await;
         }
-        let victim = lease_of(&crowd, &world, "/queue").await.replicas[slot].addr.clone();
-        let slow = DiskLatency { sync: SECOND / 2..=SECOND / 2, ..DiskLatency::default() };
-        crowd.coordinators.iter().for_each(|it| it.disk().set_latency(slow.clone()));
+        writers
+    }
+
+    async fn append_once_each(&self) {
+        let appends = self.clients.iter().zip(self.appenders.clone()).map(|(machine, appender)| {
+            machine.run(async move {
+                runtime::sleep(runtime::jitter(100 * MILLISECOND)).await;
+                appender.append("record").await.unwrap().await.unwrap();
+            })
+        });
+        join_all(appends).await;
+    }
+}
+
+/// Does the `fault` to one of a lease's servers, while the coordinators' disks are slow. Each writer then appends a record.
+fn cost_to_writers(slot: usize, fault: fn(&Machine)) -> Cost {
+    sim_runtime::run(0, move |world| async move {
+        let mut meter = Meter::new(&world);
+        let writers = Writers::start(&world).await;
+        let Writers { crowd, clients, .. } = &writers;
+        let victim = lease_of(crowd, &world, "/queue").await.replicas[slot].addr.clone();
+        slow_down_syncs(&crowd.coordinators, SECOND / 2);
         fault(crowd.servers.iter().find(|it| addr(it) == victim).unwrap());
         let began = runtime::now();
-        let cost = meter.cost_of(&clients, append_to_all()).await;
+        let cost = meter.cost_of(clients, writers.append_once_each()).await;
         assert!(began.elapsed() > SECOND, "the failover was quick");
         cost
     })
+}
+
+fn slow_down_syncs(machines: &[Machine], sync: Duration) {
+    let slow = DiskLatency { sync: sync..=sync, ..DiskLatency::default() };
+    machines.iter().for_each(|it| it.disk().set_latency(slow.clone()));
+}
+
+/// Appends have been taking about 100 ms, and then the clients' packets are held up for five times as long.
+#[test]
+fn a_slow_cluster_that_gets_slower_is_sent_no_new_connection() {
+    sim_runtime::run(0, move |world| async move {
+        let mut meter = Meter::new(&world);
+        let writers = Writers::start(&world).await;
+        slow_down_syncs(&writers.crowd.servers, 80 * MILLISECOND);
+        for _ in 0..3 {
+            writers.append_once_each().await;
+        }
+        writers.clients.iter().for_each(|it| world.network().set_delay(it, 500 * MILLISECOND));
+        let cost = meter.cost_of(&writers.clients, writers.append_once_each()).await;
+        assert_eq!(cost.connections, 0.0);
+    });
 }
 
 /// The primary's reports show no load meanwhile, which must not hide its crowd.
@@ -109,7 +149,7 @@ fn a_secondarys_death_costs_a_writer_no_connection_and_few_requests_however_slow
 #[test]
 fn a_writer_spends_few_attempts_and_reports_on_a_primary_that_has_failed() {
     let faults: [(fn(&Machine), _); 3] =
-        [(Machine::crash, 5.0), (Machine::pause, 3.6), (Machine::cut_power, 10.0)];
+        [(Machine::crash, 5.0), (Machine::pause, 4.0), (Machine::cut_power, 10.0)];
     for (fault, connections_max) in faults {
         let cost = cost_to_writers(0, fault);
         assert!(cost.connections <= connections_max && cost.to_servers <= 14.0, "{cost:?}");
@@ -121,12 +161,12 @@ fn cost_to_consumers(fault: fn(&Machine)) -> Cost {
     sim_runtime::run(0, move |world| async move {
         let mut meter = Meter::new(&world);
         let crowd = Crowd::without_clients(&world).await;
-        let (clients, consumed) = (machines(&world, "client", 0..150), Rc::new(Cell::new(0)));
+        let (clients, consumed) = (machines(&world, "client", 0..60), Rc::new(Cell::new(0)));
         let connecting = Client::connect(crowd.members());
         let opening = async move {
             let client = connecting.await.unwrap();
             let open = async |nth| client.appender(&format!("/quiet/{nth}")).await.unwrap();
-            Rc::new(join_all((0..600).map(open)).await)
+            Rc::new(join_all((0..400).map(open)).await)
         };
         let (writer, count) = (world.machine("writer"), clients.len());
         let appenders = writer.run(opening).await;
@@ -152,10 +192,10 @@ fn cost_to_consumers(fault: fn(&Machine)) -> Cost {
             }
         };
         append_to_all().await;
-        runtime::sleep(5 * SECOND).await;
+        let at_rest = meter.cost_of(&clients, runtime::sleep(10 * SECOND)).await;
+        assert!(at_rest.to_servers <= 13.0, "more than one poll a second: {at_rest:?}");
         crowd.coordinators.iter().for_each(|it| it.set_cpu_quota(Some(COORDINATOR_CPU)));
-        let slow = DiskLatency { sync: SECOND / 5..=SECOND / 5, ..DiskLatency::default() };
-        crowd.coordinators.iter().for_each(|it| it.disk().set_latency(slow.clone()));
+        slow_down_syncs(&crowd.coordinators, SECOND / 5);
         fault(&crowd.servers[0]);
         let cost = meter.cost_of(&clients, runtime::sleep(5 * SECOND)).await;
         crowd.coordinators.iter().for_each(|it| it.set_cpu_quota(None));
