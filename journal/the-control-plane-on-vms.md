@@ -77,3 +77,6 @@ So the control plane doesn't yet pass, and the run at full size waits. Each of t
 
 **What do writers wait for during those 8.4 s, and what is the p99 when each server has only the share that it would have at full size?** On one machine the same death costs 0.3 s, so the answer depends on real round trips.
 The same 45 machines run the load above with their logs, metrics and profiles kept, and then a sixth of the full load, with its sizes and retention.
+
+On `ebff6e3a` the first load collapsed after one server's death, since one primary had reached its limit of connections. The second showed that the links' loads were uneven, but has no verdict: we ended it before its slowest reader had finished.
+Both led to changes. **Do those hold on real machines?** The two loads run again, side by side, each on its own machines.
