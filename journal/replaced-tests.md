@@ -3165,5 +3165,6 @@ These answer the table of looser tests in [the review up to 183f7d2a](#an-indepe
 | The workload's Kafka consumers | They rest after each fetch again, in every phase, in the two thirds of the seeds whose ports have ample memory. **In the rest they still hurry** in the liveness phase. With a rest, seed 3000000023 ran out of time there: its port had 120 KB, and so dropped each resting consumer's read-ahead, as it is [designed to](sharing-the-kafka-ports-memory.md). Each fetch then got one read of a 7 KB chunk |
 | The check that a spinning disk's log is drained | It also fails a segment in which no file has half of the bytes. The store's majority vote would have kept the last of three equal runs, so it now counts two files, by Misra and Gries's method. A unit test tries every order of six extents from four files |
 | `a_paused_holder_or_a_hung_disk…` | Its original fault is back, and its twin runs the holder in each slot with no mark, since [H1030](bugs/H1030-a-paused-primary-that-holds-a-piece.md) is fixed. `a_paused_primary_costs_the_reader…` no longer allows two hedges more |
+| `servers_that_fall_behind…` | It is unchanged. It failed on 7 seeds of 48, and on 3 of 40 once stalled clients had been made to connect less. In those three, a starved server left a connection silent for 8 s, so its client replaced it. That limit now grows with the lease's slowest recent reply, up to 16 s. **One seed of 60 still fails** (36), with one connection too many. The change didn't alter that run, so its client had probably had no slow reply yet |
 | The two marked tests of [X11](bugs/X11-backward-numbers.md#outcome) | They demanded that a reader at level 2 tell a liar from an honest writer that sends the same bytes. They now demand the stop at that record, and every record with repeats allowed |
 | `a_cursor_gets_the_files_that_have_left…` | Its warning must name the removed file, where it named the directory |

@@ -28,7 +28,7 @@ pub struct Config {
     /// The time between an appender's pings. It also serves as the timeout of a reader's request for the commit mark,
     /// beyond the time that the server may hold that request.
     pub ping_interval: Duration,
-    /// A connection that brings no replies for this long is replaced, even though its server is within reach.
+    /// A connection that brings no replies for this long is replaced, even though its server is within reach. After slow replies it gets up to twice as long.
     pub silence_timeout: Duration,
 
     /// A pack is full once its records take this much before compression. With 0, records are neither packed nor

@@ -44,6 +44,8 @@ enum Finding {
 struct Silence {
     count: ReplyCount,
     length: Duration,
+    /// At this length the connection is taken to be broken.
+    limit: Duration,
     /// Probes have failed meanwhile, so TCP may be backing off long after they get through.
     was_cut: bool,
 }
@@ -60,10 +62,12 @@ pub async fn check_primary(sender: &FileSender, version: Version, is_out_of_reac
             return runtime::sleep(config.ping_delay).await;
         };
         last_silence.take_if(|it| !it.count.is_unchanged() || it.count.connection.is_closed());
-        let silence = last_silence.get_or_insert(Silence { count, length: Duration::ZERO, was_cut: false });
+        let limit = sender.inspect(version, |it| it.route.silence_limit(config));
+        let silence =
+            last_silence.get_or_insert(Silence { count, length: Duration::ZERO, limit, was_cut: false });
         let connection = silence.count.connection.clone();
         let finding = shared.examine(sender, &lease, silence).await;
-        let is_too_long = silence.length >= config.silence_timeout && connection.is_established();
+        let is_too_long = silence.length >= silence.limit && connection.is_established();
         if silence.count.is_unchanged() && (finding == Finding::Stuck || is_too_long) {
             runtime::cover("an appender replaces a silent connection");
             connection.close("timed out");
@@ -121,7 +125,7 @@ impl PrimaryCheck {
         let has_moved = has_moved(sender, lease.id.version);
         // There is a limit, since it may be a proxy or a firewall that accepts the connections.
         let unanswered =
-            if has_moved || length >= config.silence_timeout { Finding::OutOfReach } else { Finding::Busy };
+            if has_moved || length >= silence.limit { Finding::OutOfReach } else { Finding::Busy };
         if !connection.is_established() {
             let is_stuck = match connection.is_accepted() {
                 true => was_cut && length >= HANDSHAKE_TIMEOUT,
@@ -131,7 +135,7 @@ impl PrimaryCheck {
         }
         let (patience, may_drop_data) = sender
             .inspect(lease.id.version, |it| (it.route.patience(config.ping_interval), it.may_drop_data()));
-        let is_long = length >= if may_drop_data { patience } else { config.silence_timeout };
+        let is_long = length >= if may_drop_data { patience } else { silence.limit };
         if !silence.count.is_unchanged() || !(has_moved || was_cut || is_long) {
             return Finding::Busy;
         }

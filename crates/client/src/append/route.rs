@@ -226,6 +226,12 @@ impl Route {
         self.patience(usual).max(runtime::jitter(in_an_overload.max(Duration::from_micros(1))))
     }
 
+    /// How long a connection may bring no reply. It is up to twice as long after slow replies, since an overload is then likelier than
+    /// a broken connection, and a new one would add to it.
+    pub fn silence_limit(&self, config: &Config) -> Duration {
+        config.silence_timeout + 4 * self.slowest_reply
+    }
+
     pub fn slowest_reply(&self) -> Duration {
         self.slowest_reply
     }
