@@ -29,6 +29,8 @@ pub struct Provisional {
     pub kafka_batches: protocol::level::Since<2, Option<crate::LastBatches>>,
     /// Readers may have had the frames below this. A second seal cuts one only after three losses, and then records a loss.
     pub raised_mark: protocol::level::Since<3, Offset>,
+    /// The process whose tags prove a writer's commit mark.
+    pub primary: protocol::level::Since<3, Option<protocol::Incarnation>>,
 }
 
 impl Catalog {

@@ -234,6 +234,7 @@ impl Catalog {
             commit: if late.was_committed { old_end + 1 } else { before.map_or(old_end, |seal| seal.commit) },
             is_commit_final: false.into(),
             raised_mark: Default::default(),
+            primary: None.into(),
         }
     }
 }

@@ -290,10 +290,11 @@ impl Catalog {
         }
         let commit = decision.commit.max(grant.commit);
         let copies = self.lease_copies(id);
+        let primary = grant.lease.primary().incarnation;
         if decision.keeps_range {
             let witnesses = grant.disks.iter().filter(|disk| !self.is_destroyed(**disk)).count();
             let chunks = Vec::from_iter(decision.chunks.iter().map(|chunk| chunk.digest));
-            let primary = self.has(Feature::ShortSeals).then_some(grant.lease.primary().incarnation);
+            let primary = self.has(Feature::ShortSeals).then_some(primary);
             let end = SealEnd::new(from, limit, grant.disks, primary).after(from, &chunks);
             self.note_disk_seal(id, witnesses, Some(end));
             self.note_cut_batches(id.file, decision.end..self.chunk_size().start_of(limit));
@@ -322,6 +323,7 @@ impl Catalog {
                     is_commit_final,
                     kafka_batches: None.into(),
                     raised_mark: Default::default(),
+                    primary: self.has(Feature::FinalSeals).then_some(primary).into(),
                 },
             );
             self.changes.push(Change::Sealed(id));

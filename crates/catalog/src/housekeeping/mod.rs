@@ -122,6 +122,10 @@ pub enum Housekeeping {
     RaiseMark(Added<3>, LeaseId, protocol::Version),
     /// A disk has come back with the frames that a seal lacks, up to this offset (S11).
     NoteLateFrames(Added<3>, LeaseId, protocol::Offset),
+    /// Numbers the records of a provisional seal that ends at its commit mark (T2).
+    NumberSeal(Added<3>, LeaseId),
+    /// A writer has proved this commit mark of a lease whose seal is provisional (S13).
+    RaiseCommit(Added<3>, LeaseId, protocol::Offset),
 }
 
 impl Catalog {
@@ -139,6 +143,8 @@ impl Catalog {
             Housekeeping::FinalizeSeal { lease, rows } => self.finalize_seal(lease, &rows)?,
             Housekeeping::Reseal(reseal) => self.reseal(&reseal)?,
             Housekeeping::RaiseMark(_, lease, version) => self.raise_mark(lease, version)?,
+            Housekeeping::NumberSeal(_, lease) => self.tally_committed_seal(lease),
+            Housekeeping::RaiseCommit(_, lease, mark) => self.raise_commit(lease, mark),
             Housekeeping::NoteLateFrames(_, lease, until) => self.note_late_frames(lease, until),
             Housekeeping::AddLeaseCopy { lease, copy } => self.add_lease_copy(lease, copy)?,
 

@@ -2,7 +2,7 @@
 //! again (S13).
 
 use protocol::level::Feature;
-use protocol::{ChunkDigest, Handle, LeaseId, Offset, Refusal, Version};
+use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
@@ -78,6 +78,30 @@ impl Catalog {
     pub fn uncommitted_rows(&self, lease: LeaseId) -> impl Iterator<Item = Row> {
         let rows = self.provisional_rows(lease).into_iter();
         rows.filter(move |row| self.committed_bytes(lease.handle(row.index)) < row.digest().length)
+    }
+
+    /// The last chunk of a provisional seal whose records are as certain as those that an open lease has reported. It was made from
+    /// a live replica, no second seal may cut it, since it ends at its commit mark, and no void has changed its counts.
+    pub(crate) fn committed_end(&self, lease: LeaseId) -> Option<Row> {
+        let seal = self.provisional(lease).filter(|_| self.has(Feature::FinalSeals))?;
+        let is_certain = self.uncommitted_rows(lease).next().is_none()
+            && self.disk_seal(lease).is_none()
+            && !self.is_abandoned(lease)
+            && !self.has_given_up_in(lease.file, seal.first..=ChunkIndex(u32::MAX));
+        self.provisional_rows(lease).pop().filter(|_| is_certain)
+    }
+
+    /// Whether a genuine commit mark shows more of a provisional seal to be committed. One beyond its end proves a loss instead (S11).
+    pub fn can_raise_commit(&self, lease: LeaseId, mark: Offset) -> bool {
+        self.provisional(lease).is_some_and(|seal| seal.primary.is_some() && seal.commit < mark)
+            && Some(mark) <= self.provisional_end(lease)
+    }
+
+    pub(super) fn raise_commit(&mut self, lease: LeaseId, commit: Offset) {
+        if let Some(seal) = self.provisional(lease).filter(|_| self.can_raise_commit(lease, commit)).cloned()
+        {
+            self.provisional.insert(lease, Provisional { commit, ..seal });
+        }
     }
 
     pub(super) fn raise_mark(&mut self, lease: LeaseId, version: Version) -> Result<(), Refusal> {

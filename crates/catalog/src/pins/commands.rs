@@ -148,13 +148,15 @@ impl Catalog {
         })
     }
 
-    /// What a chunk holds before its lease's first unnumbered record. A provisional seal hides that until it is final.
+    /// What a chunk holds before its lease's first unnumbered record. A provisional seal hides that, unless it is all numbered.
     fn prefix_before(&self, lease: LeaseId, next: ChunkOrdinal) -> Option<ChunkDigest> {
         if next.ordinal == 0 {
             return Some(ChunkDigest::default());
         }
-        let grant = self.lease(lease).filter(|grant| grant.lease.unrecorded == next.chunk)?;
-        Some(grant.open_chunk).filter(|prefix| prefix.records == next.ordinal)
+        let open = self.lease(lease).map(|grant| (grant.lease.unrecorded, grant.open_chunk));
+        let (index, prefix) =
+            open.or_else(|| self.committed_end(lease).map(|last| (last.index, last.digest())))?;
+        (index == next.chunk && prefix.records == next.ordinal).then_some(prefix)
     }
 
     fn insert_snapshot(

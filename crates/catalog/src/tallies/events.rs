@@ -93,6 +93,12 @@ impl Catalog {
         self.tell_tally(lease.file, |tally, _, _| tally.seal_without_a_disk(lease.version));
     }
 
+    pub(crate) fn tally_committed_seal(&mut self, lease: LeaseId) {
+        if let Some(last) = self.committed_end(lease) {
+            self.tell_tally(lease.file, |tally, file, _| tally.number_committed((&last).into(), file));
+        }
+    }
+
     pub(crate) fn tally_give_up(&mut self, lease: LeaseId, place: ChunkOrdinal) {
         self.tell_tally(lease.file, |tally, file, _| tally.give_up(lease.version, place, file));
         self.number_file(lease.file);

@@ -97,7 +97,7 @@ impl Catalog {
 
     /// A number above those of all the chunk's records, unless some have none yet.
     pub(crate) fn number_after_chunk(&self, file: FileId, row: &crate::Row) -> Option<RecordNumber> {
-        self.number_before(file, ChunkOrdinal { chunk: row.index, ordinal: row.digest().records })
+        self.number_before(file, end_of_records(row))
     }
 
     /// One more than the number of the record that comes before this one in its chunk, if there is one and it has a number.
@@ -115,7 +115,7 @@ impl Catalog {
             return None;
         }
         for row in self.rows_below(file, until).filter(|row| row.digest().records > 0) {
-            let mut live = ChunkOrdinal { chunk: row.index, ordinal: row.digest().records };
+            let mut live = end_of_records(&row);
             for run in self.verdict_runs_of(file, row.index).rev() {
                 if run.by_number.is_dead() && run.ordinal + run.records == live.ordinal {
                     live.ordinal = run.ordinal;
@@ -220,8 +220,10 @@ impl Catalog {
         let waiting = tally.waiting(&view).map(|(lease, first)| (lease, ChunkOrdinal::start_of(first)));
         let is_numbered = tally.unsettled().filter(is_wanted).chain(waiting.take_while(is_wanted)).all(
             |(version, next)| {
-                let numbered_to = self.offset_at_or_before(LeaseId { file: request.file, version }, next);
+                let id = LeaseId { file: request.file, version };
+                let numbered_to = self.offset_at_or_before(id, next);
                 request.marks.iter().any(|(lease, mark)| *lease == version && *mark <= numbered_to)
+                    || self.committed_end(id).is_some_and(|last| end_of_records(&last) == next)
             },
         );
         Ok(is_numbered.then(|| tally.next()))
@@ -350,6 +352,10 @@ impl Catalog {
     }
 }
 
+fn end_of_records(row: &crate::Row) -> ChunkOrdinal {
+    ChunkOrdinal { chunk: row.index, ordinal: row.digest().records }
+}
+
 /// How far the log has decided in which order a file's concurrent leases are numbered (T3).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum DecidedOrder {
@@ -381,6 +387,12 @@ impl Catalog {
 
     pub fn has_numbering_backlog(&self) -> bool {
         self.tallies.first_behind().or(self.tallies.unvisited_from()).is_some()
+    }
+
+    /// Whether a provisional seal has records that could be numbered without waiting for its third holder (T2).
+    pub fn can_number_seal(&self, lease: LeaseId) -> bool {
+        let next = self.tallies.get(lease.file).in_turn_from(lease.version);
+        next.zip(self.committed_end(lease)).is_some_and(|(next, last)| next < end_of_records(&last))
     }
 
     /// Whether the file is part of that backlog.

@@ -350,6 +350,18 @@ impl Tally {
         }
     }
 
+    /// A provisional seal ends with this chunk, and all its records are committed. They are numbered as if their primary had
+    /// reported them (T2). That is an event and no standing, since the counts are stale between a give-up and its second seal.
+    pub fn number_committed(&mut self, last: CountedChunk, file: &impl FileView) {
+        let Some(nth) = self.position_of(last.lease).filter(|nth| self.unsettled[*nth].is_in_turn()) else {
+            return;
+        };
+        for chunk in self.unsettled[nth].chunks(file).take_while(|chunk| chunk.index < last.index) {
+            self.number_chunk(nth, chunk, None, file);
+        }
+        self.number_until(nth, ChunkOrdinal { chunk: last.index, ordinal: last.records }, None, file);
+    }
+
     /// An operator is giving up on the frame at `place`. A void hides how many records it replaced, so the later records of
     /// the lease can't keep their numbers (T5).
     pub fn give_up(&mut self, lease: Version, place: ChunkOrdinal, file: &impl FileView) {
@@ -569,6 +581,11 @@ impl Tally {
     pub fn unsettled(&self) -> impl Iterator<Item = (Version, ChunkOrdinal)> {
         let expected = self.unsettled.iter().filter(|it| it.turn != Turn::WrittenOff);
         expected.map(|it| (it.lease, it.next))
+    }
+
+    /// The first record that has no number, if it is the lease's turn.
+    pub(super) fn in_turn_from(&self, lease: Version) -> Option<ChunkOrdinal> {
+        self.in_turn().find(|it| it.lease == lease).map(|it| it.next)
     }
 
     /// The leases that are waiting for their turn, in order, each with its first chunk.

@@ -88,10 +88,20 @@ impl LeaseManager {
         cx: Context,
     ) {
         let unsealed = cx.catalog.lease(lease).map(|grant| grant.lease.primary().incarnation);
-        let Some(primary) = unsealed.or_else(|| *cx.catalog.seal_end(lease)?.primary) else { return };
+        let provisional = || *cx.catalog.provisional(lease)?.primary;
+        let Some(primary) = unsealed.or_else(provisional).or_else(|| *cx.catalog.seal_end(lease)?.primary)
+        else {
+            return;
+        };
         if cx.catalog.frame_key().is_some_and(|key| key.commit_tag(lease, primary, mark) == tag) {
             self.step(lease, cx, |lifecycle, _| lifecycle.handle_writers_commit(mark));
             self.check_seal_against(lease, mark, cx);
+            // With three servers in service the seal is soon final, and a crowd's entries would only delay that.
+            if cx.servers.can_place().is_err() && cx.catalog.can_raise_commit(lease, mark) {
+                runtime::cover("a writer's commit mark lets readers have more of a seal");
+                let raise = crate::catalog::Housekeeping::RaiseCommit(Added, lease, mark);
+                self.actions.push_back(super::Action::Propose(Command::Housekeeping(raise)));
+            }
         }
     }
 

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! Adopting ──▶ Copying ──▶ Finalizing ──▶ Ended
-//!    ▲            └────────────┴──▶ Cutting ──▶ RaisingMark ──▶ Searching ──▶ BackingOff ─┐
-//!    └────────────────────────────────────────────────────────────────────────────────────┘
+//!    ▲            └────────────┴──▶ Cutting, RaisingMark or Numbering ──▶ Searching ──▶ BackingOff ─┐
+//!    └──────────────────────────────────────────────────────────────────────────────────────────────┘
 //! ```
 
 use std::collections::BTreeMap;
@@ -38,6 +38,8 @@ enum Phase {
     Cutting(CallId),
     /// Or else its mark is brought up to its end.
     RaisingMark(CallId),
+    /// Or if the two are together, its records are numbered.
+    Numbering(CallId),
     Searching,
     BackingOff(Instant),
     Ended,
@@ -126,6 +128,7 @@ impl Attempts {
                 }
                 self.search(step);
             }
+            (&Phase::Numbering(own), Event::Proposed(_)) if own == call => self.search(step),
             (_, event) => {
                 if let Some(chunk) = self.chunks.values_mut().find(|chunk| chunk.has_call(call)) {
                     chunk.handle_event(call, event, step);
@@ -175,6 +178,11 @@ impl Attempts {
         let evidence_of = |index| self.chunks.get(&index).map(|chunk| &chunk.evidence);
         match new_end::cut_at_final_mark(catalog, step.lease, evidence_of) {
             Some(cut) => self.phase = Phase::Cutting(step.call(cut)),
+            None if catalog.can_number_seal(step.lease) => {
+                runtime::cover("a seal is numbered for want of a third disk");
+                self.phase =
+                    Phase::Numbering(step.call(Call::Propose(Housekeeping::NumberSeal(Added, step.lease))));
+            }
             None => self.raise_mark(step),
         }
     }

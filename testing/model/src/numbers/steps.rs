@@ -28,10 +28,18 @@ pub enum LeaseStep {
     Report,
     Close,
     Skip,
-    Seal { frames: u8, by: SealedBy, has_void: bool },
+    Seal {
+        frames: u8,
+        by: SealedBy,
+        has_void: bool,
+    },
     Finalize,
+    /// A provisional seal that ends at its commit mark is numbered.
+    NumberSeal,
     Reopen,
-    GiveUp { frame: u8 },
+    GiveUp {
+        frame: u8,
+    },
     DestroyDisks,
     Trim,
 }
@@ -76,6 +84,9 @@ impl Scope {
         let (earlier, later) = state.catalog.leases.split_at(nth);
         let is_first = earlier.iter().all(|it| !it.is_unsealed() && it.chunks().next().is_none());
         let is_end_kept = trimmed <= lease.recorded && later[1..].iter().all(|it| it.trimmed_chunks == 0);
+        let is_certain = (lease.reported + 1..=disks.committed).contains(&lease.recorded)
+            && !lease.can_be_reopened
+            && disks.given_up.is_none();
         let steps = [
             (LeaseStep::Store, lease.stage == Stage::Open && has_room),
             (LeaseStep::Commit, is_open && disks.committed < disks.stored),
@@ -83,6 +94,7 @@ impl Scope {
             (LeaseStep::Close, lease.stage == Stage::Open),
             (LeaseStep::Skip, is_open),
             (LeaseStep::Finalize, lease.stage == Stage::Provisional),
+            (LeaseStep::NumberSeal, lease.stage == Stage::Provisional && is_certain),
             (LeaseStep::Reopen, lease.can_be_reopened && lease.recorded < disks.stored && is_end_kept),
             (LeaseStep::DestroyDisks, is_undecided && self.allows(Fault::DestroyDisks, state)),
             (
@@ -164,6 +176,9 @@ impl Scope {
             (LeaseStep::GiveUp { frame }, _) if keeps(Shortcut::CountPastAVoid) => {
                 tally.give_up(version, lease.place_of(frame), file);
             }
+            (LeaseStep::NumberSeal, _) => {
+                lease.chunks().last().into_iter().for_each(|last| tally.number_committed(last, file))
+            }
             (LeaseStep::Trim, Some(chunk)) if keeps(Shortcut::ForgetTrimmedChunks) => {
                 tally.trim_chunk(chunk, file, work)
             }
@@ -235,6 +250,8 @@ fn change_lease(step: LeaseStep, lease: &mut Lease, disks: &mut Disks) {
             lease.decided = whole_chunks(lease.recorded);
             lease.are_disks_destroyed = false;
         }
+        // No second seal goes below a commit mark.
+        LeaseStep::NumberSeal => lease.reported = lease.recorded,
         LeaseStep::Reopen => {
             lease.stage = Stage::Provisional;
             lease.recorded = disks.stored;

@@ -172,6 +172,57 @@ fn a_read_can_start_at_a_number_in_a_chunk_that_the_catalog_has_yet_to_hear_of()
     });
 }
 
+/// Either a secondary dies before any heartbeat has reported the last records, or the primary does after one has.
+#[test]
+fn a_seal_that_ends_at_its_mark_is_read_by_number_and_in_a_snapshot_while_one_of_only_three_servers_is_dead()
+{
+    for (slot, letters, quiet_time) in [(1, "ab", 0), (2, ALPHABET, 0), (0, "ab", 2)] {
+        let settings = Settings { disks_by_server: vec![1; 3], ..Settings::plain(CHUNK_BYTES) };
+        Story::on(settings).tell(async move |cluster, client| {
+            let (lease, replicas) = append(cluster, &client, letters).await;
+            sleep(quiet_time * SECOND).await;
+            replicas[slot].stop(tallyfs_sim::Stop::PowerCut);
+            sleep(20 * SECOND).await;
+            let whole = (letters.to_owned(), None);
+            assert_eq!(read_numbered(&client, numbered()).await, whole);
+            client.create_snapshot(PATH, "degraded").await.unwrap();
+            let snapshot = client.at_snapshot("degraded");
+            assert_eq!(read_numbered(&snapshot, numbered()).await, whole);
+            assert!(cluster.leaders_catalog().provisional(lease.id).is_some());
+
+            replicas[slot].restart();
+            append(cluster, &client, "z").await;
+            let from_second = ReadOptions { from: Start::Number(RecordNumber(1)), ..numbered() };
+            assert_eq!(read_numbered(&client, from_second).await, (format!("{}z", &letters[1..]), None));
+            assert_eq!(read_numbered(&snapshot, numbered()).await, whole);
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_outlives_the_primary_of_only_three_servers_lets_readers_have_all_that_it_was_told_is_stored()
+{
+    for stop in [tallyfs_sim::Stop::PowerCut, tallyfs_sim::Stop::Crash] {
+        let settings = Settings { disks_by_server: vec![1; 3], ..Settings::plain(CHUNK_BYTES) };
+        Story::on(settings).tell(async move |cluster, client| {
+            let (_, replicas) = append(cluster, &client, "a").await;
+            let appender = client.appender(PATH).await.unwrap();
+            cluster.append(&appender, "b".into()).await.unwrap().await.unwrap();
+            replicas[0].stop(stop);
+            sleep(5 * SECOND).await;
+            let stalled = cluster.append(&appender, "c".into()).await.unwrap();
+            let reading = async {
+                sleep(5 * SECOND).await;
+                for options in [ReadOptions::default(), numbered()] {
+                    assert_eq!(read_numbered(&client, options).await, ("ab".to_owned(), None));
+                }
+                replicas[0].restart();
+            };
+            futures::join!(stalled, reading).0.unwrap();
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "numbers wait for the dead server")] // Known bug BH9
 fn records_are_read_by_number_though_one_of_only_three_servers_is_dead() {
