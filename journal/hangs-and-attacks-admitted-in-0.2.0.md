@@ -58,7 +58,7 @@ Each is in [the known issues](../docs/known-issues.md). These have a test that i
 | After H210: an election loses track of an unlisted copy | Audits and finalizing would have to change the same rows | `a_copy_whose_reply_was_lost_saves_its_chunk_under…` |
 | After H107: two lost frames are named in turn | The first one's end may be known only once it is given up | `a_seal_names_both_lost_frames_of_one_chunk` |
 | After H190: a disk that another program keeps full keeps purged records | A short segment's file becomes the reserve | `a_disk_that_stays_full_erases_a_long_segment…` |
-| BH9: numbers wait for a final seal, and so for the dead one of only three servers | A number must never change, and a seal can until three disks have it | `records_are_read_by_number_though_one_of_only_three…` |
+| BH9: with the primary of only three servers dead, readers wait at frames beyond every known commit mark | [The other cases are fixed](seals-that-never-change.md#more-of-a-seal-with-no-third-copy). Only the dead disk can show whether those frames were acknowledged | `records_are_read_by_number_though_one_of_only_three…` |
 | After H98: a `Tail` that reads from the disk holds more than its charge | It holds 16 KB, and is charged as a long poll of 5 KB. No fix was tried | `a_tail_that_reads_the_disk…` |
 | [H32](bugs/H32-two-unreadable-blocks.md), [H33](bugs/H33-a-log-that-cannot-be-compacted.md) and [H63](bugs/H63-an-erased-log-beside-a-lost-disk.md): seals that wait, and a disk that stays full | Their files say why | In their files |
 | [X11](bugs/X11-backward-numbers.md), and after W901: a writer that lies about resends stops readers of a trimmed file | An honest writer can send the same bytes | In that file, for `OutOfOrder` alone |

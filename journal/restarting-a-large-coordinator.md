@@ -2,7 +2,7 @@
 
 **Chosen:** inherited leases count as announced, the table stays in memory as its snapshot has it, a snapshot follows each half second of applying, and [stays](stays.md) keep leases live meanwhile.
 
-With 300 million chunks, 48,000 disks and 20,000 leases, a restart had taken 78 s, against a target of 10 s. We profiled the table and the fleet separately, and the fleet was the larger part.
+With 300 million chunks, 48,000 disks and 20,000 leases, a restart had taken 78 s, against a target of 10 s. [It now takes 6.5 s](#at-full-size). We profiled the table and the fleet separately, and the fleet was the larger part.
 The figures in the next two sections are from a machine with a load of 70 or more on 32 cores.
 
 ## The table
@@ -64,12 +64,35 @@ Every seventh snapshot used to merge all the layers above the first, which can b
 Five coordinators and 4,000 fake servers can't share four cores. There were 20 elections in two and a half minutes while the table was being filled, before any restart.
 Each election sends every server looking for the leader, and Raft's own tasks wait for a thread behind those calls, which take no turns as clients' do. That is the next thing to fix.
 
-## The full size is still unmeasured
+## Filling the table
 
-One run on 32 quiet cores had five coordinators and 4,000 fake servers with twelve disks each. It had no election and no missed heartbeat, but it was stopped after 470 s, before any restart.
-Each member's directory then held 2.2 GB, or about 130 million chunks. So filling the table takes about 18 minutes, and the next run must allow for that:
+Filling 300 million chunks took about 18 minutes, which had kept the full size from being measured. We meant to have the lab write a snapshot directly, but a profile showed two costs in the product that were simple to remove.
+
+| Cost, as a share of the coordinator's CPU while it filled | Change |
+|---|---|
+| 26%: numbering each chunk decoded a whole page, to see that the chunk before it had no more records | The loop passes on the chunk that it has just numbered |
+| 17%: recording each chunk searched a dozen maps | Rows that fill a new page are added and counted together |
+
+The fill now takes 169 s. The two changes weren't timed apart, and the 18 minutes were extrapolated from a run of 470 s. The table is thus still made by real entries, and its snapshot has the layers that a real one would.
+
+## At full size
 
     tallyfs-lab scale table --chunks 300000000 --chunk-mib 4 --disks 12 --leases 20000 restart restart restart
 
-The largest fleet that has been restarted had five coordinators, 500 fake servers, 2,000 leases and 5 million chunks, on four busy cores and without stays.
-A new client appended after 2.0 s, no lease failed over, and the longest append took 29 ms, in one run.
+Five coordinators, 4,000 fake servers with twelve disks each and the lab's real servers shared an idle EPYC VM with 32 cores and 128 GB. The members' directories, of 4.8 GB each, were on tmpfs, and the cluster had no TLS.
+All five members were killed together, three times, beside four writers of 50 records a second on the real servers.
+
+| | Three restarts | Target |
+|---|---|---|
+| Until a new client has appended, from the kill, s | 6.59, 6.32, 6.45 | 10 |
+| Leases that failed over, of 20,000 | 0, 0, 0 | 0 |
+| The running writers' longest append, ms | 21, 18, 34 | 1,000 |
+| Copies ordered, and elections | 0 and 1 each time | |
+| The leader's descriptors, 20 s later | 4,600, 4,568, 4,553 | 10,000 |
+
+The killed processes took 1.1 s to exit. The election took 0.5 s once the members had loaded, and the leader 0.2 s more to begin. The rest is loading, and then hearing from every server (S19).
+While the members loaded, the machine was a fifth idle, and no function had over 7% of it. The leader's first scans of the table then ran on other threads, and delayed nothing.
+So nothing further was changed: by these runs, nothing is left that grows faster than the snapshot's bytes.
+
+**What these runs don't show.** The snapshots came from memory. From a cold disk of 1 GB/s, reading 4.8 GB alone takes 5 s, so the target needs about that speed or a warm cache. The leases were still within their 10 s when the leader began,
+so the writers didn't depend on stays, which only the simulator has shown to be enough. And the fake servers share eight processes, hold idle leases, and make no TLS handshakes.

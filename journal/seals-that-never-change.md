@@ -58,7 +58,27 @@ The rule is now that with at most two disks harmed, no loss is recorded and no d
 The price is in a cluster of three whose primary dies. Its last unreported batch needs `--allow-repeats` until a server returns, is added or is forgotten. Such a cluster takes no appends either.
 A seal with a final mark isn't cut if a holder is silent or is a copy on another disk, since the cut would leave the chunk fewer holders. Its readers get every acknowledged record, and then wait.
 
-**Numbers don't go up to the raised mark, so BH9 stays.** Numbering the chunks would be easy, but a bounded read and a snapshot wait for the lease to *settle*, and a settled lease can't have its numbers withdrawn.
+**Numbers don't go up to the raised mark.** Numbering the chunks would be easy, but a bounded read and a snapshot wait for the lease to *settle*, and a settled lease can't have its numbers withdrawn.
+
+### More of a seal with no third copy
+
+Two later changes cut BH9 down to the frames that really are in doubt.
+
+- **A seal that ends at its commit mark is numbered.** That is every seal whose primary survived, and every idle one. Its records are as certain as those that an open lease has reported, and the tally treats them so: the lease stays unsettled, and a give-up can still withdraw them.
+  A bounded read and a snapshot now take such a lease as numbered to its end. It is one log entry, and not a standing, because a row's count is stale between a give-up and the second seal. The model of numbers has the step.
+- **A writer's mark counts after the seal.** A stalled writer already reported its tagged mark, but the seal is made within milliseconds and had forgotten the primary whose tag it is. The seal now keeps that.
+  The mark is logged only while fewer than three servers are in service. Elsewhere the seal is soon final, and a crowd's entries would only delay it.
+
+| In a cluster of three | Before | Now |
+|---|---|---|
+| A secondary dies, or the primary of a file that has been quiet for a second | Consumers, snapshots and readers by number wait | None waits |
+| The primary dies, and a writer of its last batch tries to go on | Readers stop before that batch | They get it. If nothing was in flight, they reach the end |
+| The primary dies with a batch in flight, or that batch's writers have gone | Readers wait there | The same |
+
+The last row can't be closed. The secondaries hold the same bytes whether or not the primary synced and acknowledged that batch, and a cut is wrong in the one case, as a delivery is in the other.
+Having the primary sync before it sends would close it, at a second sync's wait for every append. A wide file's later leases also still wait for the first to settle.
+
+Settling the lease would have covered wide files too. We didn't, since a void could then change counts that can no longer be withdrawn.
 
 ## Awaited seals
 
