@@ -33,7 +33,11 @@ An undelete of one partition remakes its topic's directory, which at first came 
 | Case | Kafka 4.4.0 | Tallyfs |
 |---|---|---|
 | `remake`: a running kafka-go member is 10 records behind when its topic ends | It missed those, and 3 of the next topic's 10, with no error | It missed those, and none of the next topic's. It got `INVALID_RECORD` once, and went on when it had reconnected |
-| `hole`: every replica loses a segment | A consumer from before it passed the lost offsets with no error, and so did one that sought beyond them | In the simulator, the first is stopped, and the second gets every offset from its own on |
+| `hole`: every replica loses record 12 of 20, and a consumer reads from the start | It passed the loss with no error | It got records 0 to 11, and `INVALID_RECORD` |
+| The same, where a consumer seeks to 11 offsets before the end | It got 9 to 11 and 13 to 19, with no error | `INVALID_RECORD` |
+| The same two, where 0.3.0 had the loss and was then upgraded and finalized (`--earlier`) | As above | The first got records 0 to 4, and `INVALID_RECORD`. The second got 8 to 11 and 13 to 19, with no error |
+
+Each ran once on real processes, and `remake` twice, with the same counts. Kafka loses the record's segment. Tallyfs has a power cut before its coordinator has heard of record 5, the record rots on all three disks, and the operator runs the `repair give-up` that `status` prints.
 
 kafka-go asks for the earliest offset whenever it connects, and raises its own to that. From there its requests are a new consumer's. Only a lower earliest offset would make it fetch from its old one, and that would stop every new consumer.
 

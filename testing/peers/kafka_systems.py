@@ -4,11 +4,13 @@ import abc
 import argparse
 import json
 import os
+import re
 import runpy
 import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 HARNESS = runpy.run_path(str(Path(__file__).resolve().parent / "run"))
@@ -44,8 +46,9 @@ class System(abc.ABC):
         """Ends a topic and keeps its records, if the system can."""
         return False
 
-    def lose_middle(self, topic: str) -> None:
-        raise SystemExit("only Kafka runs this case; the simulator's stories of hidden losses have Tallyfs's side")
+    @abc.abstractmethod
+    def lose(self, value: bytes, send: Callable[[], None]) -> None:
+        """Calls `send`, and then has every replica lose the record with that value."""
 
     def start(self, *names: str) -> None:
         self.running |= {name: self.launch(name) for name in names}
@@ -95,11 +98,12 @@ class Kafka(System):
     def widen(self, topic: str) -> None:
         """A partition has only one leader."""
 
-    def lose_middle(self, topic: str) -> None:
+    def lose(self, value: bytes, send: Callable[[], None]) -> None:
+        """The record's whole segment goes."""
+        send()
         self.stop(*BROKERS[:3])
-        for folder in self.dir.rglob(f"{topic}-0"):
-            second = sorted(folder.glob("*.log"))[1]
-            for path in folder.glob(f"{second.stem}.*"):
+        for segment in [path for path in self.dir.glob("broker*/**/*.log") if value in path.read_bytes()]:
+            for path in segment.parent.glob(f"{segment.stem}.*"):
                 path.unlink()
         self.start(*BROKERS[:3])
 
@@ -108,9 +112,10 @@ class Kafka(System):
 
 
 class Tallyfs(System):
-    def __init__(self, binary: Path) -> None:
+    def __init__(self, binary: Path, earlier: Path | None = None) -> None:
+        """With `earlier`, that release runs until it has lost a record, and is then upgraded."""
         super().__init__("")
-        self.binary, self.manifest = binary, self.dir / "cluster/cluster.json"
+        self.binary, self.latest, self.manifest = earlier or binary, binary, self.dir / "cluster/cluster.json"
 
     def begin(self) -> None:
         self.start("cluster", *BROKERS[:3])
@@ -132,8 +137,37 @@ class Tallyfs(System):
             time.sleep(0.1)
         return process
 
-    def run(self, *arguments: str) -> bytes:
-        return subprocess.check_output([self.binary, "--cluster", json.loads(self.manifest.read_text())["cluster"], *arguments])
+    def run(self, *arguments: str, check: bool = True) -> bytes:
+        argv = [self.binary, "--cluster", json.loads(self.manifest.read_text())["cluster"], *arguments]
+        return subprocess.run(argv, stdout=subprocess.PIPE, check=check).stdout
+
+    def lose(self, value: bytes, send: Callable[[], None]) -> None:
+        """The coordinator hears of none of the new records before a power cut. That one then rots, and the operator gives it up."""
+        nodes = json.loads(self.manifest.read_text())["nodes"]
+        time.sleep(2)
+        os.kill(next(node["pid"] for node in nodes if node["role"] == "coordinator"), signal.SIGKILL)
+        send()
+        for node in nodes:
+            if node["role"] == "chunkserver":
+                os.kill(node["pid"], signal.SIGKILL)
+        self.stop(*BROKERS[:3], "cluster")
+        for path in self.dir.glob("cluster/server*/**/*"):
+            if path.is_file() and (at := path.read_bytes().find(value)) >= 0:
+                with path.open("r+b") as file:
+                    os.pwrite(file.fileno(), value.swapcase(), at)
+        self.begin()
+        deadline = time.monotonic() + 120
+        while not (advice := re.search(r"`tallyfs (repair give-up [^`]*)`", self.run("status", check=False).decode())):
+            if time.monotonic() > deadline:
+                raise RuntimeError("no alarm says to give the record up")
+            time.sleep(1)
+        self.run(*advice[1].split(), "--yes")
+        time.sleep(10)
+        if self.binary != self.latest:
+            self.stop(*BROKERS[:3], "cluster")
+            self.binary = self.latest
+            self.begin()
+            self.run("upgrade", "finalize", "--yes")
 
     def move_away(self, topic: str) -> bool:
         self.run("mv", f"/topics/{topic}", "/moved", "--end-topic")
