@@ -385,8 +385,8 @@ impl Catalog {
 mod tests {
     use super::*;
 
-    fn assign(offsets: &mut KafkaOffsets, name: u64, file: u64, next: u64) -> u64 {
-        let partition = Partition {
+    fn partition(name: u64, file: u64, next: u64) -> Partition {
+        Partition {
             name: Name(0, name),
             file: FileId(file),
             next: RecordNumber(next),
@@ -394,8 +394,11 @@ mod tests {
             allowance: 0,
             log_index: LogIndex(1),
             first_offset: Offset(0),
-        };
-        offsets.assign(partition, 2);
+        }
+    }
+
+    fn assign(offsets: &mut KafkaOffsets, name: u64, file: u64, next: u64) -> u64 {
+        offsets.assign(partition(name, file, next), 2);
         offsets.ranges[&FileId(file)].1.base / STRIDE
     }
 
@@ -422,6 +425,14 @@ mod tests {
         assert_eq!(Vec::from_iter(offsets.used.keys().map(|name| name.1)), [3, 4]);
         assert_eq!(assign(offsets, 1, 5, 0), 1);
         assert_eq!(assign(offsets, 2, 2, 0), 0);
+    }
+
+    #[test]
+    fn a_lost_historys_allowance_comes_on_top_of_all_that_a_busy_name_has_used() {
+        let offsets = &mut KafkaOffsets::default();
+        assert_eq!((1..=1500).map(|file| assign(offsets, 1, file, 0)).max(), Some(1499));
+        let range = offsets.due(Partition { allowance: 1000 * STRIDE, ..partition(1, 1501, 0) });
+        assert_eq!(range.base / STRIDE, 2500);
     }
 
     #[test]
