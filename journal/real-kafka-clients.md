@@ -95,6 +95,22 @@ A gateway answers in order, so that request can wait behind batches for their 30
 An earlier error for `InitProducerId` wouldn't help, since an open cluster's gateway has the id at once. By reading the code, the cause is the batch ahead of it. kafka-python gives a batch the timeout that it also waits for the answer,
 and the gateway answers only when all of that has passed. So the client gives up first, and fails every request on the connection. It now answers 2 s sooner, and the look-up of the topic counts against that time too.
 
+All eight clients were later taken through those five faults again, on an optimised ebff6e3a, in one run of 11 minutes. All passed, with 179,990 acknowledged records. kafka-python failed 262 sends aloud, and went on after `long_outage`.
+The other eleven faults were then run in two parts, on an optimised build with [the change to read-ahead](sharing-the-kafka-ports-memory.md#earning-read-ahead). All eight clients passed the seven in which gateways come, go and pause, or servers pause.
+
+### A batch that waited behind a cut
+
+**The four cuts failed.** kafka-go's batch of three records was stored again after newer ones. Its gateway had been cut off from everything just before it sent the batch to the primary. The batch timed out and was retried elsewhere, but it stayed in the gateway's kernel, which delivered it when the cut healed.
+The lease was still open, and a producer that isn't idempotent has a new writer id on each connection, so the primary took it. Kafka fences a leader that is cut off. librdkafka with timeouts of 10 s showed the same in both of two runs, as `a b c b d`.
+
+A gateway's connections for appends now have no linger, so closing one drops what it hasn't delivered, and a batch that times out closes its connection if the primary is silent. librdkafka then gave `a b c d` in both of two runs. The simulator's network can do the same, for the story `a_batch_that_was_stuck_behind_a_cut_…`.
+
+| Option, all reasoned | Why it lost |
+|---|---|
+| No linger on any client's connections | A reset is sent only once, so under loss servers would keep dead connections. Other writers' sequence numbers already make a late request harmless |
+| `TCP_USER_TIMEOUT` | It would have to be under 5 s, and it also ends a connection whose server is only slow to read |
+| A deadline in the append, which the primary checks | It would also cover a gateway that is paused during the cut, and a proxy. But it changes the protocol, and rests on two machines' clocks |
+
 ## What held
 
 | Experiment | Size | Result |

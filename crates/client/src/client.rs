@@ -134,13 +134,14 @@ impl Client {
             Some(file_tokens) => identity.with_authorization_source(file_tokens),
             None => identity,
         };
+        let appending = identity.patient().resetting(config.resets_append_connections);
         let shared = Shared {
             lead_permits: Default::default(),
             config,
             coordinators,
             file_tokens,
-            appends: Pool::new(identity.patient()),
-            floods: Pool::new(identity.patient()),
+            appends: Pool::new(appending.clone()),
+            floods: Pool::new(appending),
             reads: Pool::new(identity.clone()),
             control: Pool::new(identity.clone()),
             identity,

@@ -44,6 +44,7 @@ pub struct Identity {
     pub(crate) calls_coordinators: bool,
     allows_aliases: bool,
     pub(crate) is_patient: bool,
+    pub(crate) resets: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,
     /// When a connection last couldn't be opened or accepted for want of descriptors or memory.
     last_shortage: Arc<parking_lot::Mutex<Option<runtime::Instant>>>,
@@ -151,6 +152,11 @@ impl Identity {
     /// since one that is begun again takes as long, and adds to the load of a server that is behind.
     pub fn patient(&self) -> Self {
         Self { is_patient: true, ..self.clone() }
+    }
+
+    /// With `resets`, a request that hasn't reached the server when its connection closes never will.
+    pub fn resetting(self, resets: bool) -> Self {
+        Self { resets, ..self }
     }
 
     pub(crate) fn identify(&self, addr: &Addr) -> Identify {

@@ -10,6 +10,7 @@ use crate::host;
 
 pub trait Net {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>>;
+    fn connect_resetting(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>>;
     fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>>;
     fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>>;
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>>;
@@ -57,6 +58,12 @@ pub struct Stream {
 
 pub fn connect(addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
     host::with(|host| host.connect(addr))
+}
+
+/// Opens a connection that is reset when it closes, or its process ends. The kernel then drops what it has yet to deliver, which it
+/// would otherwise go on sending for minutes.
+pub fn connect_resetting(addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+    host::with(|host| host.connect_resetting(addr))
 }
 
 /// Connects and sends `first`, in the very first packet. Some hosts and networks refuse or drop such a packet.

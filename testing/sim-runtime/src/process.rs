@@ -141,19 +141,40 @@ impl Clock for Process {
     }
 }
 
-impl Net for Process {
-    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
-        self.connect_sending(addr, Vec::new())
-    }
-
-    fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>> {
+impl Process {
+    fn open_connection(
+        &self,
+        addr: &str,
+        first: Vec<u8>,
+        resets: bool,
+    ) -> BoxFuture<'static, io::Result<Stream>> {
         if self.hardware.is_out_of_sockets.get() {
             return Box::pin(std::future::ready(Err(io::Error::from_raw_os_error(
                 crate::disk::calls::EMFILE,
             ))));
         }
         let network = self.world.network().clone();
-        Box::pin(network.connect(self.hardware.id, self.hardware.clock.clone(), addr.to_owned(), first))
+        Box::pin(network.connect(
+            self.hardware.id,
+            self.hardware.clock.clone(),
+            addr.to_owned(),
+            first,
+            resets,
+        ))
+    }
+}
+
+impl Net for Process {
+    fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+        self.open_connection(addr, Vec::new(), false)
+    }
+
+    fn connect_resetting(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+        self.open_connection(addr, Vec::new(), true)
+    }
+
+    fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>> {
+        self.open_connection(addr, first, false)
     }
 
     fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>> {

@@ -10,7 +10,7 @@ use coordinator_client::Purpose;
 use protocol::frame::Pack;
 use protocol::messages::layout::{AwaitBucketLease, LeaseOffer};
 use protocol::messages::namespace::Opened;
-use protocol::{LeaseId, RecordNumber, Sequence, WriterId};
+use protocol::{Addr, LeaseId, RecordNumber, Sequence, WriterId};
 use runtime::Instant;
 use tokio::sync::{Mutex, oneshot};
 
@@ -34,6 +34,7 @@ pub struct PinnedWriter {
     sender: Arc<FileSender>,
     /// Not the writer's id, which an earlier `PinnedWriter` may have requests in flight under.
     key: WriterId,
+    primary: Addr,
     known_numbers: Arc<Mutex<KnownNumbers>>,
 }
 
@@ -49,6 +50,15 @@ impl Client {
             known_numbers: Arc::default(),
         }))
     }
+
+    /// A pack that has timed out may be stuck behind a cut, and would be stored when that heals, however late.
+    fn hang_up_if_silent(&self, primary: &Addr) {
+        for pool in [&self.shared.appends, &self.shared.floods] {
+            if pool.has(primary) && pool.get(primary).is_overdue() {
+                pool.disconnect(primary, "timed out");
+            }
+        }
+    }
 }
 
 impl PinnedLease {
@@ -61,7 +71,8 @@ impl PinnedLease {
     /// since the primary takes this for the writer's word that it is (S8).
     pub fn writer(&self, id: WriterId, next: Sequence) -> PinnedWriter {
         let key = self.sender.pin(&self.offer, Writer::pinned(id, next, self.sender.chunk_size));
-        PinnedWriter { sender: self.sender.clone(), key, known_numbers: self.known_numbers.clone() }
+        let primary = self.offer.lease.primary().addr.clone();
+        PinnedWriter { sender: self.sender.clone(), key, primary, known_numbers: self.known_numbers.clone() }
     }
 }
 
@@ -81,9 +92,14 @@ impl PinnedWriter {
         let queued =
             self.sender.append_pinned(self.key, |writer| writer.push(frame, Deadlines::at(deadline), ack));
         let (sender, known_numbers) = (self.sender.clone(), self.known_numbers.clone());
+        let primary = self.primary.clone();
         async move {
             queued?;
-            match sender.number_of(or_stopped(stored.await)?, &known_numbers).await {
+            let stored = or_stopped(stored.await);
+            if stored.is_err() && deadline <= runtime::now() {
+                sender.client.hang_up_if_silent(&primary);
+            }
+            match sender.number_of(stored?, &known_numbers).await {
                 // The pack is committed, and has gone to the trash with its file.
                 Err(Error::Removed) => Ok(None),
                 number => number,

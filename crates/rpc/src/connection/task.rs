@@ -77,7 +77,9 @@ impl Shared {
     ///
     /// Every other retry shows the pass, which not all networks carry. This gives whether that one got in, and so sent the proof.
     async fn connect(&self) -> io::Result<(Stream, bool)> {
-        let plainly = async || Ok((runtime::net::connect(&self.addr).await?, false));
+        let connect =
+            if self.identity.resets { runtime::net::connect_resetting } else { runtime::net::connect };
+        let plainly = async || Ok((connect(&self.addr).await?, false));
         let Some(key) = self.identity.node_key() else { return plainly().await };
         let retrying = async {
             runtime::sleep(CONNECT_RETRY_INTERVAL).await;

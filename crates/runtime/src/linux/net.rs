@@ -36,6 +36,10 @@ impl Net for Linux {
         Box::pin(connect_by(addr.to_owned(), TcpStream::connect))
     }
 
+    fn connect_resetting(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
+        Box::pin(connect_by(addr.to_owned(), connect_without_linger))
+    }
+
     fn connect_sending(&self, addr: &str, first: Vec<u8>) -> BoxFuture<'static, io::Result<Stream>> {
         Box::pin(connect_by(addr.to_owned(), move |addr| admission::connect_sending(addr, first.clone())))
     }
@@ -174,9 +178,13 @@ pub(super) fn socket_for(addr: SocketAddr) -> io::Result<TcpSocket> {
 
 /// An orderly close would put the connection in the accept queue, and would keep our port in use for a minute.
 async fn connect_and_reset(addr: SocketAddr) -> io::Result<()> {
+    connect_without_linger(addr).await.map(drop)
+}
+
+async fn connect_without_linger(addr: SocketAddr) -> io::Result<TcpStream> {
     let socket = socket_for(addr)?;
     socket.set_zero_linger()?;
-    socket.connect(addr).await.map(drop)
+    socket.connect(addr).await
 }
 
 fn split(stream: TcpStream) -> io::Result<Stream> {

@@ -206,9 +206,11 @@ impl Network {
         clock: Arc<Clock>,
         addr: String,
         first: Vec<u8>,
+        resets: bool,
     ) -> io::Result<Stream> {
         let open = |callee, port| {
             let answer = self.tcp().open(caller, callee, port, &first)?;
+            answer.iter().filter(|_| resets).for_each(|end| self.tcp().reset_on_close(*end));
             Some(answer.map(|end| stream(&self, end)))
         };
         let mut stream = self.ask_until_answered(caller, &clock, &addr, open).await?;

@@ -85,6 +85,8 @@ struct End {
     sent_finish: bool,
     received_finish: bool,
     was_reset: bool,
+    /// It has no linger, so what is still in flight at its close is lost.
+    resets_on_close: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -112,6 +114,7 @@ impl End {
             sent_finish: false,
             received_finish: false,
             was_reset: false,
+            resets_on_close: false,
             reader: None,
             writer: None,
         }
@@ -380,8 +383,19 @@ impl TcpState {
         }
     }
 
+    pub fn reset_on_close(&mut self, id: EndId) {
+        self.end(id).into_iter().for_each(|end| end.resets_on_close = true);
+    }
+
     pub fn drop_half(&mut self, id: EndId) {
         match self.end(id) {
+            Some(end) if end.halves == 1 && end.resets_on_close => {
+                end.outgoing.truncate(1);
+                if let Some((_, Packet::Data(scheduled))) = end.outgoing.front_mut() {
+                    scheduled.clear();
+                }
+                self.abort(id)
+            }
             Some(end) if end.halves == 1 && !end.received.is_empty() => self.abort(id),
             Some(end) => end.halves -= 1,
             None => {}

@@ -151,6 +151,25 @@ fn a_batch_that_waited_at_a_paused_gateway_is_not_stored_after_its_retry_and_a_l
 }
 
 #[test]
+fn a_batch_that_was_stuck_behind_a_cut_is_not_stored_after_its_retry_and_a_later_one() {
+    tell(async |cluster, _, [mut gateway, mut other]| {
+        assert_eq!(gateway.produce(letters(KafkaClaim::NONE, "a")).await, at(0));
+        for node in cluster.servers.iter().chain(&cluster.coordinators) {
+            cluster.world.network().cut(&cluster.clients[0].machine, &node.machine);
+        }
+        let request = gateway.0.produce_request(letters(KafkaClaim::NONE, "b")).with_timeout_ms(7000);
+        gateway.0.send(&request).await.unwrap();
+        assert_eq!(gateway.answer().await, Err(RequestTimedOut));
+        assert_eq!(other.produce(letters(KafkaClaim::NONE, "b")).await, at(1));
+        assert_eq!(other.produce(letters(KafkaClaim::NONE, "c")).await, at(2));
+        cluster.world.network().heal();
+        sleep(5 * SECOND).await;
+        assert_eq!(other.produce(letters(KafkaClaim::NONE, "d")).await, at(3));
+        assert_eq!(other.consume(0, 4).await.unwrap(), "abcd");
+    });
+}
+
+#[test]
 fn a_deletion_that_waited_at_a_paused_gateway_takes_no_record_that_followed_its_retry() {
     tell(async |cluster, _, [mut gateway, mut other]| {
         gateway.produce_each("a").await;
