@@ -36,10 +36,7 @@ The cluster and the load shared three cores of a busy machine, with the data in 
 | 1,970 | 10 | 23 to 33 ms | 274 to 635 ms, in three runs | 440 MiB |
 | 1,700 | 100 | 0.4 to 0.7 s | 1.7 and 5.4 s | 439 MiB |
 
-**The target of 100 ms is missed beside stragglers.** The three cores were full, mostly with copying records. We suspect two causes, and have confirmed neither:
-
-- A slow consumer's fetch begins 16 reads, is answered with the first, and has the rest dropped before it comes back. Halving a connection's turns whenever that happens should end most of that waste.
-- Backlogs share the chunkservers' connections with new records, and could have their own.
+That missed the target of 100 ms beside stragglers, and led to [earned read-ahead](#earning-read-ahead).
 
 | The case that showed the problem | Before | After |
 |---|---|---|
@@ -49,6 +46,22 @@ The cluster and the load shared three cores of a busy machine, with the data in 
 | A Produce to 200 topics while the coordinator is paused for 6 s | 6.1 s | 2.0 s, on a starved machine |
 | Four reads of the last ten million records | 1,500 MiB | 97 MiB |
 | A pool's largest batch, where records have grown | 471 MiB | 80 MiB |
+
+## Earning read-ahead
+
+The chunkservers' counters showed the cause: their disks read 20 to 26 GB while the gateway sent about 4. A slow consumer's fetch began 16 reads, was answered with the first, and had the rest dropped before it came back.
+
+| Option | Outcome |
+|---|---|
+| Halving a connection's turns whenever its reads are dropped (c7ffd07e) | Not measured. Each new consumer would still waste 16 turns, and a single turn reads 3 to 4 MiB for a reply of 1 |
+| Connections of their own for backlogs | They already have them: a follower's reads use another pool |
+| **Unless memory is plentiful, read-ahead is earned by prompt fetches, and anybody else has about 1 MiB read for the fetch that waits** | Chosen. It costs a consumer that is over 100 ms away its read-ahead, while the gateway is short of memory |
+| **Backlogs and long replies take turns on the threads, through the scheduler that the other nodes have** | Chosen, for consumers that read backlogs as fast as they can (`crowd -fast`) |
+
+The first version gave a slow consumer one partition for each fetch, however little that held. It now gets as many as seem to fit in 1 MiB.
+
+    go build -C testing/interop/kafka-clients/go -o /tmp/crowd ./crowd
+    TMPDIR=/dev/shm testing/interop/kafka-clients/go/crowd/run target/release/tallyfs /tmp/crowd
 
 ## Two other uses of memory
 

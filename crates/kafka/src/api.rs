@@ -11,9 +11,12 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
-use rpc::Reservation;
+use rpc::{Reservation, Share};
 
 use crate::{Context, admin, fetch, groups, metadata, wire};
+
+/// Copying this much into a socket takes about a tenth of a millisecond.
+const LONG_REPLY_BYTES: usize = 256 << 10;
 
 /// The calls and versions that clients are told of. The ceilings stop short of topic ids.
 const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
@@ -114,6 +117,8 @@ pub type Reply = BoxFuture<'static, Result<Option<Encoded>, Hangup>>;
 /// A response as it is sent, which counts against the gateway's memory until then.
 pub struct Encoded {
     pub pieces: Vec<Bytes>,
+    /// It is long, and so is sent in this share of the threads.
+    pub share: Option<Share>,
     _memory: Reservation,
 }
 
@@ -128,6 +133,7 @@ impl Encoded {
         context.broker.meter.count_response(bytes);
         Self {
             _memory: context.broker.fetch_memory.overdraw(context.account(), bytes - shared_bytes),
+            share: (bytes >= LONG_REPLY_BYTES).then(|| Share::Client(context.account().principal)),
             pieces,
         }
     }

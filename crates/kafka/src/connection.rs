@@ -40,8 +40,6 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             Err(error) => return tracing::debug!(%peer, %error, "a Kafka client failed to begin TLS"),
         }
     }
-    let transfer_timeout = broker.config.transfer_timeout;
-    let reply_memory = broker.fetch_memory.budget.clone();
     let session = broker.sessions.anonymous();
     let requests = Requests {
         reader: BufReader::new(stream.reader),
@@ -51,7 +49,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
         last_read_in_tenure: broker.registry.latest_tenure(),
         context: Context {
             connected_in_tenure: broker.registry.latest_tenure(),
-            broker,
+            broker: broker.clone(),
             session,
             peer,
             connection: runtime::random(),
@@ -65,10 +63,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
         },
     };
     let (owe, owed) = mpsc::unbounded_channel();
-    let both = futures::future::try_join(
-        requests.read_all(owe),
-        write_all(stream.writer, owed, transfer_timeout, &reply_memory),
-    );
+    let both = futures::future::try_join(requests.read_all(owe), write_all(stream.writer, owed, &broker));
     if let Err(reason) = both.await {
         tracing::debug!(%peer, %reason, "a Kafka client's connection has ended");
     }
@@ -198,12 +193,13 @@ async fn read_exactly(
 async fn write_all(
     mut writer: WriteHalf,
     mut owed: mpsc::UnboundedReceiver<Owed>,
-    timeout: Duration,
-    memory: &MemoryBudget,
+    broker: &Broker,
 ) -> Result<(), Hangup> {
+    let timeout = broker.config.transfer_timeout;
     while let Some((reply, _place)) = owed.recv().await {
         if let Some(encoded) = reply.await? {
-            within(timeout, write_pieces(&mut writer, &encoded.pieces, memory)).await?;
+            let writing = write_pieces(&mut writer, &encoded.pieces, &broker.fetch_memory.budget);
+            within(timeout, broker.scheduler.run(|| encoded.share, pin!(writing))).await?;
             drop(encoded);
             within(timeout, writer.flush()).await?;
         }

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use kafka_protocol::protocol::StrBytes;
 use protocol::{Addr, FilePath};
-use rpc::{Account, MemoryBudget};
+use rpc::{Account, MemoryBudget, Scheduler};
 use tls::Certificate;
 use tokio::sync::watch;
 
@@ -96,6 +96,8 @@ pub struct Broker {
     /// Half of the memory is for requests, and half for replies and what is read for them. So no consumer holds a producer up.
     memory: Arc<MemoryBudget>,
     fetch_memory: Arc<fetch::FetchMemory>,
+    /// Backlogs and long replies take turns on the threads, and everything else goes ahead of them.
+    scheduler: Scheduler,
     meter: stats::Meter,
     leaving: watch::Sender<bool>,
 }

@@ -44,6 +44,7 @@ impl Port {
             producers: Default::default(),
             memory: MemoryBudget::new(options.config.memory_bytes / 2),
             fetch_memory: crate::fetch::FetchMemory::new(options.config.memory_bytes / 2),
+            scheduler: Scheduler::for_bulk_work(),
             meter: Default::default(),
             leaving: watch::Sender::new(false),
             certificate: options.certificate,

@@ -26,6 +26,8 @@ const TURNS_PER_THREAD: usize = 8;
 /// How much of unauthenticated connections' work may be under way for each thread that they get. That is a few TLS
 /// handshakes. A busy thread looks at the network only every few milliseconds, and does no more than this in between.
 const UNAUTHENTICATED_BACKLOG_PER_THREAD: Duration = Duration::from_millis(1);
+/// How much bulk work may be under way for each thread. That is the copying of a megabyte or two.
+const BULK_BACKLOG_PER_THREAD: Duration = Duration::from_micros(500);
 /// A thread that has tasks to run looks at the network only after dozens of polls. So after a poll this long, its turn is
 /// kept back until a thread has done that. Keeping back quick ones too would only leave threads idle.
 const LONG_POLL_MIN: Duration = Duration::from_micros(100);
@@ -94,6 +96,14 @@ impl Scheduler {
     pub(crate) fn for_clients_too() -> Self {
         let clients = Threads::new(runtime::worker_count());
         Self { clients: Some(clients), ..Self::for_unauthenticated() }
+    }
+
+    /// A scheduler for those of clients' tasks whose polls are long. Other tasks then wait behind only a poll or two of those.
+    pub fn for_bulk_work() -> Self {
+        let scheduler = Self::for_clients_too();
+        let backlog_max = BULK_BACKLOG_PER_THREAD * runtime::worker_count() as u32;
+        scheduler.clients.iter().for_each(|it| it.queue.set_backlog_max(backlog_max));
+        scheduler
     }
 
     fn queue_for(&self, share: Share) -> Option<(&Arc<Threads>, Principal)> {

@@ -109,6 +109,9 @@ pub struct ReadOptions {
     /// A read from a number may follow others. None of those delivered a record below this offset.
     #[doc(hidden)]
     pub delivered_from: Offset,
+    /// Without this, a numbered read fetches nothing until its caller is waiting for that.
+    #[doc(hidden)]
+    pub reads_ahead: bool,
 }
 
 impl Default for ReadOptions {
@@ -128,6 +131,7 @@ impl Default for ReadOptions {
             skip_trimmed_below: RecordNumber(0),
             meets_every_leap: false,
             delivered_from: Offset(0),
+            reads_ahead: true,
         }
     }
 }

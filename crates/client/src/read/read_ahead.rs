@@ -14,6 +14,8 @@ const GROWTH_MAX: usize = 4;
 #[derive(Clone, Default)]
 pub struct ReadAhead {
     scans: Arc<AtomicUsize>,
+    /// Each scan fetches only the piece that it is waiting for.
+    is_off: bool,
 }
 
 /// How many fetches one scan may keep in flight, and how long each may be.
@@ -23,13 +25,17 @@ pub struct Share {
 }
 
 impl ReadAhead {
+    pub fn off() -> Self {
+        Self { is_off: true, ..Self::default() }
+    }
+
     pub fn set_scans(&self, scans: usize) {
         self.scans.store(scans, Ordering::Relaxed);
     }
 
     pub fn share(&self, config: &Config) -> Share {
         let scans = self.scans.load(Ordering::Relaxed).max(1);
-        let total = config.reads_ahead.max(1);
+        let total = if self.is_off { 1 } else { config.reads_ahead.max(1) };
         let reads = (total / scans).max(READS_MIN.min(total));
         let shortening = (reads * scans).div_ceil(GROWTH_MAX * total) as u32;
         Share { reads, read_bytes: config.read_bytes.div_ceil(shortening) }

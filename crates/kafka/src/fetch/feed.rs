@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use super::READ_WAIT;
 use super::batch::{Batch, Recipient};
 use super::ends::{Ends, Tracker};
-use super::filling::{Source, TurnQueue};
+use super::filling::{Backlog, Source};
 use super::window::{Phase, READY_BYTES_MAX, Seat, Signals, Tail, View, Window};
 use crate::Context;
 use crate::topics::{Binding, Partition};
@@ -50,6 +50,10 @@ pub struct Status {
     /// It has a backlog, and reads none of that until it is [given a turn](Feed::begin_turn).
     pub needs_turn: bool,
     pub has_turn: bool,
+    /// What its turn has reserved.
+    pub turn_bytes: usize,
+    /// Its window has given up its reader, and still has batches for it.
+    pub has_ended: bool,
     /// A consumer that took all that has been read would seem to be at the end, though nobody has confirmed that.
     may_give_false_end: bool,
     /// It comes once the batches have been taken.
@@ -83,6 +87,7 @@ impl Feed {
                 partition,
                 recipient,
                 memory,
+                scheduler: context.broker.scheduler.clone(),
                 account,
             }),
             signals: Arc::new(Signals { changed: context.feeds.changed.clone(), fell_behind: Notify::new() }),
@@ -123,6 +128,8 @@ impl Feed {
             is_at_end: ends.has_found_end && ready_bytes == 0 && read_to == ends.end,
             needs_turn: may_read && view.is_none(),
             has_turn,
+            turn_bytes: if has_turn { tracker.source.turn_bytes() } else { 0 },
+            has_ended: phase == Some(Phase::Ended),
             failure,
             ..Status::default()
         }
@@ -173,10 +180,10 @@ impl Feed {
         self.seat = Some(seat);
     }
 
-    pub fn begin_turn(&mut self, queue: TurnQueue) {
+    pub fn begin_turn(&mut self, backlog: Backlog) {
         let tracker = self.tracker.clone();
         let mut ends = tracker.ends.lock();
-        let seat = Window::open(tracker.source.clone(), self.next, ends.end, &tracker.signals, Some(queue));
+        let seat = Window::open(tracker.source.clone(), self.next, ends.end, &tracker.signals, Some(backlog));
         self.sit(seat, &mut ends);
         self.last_turn = runtime::now();
     }

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::fmt::Display;
+use std::pin::pin;
 use std::sync::Arc;
 
 use client::{Client, Error, ReadOptions, StoredFrame};
 use kafka_protocol::ResponseError;
 use protocol::RecordNumber;
-use rpc::Account;
+use rpc::{Account, Scheduler, Share};
 
 use super::batch::{Batch, Recipient, Undecodable};
 use super::memory::FetchMemory;
@@ -20,9 +21,18 @@ use crate::topics::Partition;
 
 /// About this much is made ready in one step.
 const CONVERTED_BYTES: usize = 1 << 20;
+/// A window that doesn't read ahead ends once it has had this much. One read usually gives it twice that.
+const ONE_FETCH_BYTES: usize = 512 << 10;
 
 /// A connection's windows wait here, so that it has only one in the queue for memory, and connections take turns there.
 pub type TurnQueue = Arc<tokio::sync::Mutex<()>>;
+
+/// How a window that begins behind is read.
+pub struct Backlog {
+    pub queue: TurnQueue,
+    /// Otherwise it reads only for the fetch that is waiting, and then ends.
+    pub reads_ahead: bool,
+}
 
 /// A partition, as one consumer's token reads it.
 pub struct Source {
@@ -31,13 +41,14 @@ pub struct Source {
     pub partition: Partition,
     pub recipient: Recipient,
     pub memory: Arc<FetchMemory>,
+    pub scheduler: Scheduler,
     pub account: Account,
 }
 
 enum Stopped {
     Failed(ResponseError),
-    /// There is no memory for the records that it has read, which reach this far.
-    OutOfMemory(RecordNumber),
+    /// It has read enough, or has no memory for the records that it has read. Those reach this far.
+    Ended(RecordNumber),
 }
 
 impl From<Error> for Stopped {
@@ -46,16 +57,17 @@ impl From<Error> for Stopped {
     }
 }
 
-pub async fn fill(window: Arc<Window>, from: RecordNumber, queue: Option<TurnQueue>) {
+pub async fn fill(window: Arc<Window>, from: RecordNumber, backlog: Option<Backlog>) {
     let source = &window.source;
-    if let Some(queue) = queue {
+    let reads_ahead = backlog.as_ref().is_none_or(|it| it.reads_ahead);
+    if let Some(Backlog { queue, .. }) = backlog {
         let _first = queue.lock().await;
         window.begin_turn(source.memory.reserve(source.account, source.turn_bytes()).await);
     }
-    let Err(stopped) = Box::pin(source.follow(&window, from)).await;
+    let Err(stopped) = Box::pin(source.follow(&window, from, reads_ahead)).await;
     match stopped {
         Stopped::Failed(error) => window.finish(Phase::Failed(source.unless_moved(error).await), from),
-        Stopped::OutOfMemory(end) => window.finish(Phase::Ended, end),
+        Stopped::Ended(end) => window.finish(Phase::Ended, end),
     }
 }
 
@@ -74,9 +86,14 @@ impl Source {
         error
     }
 
-    async fn follow(&self, window: &Window, from: RecordNumber) -> Result<Infallible, Stopped> {
+    async fn follow(
+        &self,
+        window: &Window,
+        from: RecordNumber,
+        reads_ahead: bool,
+    ) -> Result<Infallible, Stopped> {
         let Partition { opened, path, .. } = &self.partition;
-        let options = ReadOptions { follow: true, ..read_from(&self.partition, from) };
+        let options = ReadOptions { follow: true, reads_ahead, ..read_from(&self.partition, from) };
         let mut reader = Box::pin(self.client.reader_of(opened.clone(), path.as_str(), options)).await?;
         let recipient = Recipient { from, ..self.recipient };
         let mut confirmed_lease = None;
@@ -88,7 +105,7 @@ impl Source {
                 continue;
             }
             if unconverted.is_empty() {
-                let read = reader.next_frames().await;
+                let read = self.step(window, reader.next_frames()).await;
                 let number = reader.next_number().expect("the read is numbered");
                 match read {
                     Ok(frames) => unconverted = frames.ok_or(Error::Removed)?.into(),
@@ -103,8 +120,17 @@ impl Source {
                 }
             }
             let read_to = reader.next_number().expect("the read is numbered");
-            unconverted = self.convert(window, recipient, unconverted, read_to).await?;
+            unconverted = self.step(window, self.convert(window, recipient, unconverted, read_to)).await?;
+            if !reads_ahead && window.has_read(ONE_FETCH_BYTES) {
+                return Err(Stopped::Ended(read_to));
+            }
         }
+    }
+
+    /// Work on a backlog waits for its share of the threads, so that little of it is ever ahead of a new record.
+    async fn step<T>(&self, window: &Window, work: impl Future<Output = T>) -> T {
+        let share = window.has_turn().then_some(Share::Client(self.account.principal));
+        self.scheduler.run(|| share, pin!(work)).await
     }
 
     /// K5: a rename ends the file's leases. So if the file has its name now, it had it for every record of the leases so far.
@@ -138,7 +164,7 @@ impl Source {
             Some((Batch::charge_all(batches, |bytes| memory.overdraw(account, bytes)), undecodable, frames))
         };
         let converted = self.session.unpackers.run(unpacked_bytes, work).await;
-        let (batches, undecodable, rest) = converted.ok_or(Stopped::OutOfMemory(read_to))?;
+        let (batches, undecodable, rest) = converted.ok_or(Stopped::Ended(read_to))?;
         if let Some(Undecodable { numbers, cause }) = undecodable {
             window.push(batches, numbers.start);
             return Err(self.stop_at_loss(window, numbers.end, cause));

@@ -59,6 +59,12 @@ impl FetchMemory {
         reservation
     }
 
+    /// Whether a consumer that holds `own_bytes` can be read ahead for, with little risk that anything will be dropped for that.
+    /// That is while the others hold under half of what one token may.
+    pub(super) fn is_plentiful(&self, own_bytes: usize) -> bool {
+        self.budget.held().saturating_sub(own_bytes) < self.capacity / 4
+    }
+
     pub(super) fn add(&self, window: &Arc<Window>) {
         self.windows.lock().insert(window.key(), Arc::downgrade(window));
     }

@@ -34,10 +34,10 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use self::batch::Batch;
 use self::feed::{Feed, Status, Taken};
-use self::filling::TurnQueue;
 pub use self::memory::FetchMemory;
 pub use self::places::FeedPlaces;
 use self::response::{Fetched, Response};
+use self::turns::Turns;
 use crate::Context;
 use crate::api::{Call, Hangup, Reply};
 use crate::topics::{Binding, Partition};
@@ -59,7 +59,7 @@ const FULL_REPLY_BYTES: usize = 1 << 20;
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
     changed: Arc<Notify>,
-    turn_queue: TurnQueue,
+    turns: Mutex<Turns>,
 }
 
 struct Kept {
@@ -87,6 +87,7 @@ async fn fetch(context: Context, request: FetchRequest) -> Response {
         return Response { error: Some(ResponseError::FetchSessionIdNotFound), topics: Vec::new() };
     }
     let began = runtime::now();
+    context.feeds.turns.lock().handle_fetch(began);
     let wanted = resolve(&context, &request).await;
     loop {
         let deadline = began + longest_wait(&context.feeds.advance(&context, &wanted), &request);
@@ -100,6 +101,7 @@ async fn fetch(context: Context, request: FetchRequest) -> Response {
         }
     }
     let response = respond(&context, request, wanted);
+    context.feeds.turns.lock().handle_reply(runtime::now());
     context.feeds.by_file.lock().retain(|_, kept| began - kept.used < UNUSED_TIMEOUT);
     response
 }
@@ -205,7 +207,11 @@ impl Feeds {
             let asked = BTreeMap::from_iter(wanted.iter().zip(&statuses).filter_map(of_file));
             let feeds =
                 by_file.iter_mut().filter_map(|(file, kept)| Some((&mut kept.feed, *asked.get(file)?)));
-            turns::share_turns(&mut Vec::from_iter(feeds), RESPONSE_BYTES_MAX, &self.turn_queue);
+            self.turns.lock().share(
+                &mut Vec::from_iter(feeds),
+                RESPONSE_BYTES_MAX,
+                &context.broker.fetch_memory,
+            );
         }
         statuses
     }

@@ -15,14 +15,14 @@ use runtime::{Instant, Task};
 use tokio::sync::Notify;
 
 use super::batch::Batch;
-use super::filling::{Source, TurnQueue, fill};
+use super::filling::{Backlog, Source, fill};
 
 /// A window stops reading once it is this far ahead of its foremost consumer.
 pub const READY_BYTES_MAX: usize = 2 << 20;
 /// It keeps this much for the others, and any that is further back must read for itself.
 const KEPT_BYTES_MAX: usize = 2 << 20;
 /// A fetch that is waiting takes a new batch within this time, so it isn't shed sooner.
-const BATCH_LIFE_MIN: Duration = Duration::from_millis(100);
+pub const BATCH_LIFE_MIN: Duration = Duration::from_millis(100);
 /// How long a turn lasts if its connection has other partitions to read.
 const TURN: Duration = Duration::from_millis(500);
 /// A reader that gives nothing for this long may be waiting for a seal, and doesn't keep its turn from others.
@@ -149,13 +149,13 @@ impl State {
 }
 
 impl Window {
-    /// With a `queue`, it waits there for a turn before it reads.
+    /// For a `backlog`, it waits for a turn before it reads.
     pub fn open(
         source: Arc<Source>,
         from: RecordNumber,
         end: RecordNumber,
         signals: &Arc<Signals>,
-        queue: Option<TurnQueue>,
+        backlog: Option<Backlog>,
     ) -> Seat {
         let state = Mutex::new(State {
             batches: VecDeque::new(),
@@ -165,14 +165,14 @@ impl Window {
             total_bytes: 0,
             end,
             seats: BTreeMap::new(),
-            phase: if queue.is_some() { Phase::Queued } else { Phase::Reading },
+            phase: if backlog.is_some() { Phase::Queued } else { Phase::Reading },
             turn: None,
             task: None,
         });
         let window = Arc::new(Self { source, id: runtime::random(), state, taken: Notify::new() });
         window.source.memory.add(&window);
         let mut state = window.state.lock();
-        state.task = Some(Task::spawn(fill(window.clone(), from, queue)));
+        state.task = Some(Task::spawn(fill(window.clone(), from, backlog)));
         Seat::new(window.clone(), &mut state, from, signals)
     }
 
@@ -190,6 +190,16 @@ impl Window {
 
     pub fn read_to(&self) -> RecordNumber {
         self.state.lock().read_to
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.state.lock().turn.is_some()
+    }
+
+    /// Whether it has had `bytes`, or all that the file is known to have.
+    pub fn has_read(&self, bytes: usize) -> bool {
+        let state = self.state.lock();
+        state.total_bytes >= bytes || state.end <= state.read_to
     }
 
     pub fn begin_turn(&self, memory: Reservation) {

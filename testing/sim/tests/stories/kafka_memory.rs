@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use client::Client;
-use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use protocol::RecordNumber;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, KafkaClaim, Settings, Story};
@@ -40,6 +40,13 @@ fn fetch_of_backlog(offsets: &[i64], partition_bytes: i32) -> FetchRequest {
     let partitions = (0..).zip(offsets).map(partition).collect();
     let topics = vec![FetchTopic::default().with_topic(topic("backlog")).with_partitions(partitions)];
     FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1).with_topics(topics)
+}
+
+fn advance(offsets: &mut [i64], response: &FetchResponse) {
+    for (offset, answer) in offsets.iter_mut().zip(&response.responses[0].partitions) {
+        assert_eq!(answer.error_code, 0);
+        *offset += answer.records.as_ref().map_or(0, |it| it.len() / RECORD_BYTES) as i64;
+    }
 }
 
 /// A record goes through another topic, to a consumer that is waiting and to one that comes afterwards.
@@ -84,12 +91,37 @@ fn a_consumer_of_more_backlogs_than_the_memory_holds_gets_them_all_without_a_pau
         let (mut offsets, began) = ([0; PARTITIONS as usize], runtime::now());
         while offsets != [3; PARTITIONS as usize] {
             let response = consumer.call(&fetch_of_backlog(&offsets, 1 << 20)).await.unwrap();
-            for (offset, answer) in offsets.iter_mut().zip(&response.responses[0].partitions) {
-                assert_eq!(answer.error_code, 0);
-                *offset += answer.records.as_ref().map_or(0, |it| it.len() / RECORD_BYTES) as i64;
-            }
+            advance(&mut offsets, &response);
             assert!(began.elapsed() < 2 * SECOND, "it has got only to {offsets:?}");
         }
+    });
+}
+
+#[test]
+fn a_slow_consumer_gets_many_short_backlogs_in_one_reply() {
+    let settings = Settings { clients: 2, kafka_memory_bytes: 8 << 20, ..Settings::plain(256 << 10) };
+    tell_as(Story::on(settings), async |cluster, client, [mut producer, Gateway(mut consumer)]| {
+        for index in 0..PARTITIONS {
+            let appender = client.appender(&format!("/queues/backlog/{index}")).await.unwrap();
+            appender.append(vec![0; RECORD_BYTES]).await.unwrap().await.unwrap();
+        }
+        sleep(2 * SECOND).await;
+        // Another consumer's window takes enough that memory isn't plentiful.
+        let mut other = Gateway::open(cluster, 1).await;
+        assert_eq!(other.high_watermark(0).await, Ok(0));
+        for number in 0..12 {
+            assert_eq!(
+                producer.produce(KafkaClaim::NONE.batch([vec![b'a'; 100_000].into()])).await,
+                at(number)
+            );
+        }
+        let mut offsets = [0; PARTITIONS as usize];
+        for _ in 0..4 {
+            sleep(SECOND / 2).await;
+            let response = consumer.call(&fetch_of_backlog(&offsets, 1 << 20)).await.unwrap();
+            advance(&mut offsets, &response);
+        }
+        assert_eq!(offsets, [1; PARTITIONS as usize]);
     });
 }
 

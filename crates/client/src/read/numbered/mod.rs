@@ -309,7 +309,9 @@ impl SourceFile {
                 .unwrap_or(KnownTrim { below: options.skip_trimmed_below, ..Tolerance::ANY.trim }),
             leaps: false,
         };
-        RunScanner::new(self, from..options.to_number(), options.follow, tolerance).skipping(&cursor.skipped)
+        RunScanner::new(self, from..options.to_number(), options.follow, tolerance)
+            .skipping(&cursor.skipped)
+            .reading_ahead(options.reads_ahead)
     }
 }
 

@@ -100,6 +100,10 @@ impl RunScanner {
         Self { skipped: numbers.to_vec(), ..self }
     }
 
+    pub fn reading_ahead(self, reads_ahead: bool) -> Self {
+        if reads_ahead { self } else { Self { read_ahead: ReadAhead::off(), ..self } }
+    }
+
     async fn step(&mut self) -> Result<Option<FrameBatch>, Error> {
         let skipped = self.skipped.get(self.skipped.partition_point(|it| it.end <= self.wanted.start));
         let next = match &mut self.runs {

@@ -1,5 +1,5 @@
 // Measures the lag of consumers that have caught up, beside others that are slow, frozen or far behind.
-// journal/sharing-the-kafka-ports-memory.md says how to run it.
+// The script beside it starts a cluster for it.
 package main
 
 import (
@@ -28,6 +28,7 @@ var (
 	slow     = flag.Int("slow", 100, "consumers of 16 backlogs that poll a record every 100 ms")
 	frozen   = flag.Int("frozen", 100, "consumers of 16 backlogs that stop reading their sockets")
 	behind   = flag.Int("behind", 100, "consumers that read one backlog at 500 kB/s")
+	fast     = flag.Int("fast", 0, "consumers that read 16 backlogs as fast as they can, again and again")
 	rate     = flag.Int("rate", 300, "records a second, of which one in 50 has 100 kB and the rest 1 kB")
 	duration = flag.Duration("duration", 30*time.Second, "how long to measure")
 	ctx      = context.Background()
@@ -82,6 +83,26 @@ func consume(from map[string]int64, handle func(*kgo.Record), options ...kgo.Opt
 	}
 }
 
+// Reads 16 backlogs from this one on, and begins again whenever it has had what they began with.
+func reread(first int, total *atomic.Int64) {
+	partitions := map[string]map[int32]kgo.Offset{}
+	for more := range 16 {
+		partitions[topic((first+more)%*backlogs)] = map[int32]kgo.Offset{0: kgo.NewOffset().At(0)}
+	}
+	for {
+		client := connect(kgo.ConsumePartitions(partitions))
+		for left := 80 * len(partitions); left > 0; {
+			client.PollFetches(ctx).EachRecord(func(record *kgo.Record) {
+				total.Add(int64(len(record.Value)))
+				if record.Offset < 80 {
+					left--
+				}
+			})
+		}
+		client.Close()
+	}
+}
+
 func main() {
 	flag.Parse()
 	noise := make([]byte, 100_000)
@@ -104,7 +125,7 @@ func main() {
 	skewed := func() int { return int(float64(*topics) * mathrand.Float64() * mathrand.Float64()) }
 	var lock sync.Mutex
 	var lags []time.Duration
-	var measuredFrom, owed, served atomic.Int64
+	var measuredFrom, owed, served, slowBytes atomic.Int64
 	measuredFrom.Store(1 << 62)
 	audience := make([]int64, *topics)
 	for nth := range *live {
@@ -128,7 +149,11 @@ func main() {
 				from[topic((nth*width+more)%*backlogs)] = 0
 			}
 			var first sync.Once
-			go consume(from, func(*kgo.Record) { first.Do(func() { served.Add(1) }); time.Sleep(pause) }, options...)
+			go consume(from, func(record *kgo.Record) {
+				first.Do(func() { served.Add(1) })
+				slowBytes.Add(int64(len(record.Value)))
+				time.Sleep(pause)
+			}, options...)
 			time.Sleep(10 * *duration / 30 / time.Duration(*slow+*frozen+*behind))
 		}
 	}
@@ -140,6 +165,10 @@ func main() {
 	go straggle(*slow, 16, 100*time.Millisecond)
 	go straggle(*frozen, 16, 0, freeze)
 	go straggle(*behind, 1, 200*time.Millisecond)
+	var fastBytes atomic.Int64
+	for nth := range *fast {
+		go reread(nth*16, &fastBytes)
+	}
 
 	measuredFrom.Store(time.Now().UnixNano())
 	for tick, began := 0, time.Now(); time.Since(began) < *duration; tick++ {
@@ -152,12 +181,13 @@ func main() {
 		owed.Add(audience[nth])
 		producer.Produce(ctx, &kgo.Record{Topic: topic(nth), Value: value}, check)
 	}
+	fastRate, slowRate := float64(fastBytes.Load())/1e6/duration.Seconds(), float64(slowBytes.Load())/1e6/duration.Seconds()
 	time.Sleep(5 * time.Second)
 	lock.Lock()
 	slices.Sort(lags)
 	at := func(share float64) time.Duration {
 		return lags[int(share*float64(len(lags)-1))].Round(100 * time.Microsecond)
 	}
-	fmt.Printf("%d of %d deliveries; from the send, p50 %v, p90 %v, p99 %v, max %v; %d of %d stragglers had records\n",
-		len(lags), owed.Load(), at(0.5), at(0.9), at(0.99), at(1), served.Load(), *slow+*behind)
+	fmt.Printf("%d of %d deliveries; from the send, p50 %v, p90 %v, p99 %v, max %v; %d of %d stragglers had records, at %.0f MB/s; the fast read %.0f MB/s\n",
+		len(lags), owed.Load(), at(0.5), at(0.9), at(0.99), at(1), served.Load(), *slow+*behind, slowRate, fastRate)
 }
