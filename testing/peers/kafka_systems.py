@@ -138,7 +138,7 @@ class Tallyfs(System):
         return process
 
     def run(self, *arguments: str, check: bool = True) -> bytes:
-        argv = [self.binary, "--cluster", json.loads(self.manifest.read_text())["cluster"], *arguments]
+        argv = [str(self.binary), "--cluster", json.loads(self.manifest.read_text())["cluster"], *arguments]
         return subprocess.run(argv, stdout=subprocess.PIPE, check=check).stdout
 
     def lose(self, value: bytes, send: Callable[[], None]) -> None:
