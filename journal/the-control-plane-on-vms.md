@@ -80,3 +80,6 @@ The same 45 machines run the load above with their logs, metrics and profiles ke
 
 On `ebff6e3a` the first load collapsed after one server's death, since one primary had reached its limit of connections. The second showed that the links' loads were uneven, but has no verdict: we ended it before its slowest reader had finished.
 Both led to changes. **Do those hold on real machines?** The two loads run again, side by side, each on its own machines.
+
+They do. With the full number of clients the steady p99 was 37 ms, and a sixth of the full load kept 50 ms through all three faults.
+**Does the main job then meet its target at full size, for ten minutes?** The smallest cluster for that has 144 servers, 40 client machines, and 36 that read every chunk.
