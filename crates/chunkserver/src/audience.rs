@@ -21,9 +21,9 @@ use crate::server::Server;
 const LISTENERS_MAX: usize = 4096;
 /// How many long polls for the successors are made. A hand-over that takes longer has sent its writers to ask for themselves.
 const POLLS_MAX: usize = 3;
-/// Notices go this many at a time, or fewer if each may cost the next primary a handshake.
+/// Notices go this many at a time. If each may cost a handshake, they go one at a time for each successor, so that a writer which
+/// has a record to send finds no queue of those.
 const NOTICES_PER_PAUSE: usize = 64;
-const HANDSHAKES_PER_PAUSE: usize = 6;
 const PAUSE: Duration = Duration::from_millis(1);
 
 /// The connections that have appended under one lease.
@@ -69,7 +69,7 @@ impl Audience {
     async fn tell(&self, server: &Server, notice: &LeaseMoved) {
         runtime::cover("a primary tells its writers of its lease's successors");
         let stays_here = notice.offers.iter().all(|offer| offer.lease.primary().addr == server.addr);
-        let at_once = if stays_here { NOTICES_PER_PAUSE } else { HANDSHAKES_PER_PAUSE };
+        let at_once = if stays_here { NOTICES_PER_PAUSE } else { notice.offers.len() };
         for listeners in Vec::from_iter(self.listeners.values()).chunks(at_once) {
             listeners.iter().for_each(|listener| listener.tell(notice));
             runtime::sleep(PAUSE).await;

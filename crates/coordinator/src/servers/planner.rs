@@ -297,23 +297,18 @@ impl<'a> Planner<'a> {
     }
 
     fn primary_cost(&self, disk: DiskNumber) -> f64 {
-        let weight = |load: DiskLoad| {
-            let appends = load.primary_appends.saturating_sub(APPENDS_NEGLIGIBLE);
-            (load.primary_rate + appends * APPEND_WEIGHT) as f64
-                + load.primary_count as f64 * self.lease_weight
-        };
-        let weights: Vec<_> = self
-            .registry
-            .disks_with_space(self.server_of(disk))
-            .map(|disk| weight(self.load(disk)))
-            .collect();
-        let weight =
-            (weights.iter().sum::<f64>() + self.rate as f64 + self.lease_weight) / weights.len() as f64;
+        let loads =
+            Vec::from_iter(self.registry.disks_with_space(self.server_of(disk)).map(|it| self.load(it)));
+        let per_disk =
+            |part: fn(&DiskLoad) -> u64| loads.iter().map(part).sum::<u64>() as f64 / loads.len() as f64;
+        let rate = per_disk(|it| it.primary_rate) + self.rate as f64 / loads.len() as f64;
+        let appends = per_disk(|it| it.primary_appends.saturating_sub(APPENDS_NEGLIGIBLE));
+        let count = per_disk(|it| it.primary_count) + 1.0 / loads.len() as f64;
+        let weight = rate + appends * APPEND_WEIGHT as f64 + count * self.lease_weight;
         // Once it sends more than the mean disk receives, that is what fills its link.
         let slowness = self.registry.delays.slowness(disk);
-        let sending = slowness.min(1.0) * load_factor(2.0 * weight, self.mean_disk_rate);
-        let sending_cost = (sending.powi(DELAY_POWER) - 1.0).max(0.0);
-        PRIMARY_COST * slowness * weight / self.mean_disk_rate + sending_cost
+        let sending = slowness.min(1.0) * load_factor(2.0 * rate, self.mean_disk_rate);
+        PRIMARY_COST * slowness * weight / self.mean_disk_rate + (sending.powi(DELAY_POWER) - 1.0).max(0.0)
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {

@@ -241,6 +241,37 @@ fn busy_leases_are_spread_by_their_rates_however_unevenly_the_idle_ones_lie() {
 }
 
 #[test]
+fn evenly_spread_crowds_of_small_records_keep_their_primaries() {
+    with_servers(12, 3, |harness| {
+        let report_all = |harness: &mut Harness| {
+            for lease in Vec::from_iter((0..96).map(|file| harness.leases(file)[0])) {
+                let senders = Senders { appends_per_second: 330, writers: 250, clients: 250 }.into();
+                let report = LeaseReport {
+                    lease,
+                    bytes_per_second: MB / 3,
+                    divisible_into: 250,
+                    is_backlogged: false,
+                    batches: 0,
+                    delays: [Duration::ZERO; 3],
+                    senders,
+                };
+                harness.report(harness.log.lease(lease).unwrap().lease.primary().incarnation.0, vec![report]);
+            }
+        };
+        harness.load(96, MB / 3);
+        harness.registry.survey(Duration::ZERO, harness.now);
+        harness.heir = Some(Heir::Primary);
+        let changes = (0..96).filter(|&file| {
+            report_all(harness);
+            let before = harness.log.lease(harness.leases(file)[0]).unwrap().lease.primary().incarnation.0;
+            harness.place(file)[0] != before
+        });
+        let changes = changes.count();
+        assert!(changes <= 5, "{changes}");
+    });
+}
+
+#[test]
 fn a_lease_is_surging_only_while_its_reports_more_than_double_its_rate() {
     with_servers(30, 5, |harness| {
         harness.place(0);
