@@ -43,3 +43,31 @@ The renewal of file tokens isn't in the table, since that cluster isn't secured.
 | A standing poll from each writer | With a call always waiting, neither end would write a lone record inline. It would also take a share of the connection's window |
 | Closing a chunk without ending its lease | It can't help a wide file, whose lower lease holds the trim back, and wide files carry half of the target's load |
 | A successor that is granted in advance | It changes W1, W2 and W5. So **a hand-over still pauses its lease,** for 25 to 45 ms in that simulation, which 0.1% of appends met |
+
+## On VMs
+
+These are one run each of a sixth of the full load, from 50 to 100 s: 8,400 secured clients sent 500 MB/s to 24 servers, beside 3,400 quiet files and 1,700 consumers, and leases lasted 20 s. All 1,333,493 records of the second run were clean.
+**The second run's hosts were far quieter,** so most of the fall in its times is theirs. The first wasn't read back, and has no clients' latencies.
+
+| The middle server, mean ms | Before | After |
+|---|---|---|
+| CPU stolen by its host, % | 16.5 | 0.2 |
+| A plain exchange of 46 KiB | 7.4 | 2.7 |
+| From a record's arrival at its primary to its acknowledgement | 18.1 | 5.6 |
+| Of that, the wait for its batch to be sent | | 0.1 |
+| From then to the primary's own sync, of which the wait for a commit group and the group | | 1.4, of which 0.4 and 0.9 |
+| From then to one secondary's answer, and to the last of the three | | 4.5, and 5.4 |
+| MB/s received, by it and by [the busiest](even-links.md) | 67 and 167 | 64 and 75 |
+
+So a primary's time is an exchange and a sync on the slower of two secondaries, and under 1 ms besides. At this load nothing waits for a turn, or for the batch in flight.
+
+| After, in ms | p50 | p99 |
+|---|---|---|
+| The crowd's appends | 7.3 | 23.6 |
+| Of those, a writer's first in a new lease, which were 4.5% | 7.6 | 29.4 |
+| Quiet files' appends. Of those over 50 ms, 88% were a file's first | 6.9 | 49.9 |
+| Consumers' lag | | 23.5 |
+
+**With 50,000 clients of 1 KiB records on 24 servers, a change of lease still set the tail.** The crowd's p99 was 37 ms, but that of a first append in a new lease was 578. Three rotations in four changed their primary, and the notices then caused up to 6,000 handshakes a second at one server.
+The planner had charged a primary for its appends as if they filled its link. It no longer does, and notices that may cost a handshake now go at one a millisecond for each successor. Neither has been run on VMs.
+A primary's mean there was 10.0 ms, with an exchange of 3.1. Those servers worked in turns and spaced their commit groups, so a batch waited 0.6 ms to be sent, its own sync took 3.1, and a secondary's answer 7.4. We left that, since a server has a sixth of those records at full size.
