@@ -103,7 +103,7 @@ The other eleven faults were then run in two parts, on an optimised build with [
 **The four cuts failed.** kafka-go's batch of three records was stored again after newer ones. Its gateway had been cut off from everything just before it sent the batch to the primary. The batch timed out and was retried elsewhere, but it stayed in the gateway's kernel, which delivered it when the cut healed.
 The lease was still open, and a producer that isn't idempotent has a new writer id on each connection, so the primary took it. Kafka fences a leader that is cut off. librdkafka with timeouts of 10 s showed the same in both of two runs, as `a b c b d`.
 
-A gateway's connections for appends now have no linger, so closing one drops what it hasn't delivered, and a batch that times out closes its connection if the primary is silent. librdkafka then gave `a b c d` in both of two runs. The simulator's network can do the same, for the story `a_batch_that_was_stuck_behind_a_cut_…`.
+A gateway's connections for appends now have no linger, so closing one drops what it hasn't delivered, and a batch that times out closes its connection if the primary is silent. librdkafka then gave `a b c d` in both of two runs, and all eight clients passed the four cuts, on an unoptimised build. The simulator's network can do the same, for the story `a_batch_that_was_stuck_behind_a_cut_…`.
 
 | Option, all reasoned | Why it lost |
 |---|---|

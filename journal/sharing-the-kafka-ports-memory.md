@@ -63,6 +63,17 @@ The first version gave a slow consumer one partition for each fetch, however lit
     go build -C testing/interop/kafka-clients/go -o /tmp/crowd ./crowd
     TMPDIR=/dev/shm testing/interop/kafka-clients/go/crowd/run target/release/tallyfs /tmp/crowd
 
+**The target of 100 ms hasn't been shown to hold, since there has been no run on an idle machine.** These runs of that default load alternated, on five shared cores of a machine with 32 and a load of 45 to 130. They had the first version, in which memory was plentiful only below an eighth.
+The disks' reads include searches and scrubbing. Other tests shared those cores in the second and third runs.
+
+| Build | p50 | p99 | Read from disks, for each byte sent | The gateway's peak, with `--memory` of 512 MiB |
+|---|---|---|---|---|
+| With neither change | 22 ms, 4.9 s, 2.2 s | 2.5, 11.1 and 7.7 s | 6.6, 4.9, 5.2 | 457, 464, 427 MiB |
+| With both | 8.5, 6.0 and 86 ms | 0.24, 5.8 and 0.48 s | 1.5, 1.8, 2.5 | 371, 399, 409 MiB |
+
+In the second run with neither, 1,684 of 21,566 deliveries hadn't come 5 s after the last send. No run had a gap or a repeat.
+The fall in reads can come only from earned read-ahead. What the turns on the threads gain by themselves hasn't been measured, nor has `-fast` been run.
+
 ## Two other uses of memory
 
 - A search for the last N records kept a place for each. It now keeps at most 4,096, and otherwise reads the one chunk in which they begin twice.
