@@ -56,6 +56,7 @@ fn main() -> Result<()> {
         Task::Test(options) => test::run(&workspace, &options),
         Task::Sim { arguments } => {
             Ok(cmd!(workspace.sh, "cargo run --release --locked --package tallyfs-sim -- {arguments...}")
+                .env(workspace::LTO_VARIABLE, "false")
                 .run()?)
         }
         Task::Mutants(options) => mutants::run(&workspace, &options),

@@ -5,6 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
+/// The release profile optimises each whole program as it is linked. That is worth its minutes only for what is shipped or timed.
+pub const LTO_VARIABLE: &str = "CARGO_PROFILE_RELEASE_LTO";
+
 pub struct Workspace {
     /// Starts in the root of the checkout.
     pub sh: Shell,

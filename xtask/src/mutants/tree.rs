@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use super::{LIST, Mutant};
-use crate::workspace::Workspace;
+use crate::workspace::{LTO_VARIABLE, Workspace};
 
 /// What cargo needs in order to build any member of the workspace.
 const SOURCES: [&str; 6] = ["Cargo.toml", "Cargo.lock", ".cargo", "crates", "testing", "xtask"];
@@ -84,6 +84,7 @@ impl Tree {
             "json-render-diagnostics",
         ]);
         cargo.env("CARGO_TARGET_DIR", self.0.join("target")).env("CARGO_PROFILE_DEV_DEBUG", "false");
+        cargo.env(LTO_VARIABLE, "false");
         let output = cargo.current_dir(&self.0).stderr(Stdio::inherit()).output()?;
         ensure!(
             output.status.success(),

@@ -16,7 +16,7 @@ use self::cores::Cores;
 use self::job::Job;
 use self::schedule::{Lanes, Schedule, Sequence};
 use self::tally::Tally;
-use crate::workspace::Workspace;
+use crate::workspace::{LTO_VARIABLE, Workspace};
 use crate::{install, mutants, releases};
 
 #[derive(clap::Args)]
@@ -84,6 +84,7 @@ pub fn run(workspace: &Workspace, options: &Options) -> Result<()> {
     mutants::check_anchors(workspace)?;
     workspace.sh.remove_path(suite.reached_marks())?;
     workspace.sh.set_var("CARGO_PROFILE_RELEASE_DEBUG", "false");
+    workspace.sh.set_var(LTO_VARIABLE, "false");
     let lanes = suite.lanes();
     let mut schedule = suite.builds()?;
     suite.add_tests(&mut schedule, &lanes)?;
