@@ -161,7 +161,8 @@ struct Descriptor {
     is_direct: bool,
     /// It is open for direct writes, and is on tmpfs.
     is_in_memory: bool,
-    /// The page cache reports an error to only one of two writes that share a descriptor, and maybe the wrong one.
+    /// The page cache reports an error to only one of two writes that share a descriptor, and maybe the wrong one. On tmpfs
+    /// the second write would wait in any case, and the kernel would have it spin.
     one_write_at_a_time: Mutex<()>,
 }
 
@@ -204,12 +205,11 @@ impl File for OpenFile {
         if matches!(self.0.mode, Mode::WriteDirect | Mode::WriteThrough) {
             let descriptor = self.0.clone();
             return self.call(move |file| {
-                let _alone = (!descriptor.is_direct).then(|| descriptor.one_write_at_a_time.lock());
                 if descriptor.is_direct && !descriptor.is_in_memory {
-                    direct::write(file, position, &pieces)
-                } else {
-                    direct::write_unaligned(file, position, &pieces)
+                    return direct::write(file, position, &pieces);
                 }
+                let _alone = descriptor.one_write_at_a_time.lock();
+                direct::write_unaligned(file, position, &pieces)
             });
         }
         self.call(move |file| {
