@@ -88,7 +88,13 @@ pub async fn check_primary(sender: &FileSender, version: Version, is_out_of_reac
             let has_sign = silence.was_cut
                 || has_moved(sender, version)
                 || sender.inspect(version, |it| it.may_drop_data());
-            runtime::sleep_until(began + jitter(config.ping_delay * if has_sign { 3 } else { 5 })).await;
+            let interval = match has_sign {
+                true => jitter(3 * config.ping_delay),
+                false => sender.inspect(version, |it| {
+                    it.route.patience_before_connecting(jitter(5 * config.ping_delay), config)
+                }),
+            };
+            runtime::sleep_until(began + interval).await;
         }
         silence.length += began.elapsed().min(2 * config.ping_interval.max(2 * config.ping_delay));
     }
