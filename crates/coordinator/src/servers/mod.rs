@@ -110,6 +110,8 @@ pub struct ServerState {
     in_failed_rack: bool,
     history: FailureHistory,
     excluded_until: Instant,
+    /// When it should be done with the handshakes of the clients that new leases have sent to it.
+    shaking_hands_until: Instant,
     eligibility: Eligibility,
 }
 
@@ -500,6 +502,7 @@ impl ServerState {
             in_failed_rack: false,
             history,
             excluded_until: Instant::BOOT,
+            shaking_hands_until: Instant::BOOT,
             eligibility: Eligibility::Ineligible,
         }
     }

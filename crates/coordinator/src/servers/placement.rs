@@ -1,6 +1,8 @@
 //! Placing new leases: what is asked, what is answered, and which servers and disks will do. [`Planner`] chooses.
 
-use protocol::{FileId, Refusal, ReplicaSlot, TokenId, Version};
+use std::time::Duration;
+
+use protocol::{FileId, LeaseId, Refusal, ReplicaSlot, TokenId, Version};
 use runtime::Instant;
 
 use super::ServerRegistry;
@@ -10,6 +12,11 @@ use crate::catalog::{Catalog, DiskNumber, Mode, ServerNumber};
 
 /// About how many excluded servers are compared, when a lease has to use one.
 const SAMPLE_COUNT: usize = 32;
+
+/// About what a busy server takes over each new client.
+const HANDSHAKE_TIME: Duration = Duration::from_millis(1);
+/// Bounds how long a primary's claims of clients can keep leases off another server.
+const HANDSHAKES_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Asks for places for some of a file's leases.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +62,8 @@ pub struct Placement {
     pub rate: u64,
     /// The highest [expected delay](ServerRegistry::expected_delay) that any of their disks would have.
     pub expected_delay: f64,
+    /// How many clients each is expected to have.
+    clients: u32,
     disks: Vec<ReplicaDisks>,
 }
 
@@ -104,7 +113,27 @@ impl ServerRegistry {
         self.lease_rates.cancel_successors(request.file, request.predecessors);
         let placement = self.plan(request, now)?;
         self.reserve(request, &placement);
+        self.expect_handshakes(request, &placement, now);
         Ok(placement)
+    }
+
+    fn expect_handshakes(&mut self, request: PlacementRequest, placement: &Placement, now: Instant) {
+        for [disk, ..] in &placement.disks {
+            let primary = self.disk_entries[disk].server;
+            if !self.is_primary_of_any(primary, request)
+                && let Some(state) = self.states.get_mut(&primary)
+            {
+                let until = now.max(state.shaking_hands_until) + HANDSHAKE_TIME * placement.clients;
+                state.shaking_hands_until = until.min(now + HANDSHAKES_TIME_MAX);
+            }
+        }
+    }
+
+    /// Whether the server is the primary of one of the request's predecessors.
+    pub(super) fn is_primary_of_any(&self, server: ServerNumber, request: PlacementRequest) -> bool {
+        let lease = |&version| self.lease_rates.lease(LeaseId { file: request.file, version });
+        let disks = &self.states[&server].server.disks;
+        request.predecessors.iter().filter_map(lease).any(|lease| disks.contains(&lease.disks[0]))
     }
 
     /// Counts what was [planned](Self::plan), as [`place`](Self::place) does.
@@ -120,6 +149,7 @@ impl ServerRegistry {
         Ok(Placement {
             replicas: disks.iter().map(|disks| disks.map(|disk| self.replica_slot(disk))).collect(),
             rate: planner.rate,
+            clients: planner.clients,
             expected_delay: disks
                 .iter()
                 .flatten()

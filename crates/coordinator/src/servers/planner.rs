@@ -1,6 +1,7 @@
 //! Searching for the copyset that suits a new lease best.
 
 use std::cell::RefCell;
+use std::time::Duration;
 
 use protocol::LeaseId;
 use runtime::Instant;
@@ -39,11 +40,15 @@ const APPEND_WEIGHT: u64 = 16_000;
 /// times less.
 const CROWD_CLIENTS_MIN: u32 = 8;
 const HEIR_COST_FACTOR: f64 = 2.0;
+/// For a lease that has only grown old, the factor rises with the cube of its clients beyond this many, whose handshakes would queue.
+const LARGE_CROWD_CLIENTS: f64 = 200.0;
 
 /// No primary gets more than this many times the mean server's clients, however quick its disk is, unless they are fewer than the
 /// second number. Each client takes a descriptor, and all of them need a handshake if it fails.
 const CLIENTS_FACTOR_MAX: u64 = 2;
 const CLIENTS_NEGLIGIBLE: u64 = 2000;
+/// A server that has been sent enough new clients to keep it this long is sent no more for now.
+const HANDSHAKE_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// Places one request's leases in turn, each on the cluster as it would be after those before.
 pub struct Planner<'a> {
@@ -52,7 +57,7 @@ pub struct Planner<'a> {
     /// Of each new lease, in bytes a second.
     pub rate: u64,
     /// Of each new lease.
-    clients: u64,
+    pub clients: u32,
     now: Instant,
     /// The disks whose load differs from the registry's.
     changed: FxHashMap<DiskNumber, DiskLoad>,
@@ -74,6 +79,7 @@ struct Candidate {
     cost: Cost,
     primary_cost: f64,
     would_be_crowded: bool,
+    is_shaking_hands: bool,
     is_avoided: bool,
 }
 
@@ -84,6 +90,7 @@ struct Cost {
     /// By its load, a stalled disk would come first.
     stalled_count: usize,
     is_primary_crowded: bool,
+    is_primary_shaking_hands: bool,
     load: f64,
 }
 
@@ -111,9 +118,9 @@ impl<'a> Planner<'a> {
         }
         let predecessor = |&version| lease_rates.lease(LeaseId { file, version });
         for lease in predecessors.iter().filter_map(predecessor) {
-            planner.clients += u64::from(lease.clients / count.max(1));
+            planner.clients += lease.clients / count.max(1);
             if !lease.is_replaced {
-                planner.add_load(lease.disks, lease.rate, lease.clients.into(), -1);
+                planner.add_load(lease.disks, lease.rate, lease.clients, -1);
             }
         }
         for disks in lease_rates.disks_of(file, predecessors) {
@@ -192,12 +199,15 @@ impl<'a> Planner<'a> {
         let has_space =
             best.iter().any(|disk| registry.space_weight(*disk) <= registry.space_weight(disks[0]));
         // After a failure many crowds move at once, and the balancer can even out the load when they have recovered.
+        let at_any_load = Cost { is_primary_shaking_hands: true, load: f64::INFINITY, ..best_cost };
+        let is_within =
+            |factor: f64| has_space && cost <= Cost { load: factor * best_cost.load, ..best_cost };
+        let crowd = (f64::from(lease.clients) / LARGE_CROWD_CLIENTS).max(1.0);
         let is_kept = match heir {
-            Heir::SurvivingPrimary => {
-                cost <= Cost { is_primary_crowded: true, load: f64::INFINITY, ..best_cost }
-            }
-            Heir::FirstSecondary => cost <= Cost { load: f64::INFINITY, ..best_cost },
-            _ => has_space && cost <= Cost { load: HEIR_COST_FACTOR * best_cost.load, ..best_cost },
+            Heir::SurvivingPrimary => cost <= Cost { is_primary_crowded: true, ..at_any_load },
+            Heir::FirstSecondary => cost <= at_any_load,
+            Heir::Primary => is_within(HEIR_COST_FACTOR * crowd.powi(3)),
+            Heir::PrimaryUnlessSlowest => is_within(HEIR_COST_FACTOR),
         };
         is_kept.then(|| {
             runtime::cover("a crowd's next primary is a server that it is connected to");
@@ -213,9 +223,17 @@ impl<'a> Planner<'a> {
                 cost,
                 primary_cost: self.primary_cost(disk),
                 would_be_crowded: self.would_be_crowded(server),
+                is_shaking_hands: self.is_shaking_hands(server),
                 is_avoided: self.avoids(server),
             }
         })
+    }
+
+    /// Whether the lease's clients would wait there behind the handshakes of other leases'.
+    fn is_shaking_hands(&self, primary: ServerNumber) -> bool {
+        self.clients >= CROWD_CLIENTS_MIN
+            && self.registry.states[&primary].shaking_hands_until > self.now + HANDSHAKE_WAIT_MAX
+            && !self.registry.is_primary_of_any(primary, self.request)
     }
 
     fn would_be_crowded(&self, primary: ServerNumber) -> bool {
@@ -223,8 +241,8 @@ impl<'a> Planner<'a> {
         let mean = registry.lease_rates.total_clients() / registry.copysets.len().max(1) as u64;
         let disks = registry.states[&primary].server.disks.iter();
         let clients: u64 = disks.map(|disk| self.load(*disk).primary_clients).sum();
-        self.clients >= CROWD_CLIENTS_MIN.into()
-            && clients + self.clients > CLIENTS_NEGLIGIBLE.max(CLIENTS_FACTOR_MAX * mean)
+        self.clients >= CROWD_CLIENTS_MIN
+            && clients + u64::from(self.clients) > CLIENTS_NEGLIGIBLE.max(CLIENTS_FACTOR_MAX * mean)
     }
 
     fn delay_at(&self, disk: DiskNumber, rate: f64) -> f64 {
@@ -261,6 +279,7 @@ impl<'a> Planner<'a> {
             unreachable_rank: self.unreachable_rank(primary.disk),
             stalled_count: costs.iter().map(|cost| cost.stalled_count).sum(),
             is_primary_crowded: primary.would_be_crowded,
+            is_primary_shaking_hands: primary.is_shaking_hands,
             load: costs.iter().map(|cost| cost.load).sum::<f64>() + primary.primary_cost,
         }
     }
@@ -292,6 +311,7 @@ impl<'a> Planner<'a> {
             unreachable_rank: None,
             stalled_count: registry.is_stalled(disk).into(),
             is_primary_crowded: false,
+            is_primary_shaking_hands: false,
             load: delay.powi(DELAY_POWER) + f64::from(sibling_count) * SIBLING_COST,
         }
     }
@@ -328,12 +348,12 @@ impl<'a> Planner<'a> {
         changed.unwrap_or_else(|| self.registry.lease_rates.link_rate(link.0, link.1))
     }
 
-    fn add_load(&mut self, disks: ReplicaDisks, rate: u64, clients: u64, sign: i64) {
+    fn add_load(&mut self, disks: ReplicaDisks, rate: u64, clients: u32, sign: i64) {
         for (slot, disk) in disks.into_iter().enumerate() {
             let load = self.changed.entry(disk).or_insert_with(|| self.registry.lease_rates.disk_load(disk));
             load.add(rate, slot == 0, sign);
             if slot == 0 {
-                load.primary_clients = load.primary_clients.strict_add_signed(sign * clients as i64);
+                load.primary_clients = load.primary_clients.strict_add_signed(sign * i64::from(clients));
             }
         }
         for link in links(disks) {

@@ -693,25 +693,40 @@ fn the_successors_of_a_merge_count_once_though_each_of_its_leases_has_them_place
     });
 }
 
-/// Three hot files leave three servers idle, and twenty files with hardly any bytes then have 500 clients each.
+/// So many files with hardly any bytes have 500 clients each. Three hot files then leave three servers idle, and the others are moved
+/// at this interval. Gives the most of them that any server becomes the primary of.
+fn most_crowds_at_a_new_primary(harness: &mut Harness, count: u64, interval: Duration) -> usize {
+    let add_crowd = |file| {
+        let primary = harness.place(file)[0];
+        let report = LeaseReport {
+            lease: harness.leases(file)[0],
+            bytes_per_second: 1000,
+            divisible_into: 1,
+            is_backlogged: false,
+            batches: 0,
+            delays: [Duration::ZERO; 3],
+            senders: Senders { appends_per_second: 10, writers: 500, clients: 500 }.into(),
+        };
+        harness.report(primary, vec![report]);
+        (file, primary)
+    };
+    let crowds = Vec::from_iter((3..3 + count).map(add_crowd));
+    harness.load(3, 300 * MB);
+    let moved = crowds.into_iter().filter_map(|(file, before)| {
+        harness.now = harness.now + interval;
+        Some(harness.place(file)[0]).filter(|after| *after != before || !interval.is_zero())
+    });
+    tally(moved).into_values().max().unwrap_or(0)
+}
+
 #[test]
 fn idle_servers_do_not_become_the_primaries_of_every_crowd() {
     with_servers(12, 3, |harness| {
-        harness.load(3, 300 * MB);
-        for file in 3..23 {
-            let primary = harness.place(file)[0];
-            let report = LeaseReport {
-                lease: harness.leases(file)[0],
-                bytes_per_second: 1000,
-                divisible_into: 1,
-                is_backlogged: false,
-                batches: 0,
-                delays: [Duration::ZERO; 3],
-                senders: Senders { appends_per_second: 10, writers: 500, clients: 500 }.into(),
-            };
-            harness.report(primary, vec![report]);
-        }
-        let primaries = tally((3..23).map(|file| harness.place(file)[0]));
-        assert!(primaries.values().all(|leases| leases * 500 <= 2500), "{primaries:?}");
+        assert!(most_crowds_at_a_new_primary(harness, 20, Duration::from_secs(1)) <= 5)
     });
+}
+
+#[test]
+fn crowds_that_move_together_go_to_different_primaries() {
+    with_servers(12, 3, |harness| assert_eq!(most_crowds_at_a_new_primary(harness, 9, Duration::ZERO), 1));
 }
