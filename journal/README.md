@@ -170,6 +170,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.
 - [Three reports of the lab that suggested a loss](the-labs-reports-of-losses.md): a failover during the check, two dead servers of a lease, and a run with many moves.
 - [Crowds of clients](crowds-of-clients.md): what 12,000 secured clients cost, and why they connected to every coordinator.
+- [A collapse on VMs](a-collapse-on-vms.md): one primary had too many clients, and every late reply cost two handshakes. What a stalled client no longer sends.
 - [Storms of handshakes](storms-of-handshakes.md): why a crowd kept connecting again, why a lease keeps its primary, and why idle polls are held at the leader.
 - [Followers as fronts](followers-as-fronts.md): why clients no longer call the leader, and what an idle client still does.
 - [Monitoring](monitoring.md): HTTP on a node's own port, and metrics that cost nothing until asked for.
