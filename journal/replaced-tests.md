@@ -3155,6 +3155,7 @@ These have had no independent check.
 ## Tests that were made strict again for 0.4.0
 
 These answer the table of looser tests in [the review up to 183f7d2a](#an-independent-review-of-the-changes-up-to-183f7d2a), and the entry on seed 2954. They have had no independent check.
+Seeds 0 to 3199 pass with the stricter checkers. The mutant `code-without-giving-way` and the two new mutants of removals were each put in by hand, and failed their tests.
 
 | Test | Change |
 |---|---|
