@@ -40,7 +40,11 @@ impl PartialRead {
 
     /// The pieces in a buffer of their own. A slice would keep all of an append's buffer for as long as a reply is unread.
     pub fn joined(&self) -> Bytes {
-        self.pieces.concat().into()
+        match &self.pieces[..] {
+            // The cache has no share in it, so it was read from the disk.
+            [whole] if whole.is_unique() => whole.clone(),
+            pieces => pieces.concat().into(),
+        }
     }
 }
 
