@@ -3169,3 +3169,39 @@ Seeds 0 to 3199 pass with the stricter checkers. The mutant `code-without-giving
 | `servers_that_fall_behind…` | It is unchanged. It failed on 7 seeds of 48, and on 3 of 40 once stalled clients had been made to connect less. In those three, a starved server left a connection silent for 8 s, so its client replaced it. That limit now grows with the lease's slowest recent reply, up to 16 s. **One seed of 60 still fails** (36), with one connection too many. The change didn't alter that run, so its client had probably had no slow reply yet |
 | The two marked tests of [X11](bugs/X11-backward-numbers.md#outcome) | They demanded that a reader at level 2 tell a liar from an honest writer that sends the same bytes. They now demand the stop at that record, and every record with repeats allowed |
 | `a_cursor_gets_the_files_that_have_left…` | Its warning must name the removed file, where it named the directory |
+
+## An independent review of the changes since c88a1763
+
+Every test, checker, scenario and mutant that changed was read as a diff, by somebody who wrote none of them. That covers the three entries from "A numbered read after a trim at level 2" on. Tests that are only new aren't listed.
+
+### Looser
+
+| Change | What it no longer sees | Judgement |
+|---|---|---|
+| The lab's `follow` compares replicas for 20 s (feafd1ab) | A missing, short or different replica of a chunk that it doesn't get to. Such a chunk has been read from one replica and is listed on three, so its records are checked, but promises 1 and 9 aren't | The report counts those chunks, but nothing bounds the count, and a run with `--fetch-s 0` passes with no replica compared. One of the two first runs on VMs left 316 chunks out, and compared 15,177 replicas. So quote that count with any result of `follow`, or give a longer `--fetch-s`. `run` and `gather`, which the suite's scenarios use, still compare all |
+| Two followers may read one chunk (feafd1ab) | A failed read, if the other's succeeded. Two good reads aren't compared | It happens only when a claim's outcome is unknown. A chunk that nobody reads counts as lost, so the sharing can't hide one |
+| `end_whole` excuses a trimmed first copy (ebff6e3a, narrowed in b17f7936) | A numbered read's missing resend, where a trim below level 3 took its first copy | It is right, since retention took that record, and reads by offset already had the excuse. It doesn't ask whether the acknowledged copy was marked as a duplicate |
+| The simulated network resets a gateway's append connection at its close (e3f5bf57) | A batch that is already on the wire at the close, and arrives late. The model drops all that hasn't been delivered, and a real reset drops only what the sender still holds | The model is kinder than a network. The known issues admit the case of a proxy, but no seed can now reach it |
+| X11's two tests (b17f7936) | They were expected to fail, and now demand the stop that they called a bug | It is right, since an honest writer can send the same bytes. But X11 is still a known issue, and has no marked test for this |
+| `a_server_holds_exactly_its_leases…` (8fc7f39f) | The hint on idling in an assignment | The hint affects only when a lease is given back. Every other field is still compared |
+| The suite builds without link-time optimisation (214c0c5f) | A fault that only the shipped build has | The check of the promises ran on a build that has it |
+
+### As strict, or stricter
+
+| Changes | Verdict |
+|---|---|
+| `may_follow_trimmed_lease` | Stricter. It has every old condition, and one more |
+| `is_interleaved`, and the workload's Kafka consumers | Stricter. More segments must be drained, and more consumers rest |
+| `an_append_across_the_kill_of_its_primary…` | Stricter, by 12 ms in both limits |
+| The three stories of paused holders of pieces | Stricter. Two lose their marks, one gets its fault back, and one loses two hedges of slack |
+| `repair_ends_in_a_cluster_that_only_just_has_room` | Stricter. It loses its mark, and keeps its demands |
+| The mutant `code-without-giving-way` | Stricter. Its test now times the store, and not a formula. Two mutants are new |
+| The model of numbers | Stricter. It has one more step, and the same invariants |
+| The model of births | Stricter. It runs its old 150 seeds, and 450 more |
+| The two tests of `follow`, both `50000-clients` scenarios and `lone-small-records` | Stricter. They only gain demands |
+| The lab's floods, its heavy scenarios, the access matrix and the fuzzed decoders | Stricter. They only gain entries |
+| `a_cursor_gets_the_files_that_have_left…`, `test_metrics_count_each_record_once` and `the_greatest_width…` | Stricter. They demand a more exact warning, or more metrics |
+| The lab's `HistoryBuilder`, `Report::needs` and `rule_of` | As strict. The checker still gets every event, and only the report's copy is thinned |
+| `a_failed_lease_is_tried_again…`, the helpers of `kafka_memory`, `moves`, `placement` and `kafka_offsets`, and two renamed fields | As strict. No demand changed |
+| `level-3.txt` | Its level is unreleased. No golden file or stored cluster of an earlier level changed |
+| `known_bugs.py` | H1030 left it with its fix. This review took out three more that are fixed, and entered four known issues that it lacked |

@@ -244,7 +244,7 @@ def windows(p):
             p.expect(94, not strays, f"window {n} of {path} has {strays[:3]}, which are from over 3 s outside it")
 
 
-def consume(p, c, path, *args, seconds=None):
+def consume(p, c, path, *args, seconds=None, promise=95):
     """Runs a worker that saves each batch as a file, and kills it after that long. Returns the directory of those files."""
     (out := c.root / path[1:]).mkdir(parents=True, exist_ok=True)
     script = f"cat > {out}.$$ && sleep 0.1 && mv {out}.$$ {out}/$(date +%s%N)-$TALLYFS_FIRST_NUMBER"
@@ -253,7 +253,7 @@ def consume(p, c, path, *args, seconds=None):
         until(lambda: worker.poll() is not None, seconds or 120, 0.05)
         worker.kill()
         rc, said = worker.wait(), worker.stderr.read()[-300:]
-    p.expect(96 if "--shared" in args else 95, rc in ((-9, 3, 4, 5) if seconds else (0,)), f"consume {path} exits {rc}: {said}")
+    p.expect(96 if "--shared" in args else promise, rc in ((-9, 3, 4, 5) if seconds else (0,)), f"consume {path} exits {rc}: {said}")
     return out
 
 

@@ -4,10 +4,10 @@ import re
 
 ROOT = pathlib.Path(__file__).resolve().parents[3]
 BREAKS = {
-    "BH9": [12], "BP1": [67], "BP4": [117], "BX4": [89],
+    "BH9": [12], "BP4": [117], "BX4": [89],
     "H32": [67, 69], "H33": [77], "H38": [15], "H44": [117], "H54": [15], "H63": [67],
     "H98": [84], "H107": [70], "H126": [15], "H190": [77, 156], "H317": [15],
-    "H610": [72], "H787": [67], "H820": [189], "H1066": [100],
+    "H610": [72], "H787": [67], "H820": [189],
     "H896": [194], "H970": [12, 186], "L803": [187],
     "W440": [135, 138], "W920": [135],
     "X10": [89], "X11": [89], "X1031": [156],
@@ -18,7 +18,10 @@ UNFILED = {
     "slow scrubbing on a busy host": [78],
     "missed time limits on a starved machine": [12, 28, 29, 67, 89],
     "a Kafka producer's old id under another token": [101],
-    "an abort as a secured command exits": [51],
+    "a storm of connections when a rack dies": [12, 127],
+    "a reader that waits at a failover during a restore": [138],
+    "a Kafka retry behind a gateway that was both cut off and paused": [238],
+    "Kafka consumers that lag beside backlogs": [235],
     "a forged Raft message": [90],
     "a wide file's cursor after a restore": [79],
     "no leases while the witnesses are down": [12],

@@ -3,7 +3,9 @@ import atexit
 import os
 import sys
 
+import credentials
 import faulty_writers
+import kafka_compaction
 import kafka_topics
 import pyarrow
 import servers
@@ -54,6 +56,40 @@ def cat_drops_a_record():
         r = cli(c, *args, **options)
         return r._replace(out=b"".join(r.out.splitlines(True)[:-1])) if args[0] == "cat" else r
     around(Cluster, "cli", run)
+
+
+def gaps_pass_in_silence():
+    def run(cli, c, *args, **options):
+        is_strict = args[0] in ("cat", "consume") and "--allow-gaps" not in args
+        return cli(c, args[0], *["--allow-gaps"] * is_strict, *args[1:], **options)
+    around(Cluster, "cli", run)
+
+
+def objects_drop_a_record():
+    def ask(http, c, method, path, *args, **options):
+        reply = http(c, method, path, *args, **options)
+        return reply._replace(body=reply.body.partition(b"\n")[2]) if path.endswith(".txt") else reply
+    around(Cluster, "http", ask)
+
+
+def nothing_is_retired():
+    around(Cluster, "must", lambda must, c, *args, **options: "--retire" in args or must(c, *args, **options))
+
+
+def actions_have_another_name():
+    around(credentials, "holding", lambda *_: {})
+
+
+def change_shell_commands(old, new):
+    return lambda: around(credentials, "sh", lambda sh, command: sh(command.replace(old, new)))
+
+
+def compaction_deletes():
+    around(kafka_compaction, "NewTopic", lambda make, *args, config: make(*args, config=config | {"cleanup.policy": "compact,delete"}))
+
+
+def leaderless_coordinators_say_nothing():
+    around(Cluster, "cut", lambda cut, c, these, those: cut(c, these, those + c.servers * (these[0] in c.coordinators)))
 
 
 def one_id_for_all_tokens():
@@ -123,7 +159,13 @@ DEFECTS = {
     "python_failures": (silent_failures, {63, 123}), "stuck_file": (all_files_stick, {24}), "python_interrupts": (None, {65}),
     "python_forks": (None, {66}), "many_writers": (stray_records, {127}), "spark_jobs": (None, {121}),
     "spark_stream": (None, {122}), "kafka_partitions": (consumers_skip, {125}), "kafka_reused_names": (offsets_restart, {124}),
-    "agreeing_readers": (readers_end_early, {129}),
+    "agreeing_readers": (readers_end_early, {129}), "directory_readers": (cat_drops_a_record, {213, 214}),
+    "removed_files": (gaps_pass_in_silence, {215, 216}), "dead_letters": (cat_drops_a_record, {217}),
+    "s3_port": (objects_drop_a_record, {218, 219}), "kafka_compacted": (compaction_deletes, {222}),
+    "renewed_tokens": (nothing_is_retired, {224}), "replaced_authority": (change_shell_commands("next &&", "next/transition &&"), {225}),
+    "audit_log": (actions_have_another_name, {226}), "own_certificate": (change_shell_commands("cp second.key", "cp first.key"), {227}),
+    "planned_changes": (cat_drops_a_record, {229}), "leaderless_leases": (leaderless_coordinators_say_nothing, {230}),
+    "stopped_append": (cat_drops_a_record, {231}), "last_records_of_three": (cat_drops_a_record, {232}),
 }
 
 
