@@ -313,7 +313,7 @@ impl<'a> Gatherer<'a> {
     }
 
     /// Reads the chunks that have yet to be read, and fetches the replicas of all that are left. After `fetching_time`, it
-    /// fetches only those of chunks whose listing looks short.
+    /// fetches only those of a sample, and of chunks whose listing looks short.
     pub async fn finish(mut self, fetching_time: Option<Duration>) -> Result<Evidence> {
         let mut files = BTreeMap::new();
         for names in &self.sets {
@@ -361,10 +361,10 @@ impl Evidence {
             scan.unfetched.extend(share.scan.unfetched);
             events.extend(share.events);
             for ChunkRead { file, index, frames } in share.chunks {
-                // Two followers may have read it, and one of them too late.
+                // Two followers may have read it, and one of them too late. Any other failure stands.
                 let chunks = files.entry(file).or_default();
                 if matches!(chunks.get(&index), None | Some(Err(Unread::TrimmedAfterListing)))
-                    || frames.is_ok()
+                    || matches!(frames, Err(Unread::Failed(_) | Unread::TrimmedBeforeListing))
                 {
                     chunks.insert(index, frames);
                 }

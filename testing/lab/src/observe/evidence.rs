@@ -30,6 +30,8 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a hand-over that is under way at the final check has to finish.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_BACK_TASKS: usize = 16;
+/// However late it is, the replicas of one chunk in this many are fetched.
+const FETCHED_ONE_IN: usize = 16;
 
 pub type ListedReplica = (Holder, Handle, Version);
 pub type Replicas = BTreeMap<(FileId, ChunkIndex), Vec<Replica>>;
@@ -159,8 +161,8 @@ pub async fn listed_replicas(
     Ok(of_files.buffer_unordered(READ_BACK_TASKS).concat().await)
 }
 
-/// Where the disks are on other machines, has each holder send its raw bytes. After the `deadline`, it passes over each chunk that
-/// is listed on three servers in enough racks, if its replicas follow each other in `wanted`.
+/// Where the disks are on other machines, has each holder send its raw bytes. After the `deadline`, it passes over most chunks that
+/// are listed on three servers in enough racks, if their replicas follow each other in `wanted`.
 pub async fn from_servers(
     inspector: &Inspector,
     wanted: Vec<ListedReplica>,
@@ -186,16 +188,18 @@ pub async fn from_servers(
         })
     };
     let (racks_min, mut unfetched) = (racks.values().collect::<BTreeSet<_>>().len().min(2), BTreeSet::new());
-    let is_fetched = |chunk: &&[ListedReplica]| {
+    let is_fetched = |(nth, chunk): &(usize, &[ListedReplica])| {
         let servers = BTreeSet::from_iter(chunk.iter().map(|(holder, ..)| &holder.addr));
         let its_racks = BTreeSet::from_iter(servers.iter().filter_map(|server| racks.get(*server)));
         let is_passed = deadline.is_some_and(|at| at < runtime::now())
+            && !nth.is_multiple_of(FETCHED_ONE_IN)
             && servers.len() >= 3
             && its_racks.len() >= racks_min;
         unfetched.extend(is_passed.then(|| (chunk[0].1.lease.file, chunk[0].1.index)));
         !is_passed
     };
-    let fetched = wanted.chunk_by(|a, b| a.1 == b.1).filter(is_fetched).flatten().cloned();
+    let fetched =
+        wanted.chunk_by(|a, b| a.1 == b.1).enumerate().filter(is_fetched).flat_map(|it| it.1).cloned();
     let replicas: Vec<_> =
         futures::stream::iter(fetched).map(fetch).buffer_unordered(READ_BACK_TASKS).collect().await;
     Ok(ReplicaScan {
