@@ -34,6 +34,9 @@ const HELD_WATCHES_MAX: usize = 2048;
 const WATCH_HELD: Duration = Duration::from_secs(10);
 /// A server that has had no heartbeat reply for this long sends its clients to the coordinators.
 const OUT_OF_TOUCH_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long a leader that answers heartbeats may take over a call. A refusal sends every client that shares the call to the
+/// coordinators, where each would wait longer still, and would put the leader further behind.
+const SLOW_LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
 type Answers<K, V> = Coalescer<K, Result<V, Refusal>>;
 
@@ -246,8 +249,18 @@ impl Server {
         self.check_guiding(file)?;
         let busy = || Refusal::Unavailable("this server has too many calls to the leader".to_owned());
         let _room = self.guide.calls.try_reserve(Account { principal, file: None }, 1).ok_or_else(busy)?;
-        // The leader's refusal may be meant for one token alone, so the others that share the call aren't shown it.
-        self.coordinators.call(request, 2 * COORDINATOR_TIMEOUT).await.map_err(|_| out_of_touch())
+        let losing_touch = async {
+            runtime::sleep(R::MAX_WAIT + COORDINATOR_TIMEOUT).await;
+            while self.heartbeat.has_reply_within(OUT_OF_TOUCH_TIMEOUT) {
+                runtime::sleep(COORDINATOR_TIMEOUT / 4).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            // The leader's refusal may be meant for one token alone, so the others that share the call aren't shown it.
+            answer = self.coordinators.call(request, SLOW_LEADER_TIMEOUT) => answer.map_err(|_| out_of_touch()),
+            () = losing_touch => Err(out_of_touch()),
+        }
     }
 }
 

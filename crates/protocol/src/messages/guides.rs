@@ -34,8 +34,10 @@ impl<R: Request> Request for Guided<R> {
         Access::Chunkserver
     }
 
+    /// All of a lease's writers are stalled while a guide asks for its successors, so that doesn't wait behind their token's other calls.
     fn relayed_for(&self) -> Option<Principal> {
-        Some(self.principal)
+        let is_for_writers = [AwaitLease::METHOD, AwaitBucketLease::METHOD].contains(&R::METHOD);
+        Some(if is_for_writers { Principal::Role(crate::Role::Chunkserver) } else { self.principal })
     }
 }
 

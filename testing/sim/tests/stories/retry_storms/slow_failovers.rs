@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use protocol::messages::admin::FailOver;
 use sim_runtime::Conditions;
 use tallyfs_sim::RequestTap;
 
@@ -108,6 +109,7 @@ fn cost_to_writers(slot: usize, fault: fn(&Machine)) -> Cost {
         fault(crowd.servers.iter().find(|it| addr(it) == victim).unwrap());
         let began = runtime::now();
         let cost = meter.cost_of(clients, writers.append_once_each()).await;
+        println!("The failover took {:?}.", began.elapsed());
         assert!(began.elapsed() > SECOND, "the failover was quick");
         cost
     })
@@ -116,6 +118,29 @@ fn cost_to_writers(slot: usize, fault: fn(&Machine)) -> Cost {
 fn slow_down_syncs(machines: &[Machine], sync: Duration) {
     let slow = DiskLatency { sync: sync..=sync, ..DiskLatency::default() };
     machines.iter().for_each(|it| it.disk().set_latency(slow.clone()));
+}
+
+/// A new lease is offered only once chunkservers have saved a position in the log, and here that takes them 4 s.
+#[test]
+fn a_guide_keeps_its_writers_while_the_leader_is_slow_to_offer_their_next_lease() {
+    sim_runtime::run(0, move |world| async move {
+        let mut meter = Meter::new(&world);
+        let writers = Writers::start(&world).await;
+        let (lease, connecting) =
+            (lease_of(&writers.crowd, &world, "/queue").await, Client::connect(writers.crowd.members()));
+        slow_down_syncs(&writers.crowd.servers, 4 * SECOND);
+        let ending =
+            async move { connecting.await.unwrap().call(&FailOver { lease: lease.id }).await.unwrap() };
+        world.machine("observer").run(ending).await;
+        let recovering = async {
+            runtime::sleep(5 * SECOND).await;
+            slow_down_syncs(&writers.crowd.servers, MILLISECOND);
+        };
+        let cost = meter
+            .cost_of(&writers.clients, async { futures::join!(writers.append_once_each(), recovering).0 })
+            .await;
+        assert_eq!(cost.to_coordinators, 0.0);
+    });
 }
 
 /// Appends have been taking about 100 ms, and then the clients' packets are held up for five times as long.
