@@ -191,8 +191,9 @@ impl Caller {
         let began = runtime::now();
         let deadline = began + timeout;
         let is_from_client = can_be_relayed(request);
-        // Each attempt that times out lengthens the next, in case this request is just slow.
-        let mut attempt_timeout = TIMEOUT_MIN;
+        // Each attempt that times out lengthens the next, in case this request is just slow. A guide's would only lose its place at
+        // the leader, and the heartbeats on its connection find any fault in that.
+        let mut attempt_timeout = if request.relayed_for().is_some() { timeout } else { TIMEOUT_MIN };
         let mut backoffs = 0;
         let mut best_error: Option<CallError> = None;
         let (mut followed_hint, mut is_past_deadline) = (false, false);
