@@ -99,6 +99,7 @@ impl Writers {
 }
 
 /// Does the `fault` to one of a lease's servers, while the coordinators' disks are slow. Each writer then appends a record.
+/// If that takes over 2 s, this gives the cost of each 2 s.
 fn cost_to_writers(slot: usize, fault: fn(&Machine)) -> Cost {
     sim_runtime::run(0, move |world| async move {
         let mut meter = Meter::new(&world);
@@ -109,9 +110,10 @@ fn cost_to_writers(slot: usize, fault: fn(&Machine)) -> Cost {
         fault(crowd.servers.iter().find(|it| addr(it) == victim).unwrap());
         let began = runtime::now();
         let cost = meter.cost_of(clients, writers.append_once_each()).await;
-        println!("The failover took {:?}.", began.elapsed());
         assert!(began.elapsed() > SECOND, "the failover was quick");
-        cost
+        // How many of those syncs a failover meets is down to chance.
+        let excess = began.elapsed().div_duration_f64(2 * SECOND).max(1.0);
+        Cost { connections: cost.connections / excess, to_servers: cost.to_servers / excess, ..cost }
     })
 }
 
