@@ -3207,3 +3207,8 @@ Every test, checker, scenario and mutant that changed was read as a diff, by som
 | `known_bugs.py` | H1030 left it with its fix. This review took out three more that are fixed, and entered four known issues that it lacked |
 
 The lab's `follow` was tightened after its review. It compares the replicas of at least one remaining chunk in sixteen, whatever `--fetch-s` is, and a failed read of a chunk stands even if another follower read it.
+
+## The cost of a slow failover
+
+`slow_failovers.rs` limited what a writer sends in one failover, and meant that to last 2 s. It lasts 1.6 to 2.6 s, by how many slow syncs it meets, and an unrelated change of timing took one case to 10.4 connections against a limit of 10.
+The limits are unchanged up to 2 s, and beyond that they apply to each 2 s. The code before the fixes took 2.06 s, and still breaks them, with 11.4 connections and 22 requests for each 2 s. Nobody else has checked this yet.
