@@ -103,6 +103,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Working in turns](turns.md): under a crowd a server sleeps between steps, and short batches share a message.
 - [The engine benchmark](the-engine-benchmark.md): whole minutes on tmpfs and twelve cores, beside 0.3.0, BookKeeper and Kafka.
 - [The engine's limit](engine.md): where a record's CPU goes beside the skeleton's, and what followers with no task, huge pages and shorter turns gained.
+- [The bulk path](the-bulk-path.md): the copies and checksums of each byte, what link-time optimisation gained, and why sending without a copy lost.
 - [What a server spends on waking threads](wake-ups.md), and why small records were slower.
 - [Lone records again](lone-records.md): a third try at small records and at a lone append, which gained nothing on a quiet machine.
 - [How fast one client appends lines](one-clients-lines.md), by each interface.
