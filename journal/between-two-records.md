@@ -71,3 +71,11 @@ So a primary's time is an exchange and a sync on the slower of two secondaries, 
 **With 50,000 clients of 1 KiB records on 24 servers, a change of lease still set the tail.** The crowd's p99 was 37 ms, but that of a first append in a new lease was 578. Three rotations in four changed their primary, and the notices then caused up to 6,000 handshakes a second at one server.
 The planner had charged a primary for its appends as if they filled its link. It no longer does, and notices that may cost a handshake now go at one a millisecond for each successor. Neither has been run on VMs.
 A primary's mean there was 10.0 ms, with an exchange of 3.1. Those servers worked in turns and spaced their commit groups, so a batch waited 0.6 ms to be sent, its own sync took 3.1, and a secondary's answer 7.4. We left that, since a server has a sixth of those records at full size.
+
+## A slow leader
+
+In one run at full size, the leader's host stole half of its CPU, and its tunnel fell behind. **Appends then fell from 3,100 MB/s to 150 with no fault.** The leader went on ending 40 leases a second for their age, and up to 100, while each took ever longer to see through.
+A hand-over stops its primary first, so throughput fell by about the share of leases that were ended each second, and their writers' questions slowed the leader further.
+
+Age now ends no lease while ten are changing, or one busy lease in a hundred, and splits and merges wait at three times that. So a slow leader holds up about 1% of writers, and its leases last longer. Retention keeps more meanwhile.
+A hand-over for a range that is running out, a slow disk or a stopping server doesn't wait. This has only a unit test.

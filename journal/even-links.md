@@ -31,3 +31,9 @@ The price is that on noisy hosts a disk that really is faster gets no more than 
 - **Idle leases hid the busy ones.** Each lease weighs 32 kB/s, so that idle ones are spread too. With 2,500 on each of 24 servers that was ten times their real rate, and one server had 35% of the appends where its share was 12.5%.
   When a busy lease is placed, the mean disk's leases now weigh at most a quarter of its rate.
 - **A failover's backlog widened files.** When a rack died, three files of 5 to 10 MB/s were each split seven ways within 100 ms, which cost their writers a second handshake. A lease that follows a failover is now not split for 3 s.
+
+## At full size, on noisy hosts
+
+In one run on 144 servers whose hosts stole 10% of the middle one's CPU and 35% at the ninth decile, **the middle server received 75 MB/s and the busiest still 140.** Between 22 and 33 servers were named as slow.
+A slowness that a bad spell had raised took minutes to fall, since a disk that is given little never shows that it could take more. On noisy hosts, a disk that is no slower than the median now loses it in about 10 s.
+In the model that alone takes the busiest from 1.3 to 1.6 times the mean to 1.3 to 1.4. It hasn't been run on VMs, and servers that really are starved must still be made up for by the rest.

@@ -3212,3 +3212,7 @@ The lab's `follow` was tightened after its review. It compares the replicas of a
 
 `slow_failovers.rs` limited what a writer sends in one failover, and meant that to last 2 s. It lasts 1.6 to 2.6 s, by how many slow syncs it meets, and an unrelated change of timing took one case to 10.4 connections against a limit of 10.
 The limits are unchanged up to 2 s, and beyond that they apply to each 2 s. The code before the fixes took 2.06 s, and still breaks them, with 11.4 connections and 22 requests for each 2 s. Nobody else has checked this yet.
+
+## Pacing rotations
+
+`leases_that_begin_together_end_apart` now carries out each hand-over that is proposed, since no more are proposed while ten are under way. Its demands are unchanged. This has had no independent check.

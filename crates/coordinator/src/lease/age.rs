@@ -59,6 +59,6 @@ pub fn next_check(grant: &Grant, since: Instant, cx: Context) -> Option<Instant>
 }
 
 /// Three to four quarters of `limit`, by the lease's id, so that leases which start together drift apart.
-fn jitter(limit: Duration, lease: LeaseId) -> Duration {
+pub fn jitter(limit: Duration, lease: LeaseId) -> Duration {
     limit * (768 + (FxBuildHasher.hash_one(lease) % 256) as u32) / 1024
 }

@@ -8,6 +8,8 @@
 //! Only the catalog moves a lease to `HandingOver` or `FailingOver`, whoever proposed that. A lease that is closed (W9)
 //! is handing over like any other, with an earlier deadline.
 
+use std::time::Duration;
+
 use protocol::messages::admin::Reason;
 use protocol::{Incarnation, Offset};
 use runtime::Instant;
@@ -25,6 +27,8 @@ const DRAIN_TIMEOUTS: u32 = 6;
 /// A closed lease has only this many. It was closed because the cluster isn't overloaded, so its successors can take that
 /// backlog, and readers can't go on to them until it is sealed.
 const CLOSED_DRAIN_TIMEOUTS: u32 = 3;
+
+const ROTATION_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Lifecycle {
     /// When this leader granted it, or inherited it.
@@ -151,7 +155,7 @@ impl Lifecycle {
     }
 
     /// Does nothing before the time that [`poll_timeout`](Self::poll_timeout) gives.
-    pub fn handle_timeout(&mut self, grant: &Grant, cx: Context) {
+    pub fn handle_timeout(&mut self, grant: &Grant, may_rotate: bool, cx: Context) {
         if self.poll_timeout().is_none_or(|due| cx.now < due) {
             return;
         }
@@ -160,6 +164,7 @@ impl Lifecycle {
             Phase::Announcing(announcement) => announcement.handle_timeout(&mut self.actions),
             Phase::Serving { check_at } => match age::next_check(grant, self.since, cx) {
                 Some(next) => *check_at = next,
+                None if !may_rotate => *check_at = cx.now + age::jitter(ROTATION_RETRY_DELAY, grant.lease.id),
                 None => {
                     self.hand_over_cause.get_or_insert(HandOverCause::Rotation);
                     self.propose(grant, Command::hand_over(grant.lease.id));
@@ -195,6 +200,16 @@ impl Lifecycle {
     /// Whether its servers have nothing to hear of it but its renewal.
     pub fn is_serving(&self) -> bool {
         matches!(self.phase, Phase::Serving { .. })
+    }
+
+    /// Whether its writers are waiting for a hand-over, or are about to.
+    pub fn is_changing(&self, grant: &Grant) -> bool {
+        match &self.phase {
+            Phase::Announcing(_) => grant.follows_hand_over,
+            Phase::HandingOver { .. } => true,
+            Phase::Proposing { command, .. } => matches!(**command, Command::HandOver { .. }),
+            Phase::New | Phase::Serving { .. } | Phase::FailingOver(_) => false,
+        }
     }
 
     pub fn failover(&self) -> Option<&Failover> {

@@ -20,14 +20,22 @@ use super::quiet_files::QuietFiles;
 use super::width_limits::WidthEnforcer;
 use super::{Action, Context, Event, LeaseAction};
 use crate::catalog::{Command, DiskNumber, Grant, Stage};
+use crate::servers::ServerRegistry;
 
 /// How long the leader remembers how a lease ended. A writer that has appends unanswered asks long before that. One that
 /// isn't told of a fence finds out from its primary, or by a ping.
 const SEAL_MEMORY: Duration = Duration::from_secs(10);
 
+/// No lease is ended for its age while this many are changing, or one busy lease in that many. Each change holds its writers up until
+/// the leader has seen it through, so a slow leader would otherwise stop ever more of them, and be slowed further by their questions.
+const CHANGES_MIN: usize = 10;
+const BUSY_LEASES_PER_CHANGE: usize = 100;
+
 pub struct LeaseManager {
     leases: BTreeMap<LeaseId, Entry>,
     timers: BTreeSet<(Instant, LeaseId)>,
+    /// The leases that are being handed over, or are being announced after a hand-over.
+    changing: BTreeSet<LeaseId>,
     /// The leases that were sealed lately, and whether each had been fenced.
     sealed: BTreeMap<LeaseId, bool>,
     /// When each of those is forgotten, oldest first.
@@ -61,6 +69,7 @@ impl LeaseManager {
         let mut manager = Self {
             leases: BTreeMap::new(),
             timers: BTreeSet::new(),
+            changing: BTreeSet::new(),
             sealed: BTreeMap::new(),
             sealed_until: VecDeque::new(),
             by_disk: LeasesByDisk::default(),
@@ -124,13 +133,20 @@ impl LeaseManager {
         {
             self.timers.pop_first();
             self.leases.get_mut(&lease).expect("a timer goes with its lease").timer = None;
-            self.step(lease, cx, |lifecycle, grant| lifecycle.handle_timeout(grant, cx));
+            let may_rotate = self.congestion(cx.servers) < 1.0;
+            self.step(lease, cx, |lifecycle, grant| lifecycle.handle_timeout(grant, may_rotate, cx));
         }
         self.advance_failovers(cx);
         self.actions.extend(self.progress.handle_timeout(cx).map(Action::RecordProgress));
         if self.sweep_at <= cx.now {
             self.sweep(cx);
         }
+    }
+
+    /// How many leases are changing, as a multiple of the number at which age ends no more.
+    pub fn congestion(&self, servers: &ServerRegistry) -> f64 {
+        self.changing.len() as f64
+            / CHANGES_MIN.max(servers.busy_lease_count() / BUSY_LEASES_PER_CHANGE) as f64
     }
 
     pub fn handle_progress_recorded(&mut self, is_committed: bool, cx: Context) {
@@ -239,6 +255,11 @@ impl LeaseManager {
             self.progress.handle_report(progress);
         }
 
+        _ = if entry.lifecycle.is_changing(grant) {
+            self.changing.insert(id)
+        } else {
+            self.changing.remove(&id)
+        };
         let timer = entry.lifecycle.poll_timeout();
         if timer != entry.timer {
             entry.timer.inspect(|due| _ = self.timers.remove(&(*due, id)));
@@ -260,6 +281,7 @@ impl LeaseManager {
             return;
         }
         let Some(entry) = self.leases.remove(&id) else { return };
+        self.changing.remove(&id);
         entry.timer.inspect(|due| _ = self.timers.remove(&(*due, id)));
         entry.listing.inspect(|listing| self.by_disk.remove(listing));
         self.sealed.insert(id, entry.lifecycle.failover().is_some());

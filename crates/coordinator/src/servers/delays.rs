@@ -34,6 +34,9 @@ const FALL_TIME: f64 = 3.0;
 /// far slower, or a disk of half the speed would be overloaded again and again.
 const FORGET_TIME: f64 = 45.0;
 const FORGET_TIME_IN_USE: f64 = 200.0;
+/// On noisy hosts every disk has bad spells, and the few that had none lately would carry the load of all. So there a disk that is no
+/// slower than the median is soon forgiven.
+const FORGET_TIME_ON_NOISY_HOSTS: f64 = 10.0;
 
 /// A disk's lag raises its slowness only by what it exceeds this many times the median disk's swing from its usual lag. On
 /// noisy hosts a disk would otherwise seem ever slower as it was given less, since its delay doesn't fall with its rate.
@@ -88,6 +91,12 @@ struct Peers {
     delay_weight: f64,
     /// The lag that chance explains.
     chance_lag: f64,
+}
+
+impl Peers {
+    fn is_noisy(&self) -> bool {
+        self.chance_lag / self.delay_weight > 2.0 * LUCK_NEGLIGIBLE
+    }
 }
 
 impl Observation {
@@ -204,7 +213,9 @@ impl Disk {
         if let Some(Observation { batches, delay }) = self.observed {
             self.lag = peers.delay_weight * (delay.max(f64::MIN_POSITIVE) / peers.delay).ln();
             self.usual_lag = self.lag + (self.usual_lag - self.lag) * decay(elapsed, NOISE_TIME);
-            self.slowness = self.slowness.powf(decay(elapsed, FORGET_TIME_IN_USE));
+            let is_cleared = peers.is_noisy() && self.usual_lag <= 0.0 && self.slowness > 1.0;
+            let forget_time = if is_cleared { FORGET_TIME_ON_NOISY_HOSTS } else { FORGET_TIME_IN_USE };
+            self.slowness = self.slowness.powf(decay(elapsed, forget_time));
             let sample = self.slowness_sample(delay, peers);
             let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
             let time = if sample > self.slowness { RISE_TIME } else { FALL_TIME };

@@ -137,6 +137,10 @@ impl ServerRegistry {
         3.0 * (self.lease_rates.total_rate() - busiest) as f64 / self.survey.disk_count.max(1) as f64
     }
 
+    pub fn busy_lease_count(&self) -> usize {
+        self.lease_rates.busy_lease_count()
+    }
+
     /// How many leases the mean disk has a replica of.
     pub(super) fn mean_lease_count(&self) -> f64 {
         3.0 * self.lease_rates.lease_count() as f64 / self.survey.disk_count.max(1) as f64

@@ -25,6 +25,9 @@ const ROUNDS_PER_INTERVAL: u32 = 5;
 /// their rate, and a split would cost each of them another handshake just then.
 const CATCH_UP_TIME: Duration = Duration::from_secs(3);
 
+/// Splits and merges wait for a later review while the leases that are changing are this many times what rotation allows.
+const CONGESTION_MAX: f64 = 3.0;
+
 /// Other tasks get a turn after this many reviews, however many files were reported.
 const REVIEWS_PER_TURN: usize = 256;
 
@@ -63,12 +66,19 @@ pub(super) async fn run(leader: Arc<Leader>) {
         if now >= next_round {
             files.extend(balancer.watched_files());
         }
+        let is_congested = {
+            let registry = leader.registry.read();
+            leader.leases.manager().congestion(&registry) >= CONGESTION_MAX
+        };
         for (nth, file) in files.into_iter().enumerate() {
             if nth % REVIEWS_PER_TURN == REVIEWS_PER_TURN - 1 {
                 runtime::yield_now().await;
             }
             let (load, cluster) = leader.read(|catalog| snapshot(catalog, &leader.registry.read(), file));
             for hand_over in balancer.review(&load, cluster, now) {
+                if is_congested && matches!(hand_over.cause, HandOverCause::Split | HandOverCause::Merge) {
+                    continue;
+                }
                 if hand_over.cause == HandOverCause::Merge {
                     let mut registry = leader.registry.write();
                     hand_over

@@ -29,6 +29,33 @@ fn a_lease_is_announced_rotated_and_released() {
     assert_eq!(leader.causes, [Some(HandOverCause::Rotation)]);
 }
 
+/// The leases that the last transcript proposes to hand over.
+fn proposed_hand_overs(leader: &Leader) -> Vec<LeaseId> {
+    let proposed = |action: &Action| match action {
+        Action::Lease(lease, LeaseAction::Propose(Command::HandOver { .. })) => Some(*lease),
+        _ => None,
+    };
+    leader.actions.iter().filter_map(proposed).collect()
+}
+
+#[test]
+fn age_ends_no_more_leases_while_ten_are_changing() {
+    let (mut leader, _) = Leader::with_leases::<16>();
+    leader.log.retain("/f", Retention::new(Some(Duration::from_secs(60)), None));
+    leader.advance(60_000);
+    let proposals = leader.transcript();
+    assert_eq!(proposals.len(), 10, "{proposals:?}");
+
+    let first = proposed_hand_overs(&leader)[0];
+    leader.hand_over(&[first], 1);
+    let successor = leader.release(first, 1)[0];
+    leader.advance(250);
+    assert!(!leader.transcript().iter().any(|line| line.starts_with("hand")));
+    leader.announce(successor);
+    leader.advance(250);
+    assert_eq!(leader.transcript().iter().filter(|line| line.starts_with("hand")).count(), 1);
+}
+
 #[test]
 fn a_lease_lasts_for_a_tenth_of_its_files_retention_but_between_20_seconds_and_an_hour() {
     for (retention_s, limit_s) in [(6, 20), (1000, 100), (86_400, 3600)] {
@@ -68,7 +95,13 @@ fn leases_that_begin_together_end_apart() {
     let (mut leader, _) = Leader::with_leases::<16>();
     let ends_each_minute = [(); 60].map(|()| {
         leader.advance(60_000);
-        leader.transcript().len()
+        let proposals = leader.transcript();
+        for lease in proposed_hand_overs(&leader) {
+            leader.hand_over(&[lease], 1);
+            leader.release(lease, 0);
+        }
+        leader.transcript();
+        proposals.len()
     });
     assert_eq!(ends_each_minute.iter().sum::<usize>(), 16);
     assert!(ends_each_minute.iter().all(|count| *count <= 4), "{ends_each_minute:?}");
