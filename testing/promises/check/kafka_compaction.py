@@ -44,3 +44,5 @@ def kafka_compacted(p):
     while len(got) < len(acked) and now() < limit:
         got += [seen(message) for message in consumer.consume(500, 1) if not message.error()]
     p.expect(222, acked and not failed and got == acked, f"{len(acked)} are acknowledged, {len(got)} read, and these failed: {failed[:2]}")
+    codes = [c.cli("mv", *args).rc for args in (("/state", "/old"), ("/big", "/state"), ("/state", "/old", "--end-topic"))]
+    p.expect(237, codes[0] in (1, 2) and codes[1] in (1, 2) and codes[2] == 0, f"a move, a replacement and --end-topic exit {codes}")

@@ -5,7 +5,7 @@ import signal
 import time
 
 from cluster import Cluster, now, spawn, until
-from load import Follower, identify, name_of, parse, payload
+from load import Appender, Follower, identify, name_of, parse, payload
 from outages import is_complete, records
 from probes import fill, probe
 from servers import expect_all_records, steady_writers
@@ -130,3 +130,27 @@ def last_records_of_three(p):
             got = [name_of(record) for record in r.out.split()]
             p.expect(232, r.rc == 0 and is_complete(got, [writer]), f"with server {slot} dead, `{line}` exits {r.rc} with {len(got)}: {r.err}")
         c.discard()
+
+
+@probe
+def rot_in_an_unacknowledged_frame(p):
+    """Every node stops while only the primary has the last frame, which then rots. The other two disks are sound."""
+    c = Cluster(p, 3, 1)
+    writer = Appender(c, "/f").send(9000, 10)
+    assert writer.wait()
+    time.sleep(2)
+    primary, *secondaries = c.holders("/f")
+    for node in c.coordinators + secondaries:
+        node.tell(signal.SIGSTOP)
+        until(node.is_still, 1, 0.002)
+    writer.send(9000)
+    assert until(lambda: primary.holding([writer.head(10)]), 10), "the primary didn't write the frame"
+    time.sleep(0.1)
+    c.kill()
+    writer.process.kill()
+    assert primary.flip(writer.head(10), 500)
+    c.start()
+    is_whole, (rc, got) = until(c.whole, 40), records(c, "/f")
+    what = f"an unacknowledged frame rots on the only disk that has it. cat exits {rc} with {len(got)} of 10 acknowledged records"
+    p.expect(26, rc != 0 or is_complete(got, [writer]), what)
+    p.expect(67, is_whole and rc == 0, f"{what}, and the seal waits for an operator")

@@ -58,6 +58,13 @@ def cat_drops_a_record():
     around(Cluster, "cli", run)
 
 
+def moved_files_go_unread():
+    def run(cli, c, *args, **options):
+        r = cli(c, *args, **options)
+        return r._replace(out=b"".join(line for line in r.out.splitlines(True) if args[0] != "cat" or b'"/archive/' not in line))
+    around(Cluster, "cli", run)
+
+
 def gaps_pass_in_silence():
     def run(cli, c, *args, **options):
         is_strict = args[0] in ("cat", "consume") and "--allow-gaps" not in args
@@ -159,7 +166,7 @@ DEFECTS = {
     "python_failures": (silent_failures, {63, 123}), "stuck_file": (all_files_stick, {24}), "python_interrupts": (None, {65}),
     "python_forks": (None, {66}), "many_writers": (stray_records, {127}), "spark_jobs": (None, {121}),
     "spark_stream": (None, {122}), "kafka_partitions": (consumers_skip, {125}), "kafka_reused_names": (offsets_restart, {124}),
-    "agreeing_readers": (readers_end_early, {129}), "directory_readers": (cat_drops_a_record, {213, 214}),
+    "agreeing_readers": (readers_end_early, {129}), "directory_readers": (moved_files_go_unread, {213, 214}),
     "removed_files": (gaps_pass_in_silence, {215, 216}), "dead_letters": (cat_drops_a_record, {217}),
     "s3_port": (objects_drop_a_record, {218, 219}), "kafka_compacted": (compaction_deletes, {222}),
     "renewed_tokens": (nothing_is_retired, {224}), "replaced_authority": (change_shell_commands("next &&", "next/transition &&"), {225}),
