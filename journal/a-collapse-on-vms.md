@@ -45,7 +45,7 @@ Each change removes a different kind of message, so the counts show what it gain
 
 ## On VMs again
 
-Commit `bd5f875d` had the first six changes but for the probes' wait, the last two, and others to placement and hand-overs. It ran once, on 45 other VMs **whose hosts were much quieter**, so this doesn't show what the changes gain. Every record was clean.
+Commit `bd5f875d` had those changes, except for the held watches and the longer waits before probes and before renewals at the coordinators. It had others too, to placement and hand-overs. It ran once, on 45 other VMs **whose hosts were much quieter**, so this doesn't show what the changes gain. Every record was clean.
 
 | | `ebff6e3a` | `bd5f875d` | Goal |
 |---|---|---|---|
@@ -61,6 +61,20 @@ By when they ended, those three stalls don't belong to their faults. The first e
 A server there does about 1,500 handshakes a second beside its work. So placement now passes over a server that has just been sent 250 new clients, and a lease that has only grown old keeps its primary more firmly the more clients it has.
 In a test of placement, no server gets two of nine crowds that move together. **Those two changes haven't run on VMs.**
 
+## A slow leader at full size
+
+The same commit collapsed at full size with no fault, when its leader's host stole 50 to 60% of its CPU. The leader still answered heartbeats, and went on ending 40 leases a second or more for their age.
+Clients began to connect to the followers at 270 s, and by 292 s throughput had fallen from 3,100 MB/s to 300, at about the rate at which leases ended. They then opened 60,000 connections a second, and the cluster took until about 430 s to recover.
+
+We infer that guides weren't getting the successors in time, though nothing logged that. A guide gave the leader 2 s for each of two attempts, and then sent all of the lease's writers to the coordinators, whose calls wait in the same line.
+
+| Change | Test |
+|---|---|
+| A guide waits for up to 20 s, in one attempt, for as long as its heartbeats are answered | When an offer takes 5 s, no writer calls a coordinator |
+| Guides' polls for leases have their own line at the leader, and don't wait behind their token's other calls. The price is that all tokens share that line | None |
+
+**Neither had been tried on VMs when this was written.** Nothing yet slows a crowd that has lost its guides: once the followers' accept queues drop its packets, each client takes them for dead and tries the others, the leader included.
+
 ## Real processes
 
 `large/crowd-set-back` kills a rack under 8,000 clients, and starves them for 5 s. On five cores, which the cluster shared with its load, `ebff6e3a` passes it. So we raised its rate from 8,000 records a second to 20,000, which is all that those cores carry.
@@ -74,6 +88,14 @@ These are single runs on a busy machine, without the last change to probes and t
 
 `large/crowd-at-once`, `crowd-overload`, `starved-writers` and `quiet-files` had [missed their limits](storms-of-handshakes.md#other-scenarios) on four cores that others were using. On five cores of their own, `ebff6e3a` met every limit in one run of each.
 The p99 was 3 ms from 10 s after all clients had started at once, and 36 ms from 10 s after the flood.
+
+`large/crowd-50000` ran once with `bd5f875d`, on five cores of a machine whose load average was over 100. It hasn't been run on an idle one.
+
+| | Measured | Goal |
+|---|---|---|
+| The p99, ms | 15.5 | 50 |
+| The leader's descriptors, and its requests a second, from 193 to 218 s | 90, and 210 | 150 and 400 |
+| The longest append when a server died, a rack, and the leader, s | 0.31, **1.08** and 1.01 | 0.5, 1 and 2 |
 
 ## Not done
 
