@@ -12,7 +12,7 @@ use protocol::{DiskId, LeaseId, Principal, Refusal};
 use replication::Instant;
 use replication::frames::{ReceivedBatch, Records};
 use replication::primary::IncomingAppend;
-use rpc::{Account, InOrder, Responder};
+use rpc::{InOrder, Responder};
 
 use crate::bundles::BundleCall;
 use crate::config::COORDINATOR_TIMEOUT;
@@ -68,10 +68,7 @@ impl InOrder<Append> for Server {
                 return responder.reply(Err(refusal));
             }
         };
-        self.crowd.lock().count(records.writers());
-        let sender = Account { principal: responder.principal(), file: Some(request.lease.file) };
-        let pool =
-            |entries| Some(Box::new(self.writer_table_pool.try_reserve(sender, entries)?) as Box<dyn Send>);
+        let token = responder.token();
         let (file, payload_bytes) = (request.lease.file, records.payload_bytes());
         let client = responder.connection_label(request.writer.0);
         if replica.primary.is_none() && records.count() > 0 {
@@ -79,19 +76,13 @@ impl InOrder<Append> for Server {
         }
         let call =
             AppendCall { responder, file, records: records.count(), payload_bytes, arrived, _credit: credit };
-        let append =
-            IncomingAppend { call, records: records.sent_with(sender.principal.token()), arrived, client };
-        replica.driver.with(|shard| shard.handle_append(request.lease, append, pool, now()));
+        let append = IncomingAppend { call, records: records.sent_with(token), arrived, client };
+        replica.driver.add(|inputs| inputs.appends.push((request.lease, append)));
     }
 }
 
 impl InOrder<Replicate> for Server {
     type Admission = Result<(Arc<Replica>, Credit<DiskId>), Refusal>;
-
-    /// The store copies a short batch as it queues it.
-    fn keeps_short_payloads(&self) -> bool {
-        false
-    }
 
     async fn admit(&self, request: &Replicate, payload_bytes: usize) -> Self::Admission {
         let replica = self.secondary_for(request).await?;
@@ -108,7 +99,7 @@ impl InOrder<Replicate> for Server {
     ) {
         match admission {
             Ok((replica, _credit)) => {
-                self.take_batch(&request, frames.freeze(), &replica, BatchCall::Alone { responder, _credit });
+                take_batch(request, frames.freeze(), &replica, BatchCall::Alone { responder, _credit });
             }
             Err(refusal) => responder.reply(Err(refusal)),
         }
@@ -152,12 +143,13 @@ impl InOrder<ReplicateBundle> for Server {
             Err(refusal) => return responder.reply(Err(refusal)),
         };
         let bundle = Arc::new(BundleCall::new(responder, batches.len(), credit));
-        let mut payload = payload.freeze();
-        for (nth, ((request, bytes), replica)) in (0..).zip(batches.iter().zip(replicas)) {
-            let frames = payload.split_to(*bytes as usize);
+        let mut payload = &payload[..];
+        for (nth, ((request, bytes), replica)) in (0..).zip(batches.into_iter().zip(replicas)) {
+            // The store keeps each batch for as long as it likes, so a slice would keep all the others.
+            let frames = Bytes::copy_from_slice(payload.split_off(..bytes as usize).expect("they fill it"));
             let call = BatchCall::Bundled { bundle: bundle.clone(), nth };
             match replica {
-                Ok(replica) => self.take_batch(request, frames, &replica, call),
+                Ok(replica) => take_batch(request, frames, &replica, call),
                 Err(refusal) => call.answer(Err(refusal)),
             }
         }
@@ -182,16 +174,6 @@ impl Server {
         }
     }
 
-    fn take_batch(&self, request: &Replicate, frames: Bytes, replica: &Replica, call: BatchCall) {
-        match ReceivedBatch::verify(request, frames, replica.chunk_size) {
-            Ok(batch) => {
-                self.crowd.lock().count(batch.writers());
-                replica.driver.with(|shard| shard.handle_replicate(call, request, batch));
-            }
-            Err(refusal) => call.answer(Err(refusal)),
-        }
-    }
-
     /// A primary may hear of the finalizing before its secondaries do. Only a coordinator is believed about that.
     async fn catch_up_with_level(&self, replica: &Replica, level: Level) -> Result<(), Refusal> {
         if self.identity.level() < level {
@@ -203,6 +185,13 @@ impl Server {
             ));
         }
         Ok(replica.driver.store.raise_level(level).await?)
+    }
+}
+
+fn take_batch(request: Replicate, frames: Bytes, replica: &Replica, call: BatchCall) {
+    match ReceivedBatch::verify(&request, frames, replica.chunk_size) {
+        Ok(batch) => replica.driver.add(|inputs| inputs.batches.push((call, request, batch))),
+        Err(refusal) => call.answer(Err(refusal)),
     }
 }
 

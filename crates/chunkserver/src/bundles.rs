@@ -1,7 +1,7 @@
 //! One message for all the short batches that a shard's step sends to one disk, and one answer for them all.
 //!
 //! That answer waits for the slowest batch. So a bundle has only batches that their disk will write about together: short ones,
-//! of leases with nothing else in flight, for chunks whose files exist. Any other batch is a [`Replicate`] of its own.
+//! of leases with little else in flight, for chunks whose files exist. Any other batch is a [`Replicate`] of its own.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use replication::read_barrier::Round;
 use rpc::{CallError, Connection, Payload, Responder};
 
 use crate::credits::Credit;
-use crate::driver::{Driver, now};
+use crate::driver::{Ack, Driver};
 
 /// A longer batch is worth a message, which is read into a buffer that the store can keep without a copy.
 pub(crate) const BATCH_BYTES_MAX: usize = store::SMALL_PIECE_BYTES;
@@ -48,25 +48,15 @@ impl Outgoing {
     }
 }
 
-/// What the shard needs to know of a batch when its answer comes.
-#[derive(Clone, Copy)]
-struct Ack {
-    lease: LeaseId,
-    round: Round,
-    slot: usize,
-}
-
 fn handle_acks(driver: &Driver, answers: impl IntoIterator<Item = (Ack, Result<(), CallError>)>) {
-    driver.with(|shard| {
-        let now = now();
-        for (Ack { lease, round, slot }, answer) in answers {
-            let outcome = answer.map_err(|error| {
-                tracing::debug!(%lease, slot, %error, "a batch failed");
-                cause_of(&error)
-            });
-            shard.handle_ack(lease, round, slot, outcome, now);
-        }
-    });
+    let outcome_of = |(ack, answer): (Ack, Result<(), CallError>)| {
+        let outcome = answer.map_err(|error| {
+            tracing::debug!(lease = %ack.lease, ack.slot, %error, "a batch failed");
+            cause_of(&error)
+        });
+        (ack, outcome)
+    };
+    driver.add(|inputs| inputs.acks.extend(answers.into_iter().map(outcome_of)));
 }
 
 fn cause_of(error: &CallError) -> Cause {
@@ -91,10 +81,9 @@ struct Bundle {
 impl Bundles {
     pub fn add(&mut self, connection: &Connection, disk: DiskId, batch: Outgoing) {
         let bytes = batch.bytes();
-        let has_room = |it: &&mut Bundle| {
-            it.disk == disk && it.connection.is_same_as(connection) && it.bytes + bytes <= BUNDLE_BYTES_MAX
-        };
-        match self.0.iter_mut().find(has_room) {
+        // Only the last one will do, since an earlier one could take it ahead of its lease's previous batch.
+        let last = self.0.iter_mut().rfind(|it| it.disk == disk && it.connection.is_same_as(connection));
+        match last.filter(|it| it.bytes + bytes <= BUNDLE_BYTES_MAX) {
             Some(bundle) => {
                 bundle.batches.push(batch);
                 bundle.bytes += bytes;
@@ -167,4 +156,29 @@ impl BundleCall {
             responder.reply(Ok(std::mem::take(&mut outcomes.refusals)));
         }
     }
+}
+
+#[test]
+fn a_short_batch_does_not_pass_its_leases_previous_one_by_joining_an_earlier_bundle() {
+    sim_runtime::run(0, |world| async move {
+        let adding = async {
+            let connection = Connection::open("secondary:1".into(), rpc::Identity::node());
+            let (lease, offset) =
+                (LeaseId { file: protocol::FileId(1), version: protocol::Version(1) }, protocol::Offset(0));
+            let mut bundles = Bundles::default();
+            for bytes in [BUNDLE_BYTES_MAX - 100, 200, 50] {
+                let request =
+                    Replicate { lease, offset, commit: offset, level: protocol::level::Level::NEWEST.into() };
+                let batch = Outgoing {
+                    request,
+                    frames: vec![vec![0; bytes].into()],
+                    round: Round::default(),
+                    slot: 1,
+                };
+                bundles.add(&connection, DiskId(1), batch);
+            }
+            assert_eq!(Vec::from_iter(bundles.0.iter().map(|it| it.bytes)), [BUNDLE_BYTES_MAX - 100, 250]);
+        };
+        world.machine("primary").run(adding).await;
+    });
 }

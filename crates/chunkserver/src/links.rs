@@ -75,15 +75,16 @@ impl Links {
         frames: Vec<Bytes>,
         round: Round,
         is_alone: bool,
-        begins_chunk: bool,
+        may_wait: bool,
         bundles: &mut Bundles,
     ) {
-        if !is_alone {
+        let is_bundled = !may_wait && frames.iter().map(Bytes::len).sum::<usize>() <= BATCH_BYTES_MAX;
+        if !is_alone && !is_bundled {
             bundles.send_ahead_of(self.lease, &self.driver);
         }
         for (nth, frames) in [frames.clone(), frames].into_iter().enumerate() {
             let batch = Outgoing { request: request.clone(), frames, round, slot: OWN + 1 + nth };
-            if is_alone && !begins_chunk && batch.bytes() <= BATCH_BYTES_MAX {
+            if is_bundled {
                 bundles.add(&self.connections[nth], self.disks[nth], batch);
             } else {
                 batch.send_alone(&self.connections[nth], &self.driver);

@@ -8,6 +8,8 @@ use protocol::messages::replication::Replicate;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Refusal, Sequence, TokenId, WriterId};
 
 const SMALL_FRAME_BYTES: usize = 2 << 10;
+/// The store copies no batch that is in one piece, and would otherwise copy a piece of up to this size.
+const SHORT_BATCH_BYTES: usize = 16 << 10;
 
 /// One append's frames: a run of one writer's records, which have yet to be stamped.
 #[derive(Debug)]
@@ -95,8 +97,9 @@ impl Batch {
     }
 
     /// Copies a batch of small frames into one piece, once, to spare two sockets and a disk from gathering them.
+    /// A batch that is then a single short piece is no slice of a longer request, so the store can keep it as it is.
     pub(crate) fn compact(&mut self) {
-        if self.frames.len() > 1 && self.bytes() < self.frames.len() * SMALL_FRAME_BYTES {
+        if self.bytes() < self.frames.len() * SMALL_FRAME_BYTES || self.bytes() <= SHORT_BATCH_BYTES {
             self.frames = vec![self.frames.concat().into()];
         }
     }
@@ -142,4 +145,14 @@ impl ReceivedBatch {
         self.headers.iter().for_each(|header| digest.add(header));
         Batch { index: self.index, position: self.position, frames: vec![self.frames], digest }
     }
+}
+
+#[test]
+fn a_short_batch_does_not_keep_the_request_that_it_was_part_of() {
+    let request = Bytes::from(vec![0; 1 << 20]);
+    let digest = ChunkDigest { length: SHORT_BATCH_BYTES as u32, ..ChunkDigest::default() };
+    let mut batch =
+        Batch { index: ChunkIndex(0), position: 0, frames: vec![request.slice(..SHORT_BATCH_BYTES)], digest };
+    batch.compact();
+    assert!(request.is_unique());
 }

@@ -43,8 +43,9 @@ pub enum Action<A> {
         has_small_records: bool,
         /// No earlier batch is in flight, so this one may take another connection.
         is_alone: bool,
-        /// Each replica has to create the chunk's file first.
-        begins_chunk: bool,
+        /// Its disks may take longer over it than over other leases' batches. They have yet to create its chunk's file, or to
+        /// write a backlog of this lease's.
+        may_wait: bool,
     },
     /// Ask both secondaries. Their answers go to [`Shard::handle_confirm`](crate::Shard::handle_confirm).
     Confirm(Confirm),

@@ -31,6 +31,9 @@ const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// Writers that append at random times seldom pause for this many times as long as they ever have.
 const PAUSE_FACTOR: u32 = 10;
 
+/// A disk writes this much of one lease in one commit group, whatever others have queued.
+const BACKLOG_BYTES_MIN: u64 = 32 << 10;
+
 /// An append, as the driver hands it over.
 pub struct IncomingAppend<A> {
     pub call: A,
@@ -363,7 +366,7 @@ impl<A> Primary<A> {
             round,
             has_small_records: batch.has_small_records(),
             is_alone: self.inflights.count() == 0,
-            begins_chunk: batch.position == 0,
+            may_wait: commit <= self.chunk_size.start_of(batch.index) || commit + BACKLOG_BYTES_MIN <= offset,
         });
         self.inflights.push(round, &batch, now);
         out.writes.push_back(replica.take(batch, commit).expect("a primary's replica takes its batches"));

@@ -166,7 +166,11 @@ impl Sequencer {
             } else {
                 header.kind = Kind::Record;
             }
-            self.push(header, frames.split_to(record.frame_bytes()));
+            // Splitting a buffer costs an allocation.
+            let is_last = frames.len() == record.frame_bytes();
+            let frame =
+                if is_last { std::mem::take(&mut frames) } else { frames.split_to(record.frame_bytes()) };
+            self.push(header, frame);
         }
         self.writers.remember(fresh, &offsets[repeated.len()..], &ordinals[repeated.len()..]);
         Ok(Placed { offsets, ordinals, repeats: repeated.len(), new_bytes })

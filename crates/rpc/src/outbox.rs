@@ -2,9 +2,12 @@
 //!
 //! A message that has its connection to itself is written by whoever pushes it, since waking a thread takes longer than
 //! a write. Any other is left to the connection's task, so that more messages can share its write.
+//! A [corked](crate::corked) thread writes all of its messages itself, at the end.
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -31,6 +34,8 @@ pub(crate) struct Outbox {
     socket: Mutex<Option<SocketWriter>>,
     queue: Mutex<Queue>,
     filled: Notify,
+    /// A [corked](crate::corked) thread is going to flush it.
+    is_corked: AtomicBool,
 }
 
 #[derive(Default)]
@@ -144,8 +149,25 @@ impl Outbox {
     }
 
     /// Starts writing everything that was pushed. `is_alone` says that no other call is under way.
-    pub fn send(&self, is_alone: bool) {
-        if is_alone
+    pub fn send(self: &Arc<Self>, is_alone: bool) {
+        if !crate::cork::holds(self) {
+            self.flush(is_alone);
+        }
+    }
+
+    /// Whether the caller is the one who must [uncork](Self::uncork) it.
+    pub fn cork(&self) -> bool {
+        !self.is_corked.load(SeqCst) && !self.is_corked.swap(true, SeqCst)
+    }
+
+    pub fn uncork(&self) {
+        self.is_corked.store(false, SeqCst);
+        self.flush(true);
+    }
+
+    /// `is_complete` says that nothing more is about to be pushed.
+    fn flush(&self, is_complete: bool) {
+        if is_complete
             && self.backlog_bytes() < INLINE_WRITE_BYTES_MAX
             && let Some(mut socket) = self.socket.try_lock()
             && let Some(socket) = socket.as_mut().filter(|socket| socket.is_idle())

@@ -33,7 +33,7 @@ const CONTENDED_UNREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Replies {
-    pub outbox: Outbox,
+    pub outbox: Arc<Outbox>,
     pub identity: Identity,
     pub window: Arc<ReplyWindow>,
     /// Set when the connection has ended, or must.
@@ -159,7 +159,7 @@ impl Replies {
             last_charged: Mutex::default(),
         };
         Arc::new(Self {
-            outbox: Outbox::default(),
+            outbox: Arc::default(),
             identity,
             window: Arc::new(window),
             closed: SetOnce::new(),

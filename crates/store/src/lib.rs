@@ -67,5 +67,5 @@ pub use pieces::{IncomingPiece, Pieces, piece_path};
 pub use receive::Incoming;
 pub use recovery::{extents_in_index, extents_in_segment};
 pub use state::{Appended, ReplicaInfo};
-pub use store::{SMALL_PIECE_BYTES, Store};
+pub use store::{NewAppend, SMALL_PIECE_BYTES, Store};
 pub use verbatim::Verbatim;

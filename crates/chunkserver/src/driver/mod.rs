@@ -1,8 +1,9 @@
 //! One disk's shard, and the task that carries out what it decides.
 //!
-//! As in Quinn, whichever task has an input applies it, under the shard's one lock. Only the disk's own task takes the
-//! results, so all that arrives between two of its turns shares batches, packets and one write to the disk.
+//! The frequent [`Inputs`] are applied by the disk's own task, and any other by whichever task has it, under the shard's one lock.
+//! Only the disk's task takes the results, so all that arrives between two of its steps shares batches, packets and one write to the disk.
 
+mod inputs;
 mod task;
 
 use std::sync::Arc;
@@ -13,9 +14,10 @@ use protocol::messages::replication::Replicate;
 use protocol::{DiskId, FileId, Incarnation, LeaseId, Refusal};
 use replication::{Instant, Write};
 use rpc::Responder;
-use store::Store;
+use store::{NewAppend, Store};
 use tokio::sync::Notify;
 
+pub(crate) use self::inputs::{Ack, Inputs};
 use crate::Config;
 use crate::batch_lists::BatchLists;
 use crate::bundles::BundleCall;
@@ -59,8 +61,7 @@ pub(crate) struct Driver {
     pub batch_lists: BatchLists,
     pub frame_lists: FrameLists,
     shard: Mutex<Shard>,
-    /// The requests for a commit mark that have come since the last step.
-    new_followers: Mutex<Vec<Follower>>,
+    inputs: Mutex<Inputs>,
     has_work: Notify,
 }
 
@@ -78,7 +79,7 @@ impl Driver {
             batch_lists: BatchLists::default(),
             frame_lists: FrameLists::default(),
             shard: Mutex::new(shard),
-            new_followers: Mutex::default(),
+            inputs: Mutex::default(),
             has_work: Notify::new(),
         })
     }
@@ -97,21 +98,33 @@ impl Driver {
         result
     }
 
+    /// Adds to the inputs of the next step.
+    pub fn add(&self, add: impl FnOnce(&mut Inputs)) {
+        let mut inputs = self.inputs.lock();
+        let is_first = inputs.is_empty();
+        add(&mut inputs);
+        drop(inputs);
+        if is_first {
+            self.has_work.notify_one();
+        }
+    }
+
     pub fn add_follower(&self, follower: Follower) {
-        self.new_followers.lock().push(follower);
-        self.has_work.notify_one();
+        self.add(|inputs| inputs.followers.push(follower));
     }
 
     /// S4: a write joins the store's queue before the shard is unlocked, so no fence falls between its check and that.
     fn queue_writes(&self, shard: &mut Shard) {
+        let mut appends = Vec::new();
         while let Some(write) = shard.poll_write() {
             match write {
                 Write::Append { handle, position, frames, digest } => {
                     self.summaries.handle_append(handle, position, &frames, &digest);
                     self.batch_lists.handle_append(handle, position, &frames, &digest);
-                    self.store.append(handle, position, frames, digest)
+                    appends.push(NewAppend { handle, position, frames, digest });
                 }
                 Write::Close(handle) => {
+                    self.store.append_all(std::mem::take(&mut appends));
                     self.store.close(handle);
                     if self.store.is_stalled() {
                         // Its batches hold memory that the server's other disks need, and may never be written.
@@ -120,5 +133,6 @@ impl Driver {
                 }
             }
         }
+        self.store.append_all(appends);
     }
 }

@@ -9,7 +9,7 @@ use replication::{Action, Instant};
 use rustc_hash::FxHashMap;
 use store::Appended;
 
-use super::{AppendCall, Driver, now};
+use super::{AppendCall, Driver, Inputs, now};
 use crate::bundles::Bundles;
 use crate::links::Links;
 use crate::server::Server;
@@ -19,7 +19,7 @@ impl Driver {
     pub async fn run(self: Arc<Self>, server: Arc<Server>) {
         let mut links = FxHashMap::default();
         let mut bundles = Bundles::default();
-        let (mut followers, mut new_followers) = (Followers::default(), Vec::new());
+        let (mut followers, mut inputs) = (Followers::default(), Inputs::default());
         let (mut actions, mut acks) = (Vec::new(), Vec::new());
         let (mut timer, mut armed_for) = (Fuse::terminated(), None);
         loop {
@@ -30,10 +30,11 @@ impl Driver {
                 returned = self.store.appended() => appended = returned,
                 () = self.has_work.notified() => {}
             }
+            std::mem::swap(&mut inputs, &mut self.inputs.lock());
+            server.crowd.lock().count(inputs.writers());
             let turn = server.turn_interval();
             let is_eager = server.crowd.lock().is_eager();
             let next_turn = turn.map(|interval| runtime::now() + interval);
-            std::mem::swap(&mut new_followers, &mut self.new_followers.lock());
             let timeout = {
                 let (shard, now) = (&mut *self.shard.lock(), now());
                 for Appended { handle, end, result } in &appended {
@@ -45,8 +46,9 @@ impl Driver {
                     );
                 }
                 shard.set_eager(is_eager);
+                inputs.apply(shard, &server, now);
                 shard.handle_timeout(now);
-                followers.step(&mut new_followers, turn, shard, now);
+                followers.step(&mut inputs.followers, turn, shard, now);
                 while let Some(action) = shard.poll_action(now) {
                     match action {
                         Action::WakeReads(lease) => followers.wake(lease, shard, now),
@@ -58,16 +60,17 @@ impl Driver {
                 shard.poll_timeout().into_iter().chain(followers.poll_timeout()).min()
             };
             self.store.submit();
-            acks.drain(..).for_each(|(call, answer)| call.answer(answer));
-            actions.drain(..).for_each(|action| self.perform(action, &server, &mut links, &mut bundles));
-            bundles.send_all(&self);
-            followers.reply(&self.store, &server.sharing_permits);
+            count_answers(&actions, &server);
+            rpc::corked(|| {
+                acks.drain(..).for_each(|(call, answer)| call.answer(answer));
+                actions.drain(..).for_each(|action| self.perform(action, &server, &mut links, &mut bundles));
+                bundles.send_all(&self);
+                followers.reply(&self.store, &server.sharing_permits);
+            });
             if followers.has_delayed() {
                 self.has_work.notify_one();
             }
-            for replica in appended.iter().filter_map(|it| server.leases.get(it.handle.lease).ok()) {
-                replica.synced.notify_waiters();
-            }
+            server.leases.notify_synced(appended.iter().map(|it| it.handle.lease));
             if let Some(Instant(since_boot)) = timeout.filter(|_| timeout != armed_for) {
                 timer = runtime::sleep_until(runtime::Instant { since_boot }).fuse();
                 armed_for = timeout;
@@ -96,25 +99,15 @@ impl Driver {
         match action {
             Action::Connect(lease) => drop(links.insert(lease.id, Links::new(server, self, &lease))),
             Action::Disconnect(lease) => drop(links.remove(&lease)),
-            Action::Answer(call, answer) => {
-                if answer.is_ok() && call.records > 0 {
-                    server.meter.lock().count(
-                        call.file,
-                        call.records,
-                        call.payload_bytes,
-                        now() - call.arrived,
-                    );
-                }
-                call.responder.reply(answer);
-            }
+            Action::Answer(call, answer) => call.responder.reply(answer),
             Action::RefuseWaiting(lease) => server.append_credits.refuse_waiting(lease),
             Action::WakeReads(_) => unreachable!("the step has woken them"),
-            Action::Replicate { request, frames, round, has_small_records, is_alone, begins_chunk } => {
+            Action::Replicate { request, frames, round, has_small_records, is_alone, may_wait } => {
                 let links = of(links, request.lease);
                 if is_alone {
                     links.choose_lane(has_small_records);
                 }
-                links.replicate(request, frames, round, is_alone, begins_chunk, bundles);
+                links.replicate(request, frames, round, is_alone, may_wait, bundles);
             }
             Action::Confirm(request) => of(links, request.lease).confirm(&request),
             Action::CheckConnections { lease, is_waiting } => of(links, lease).check_connections(is_waiting),
@@ -129,6 +122,18 @@ impl Driver {
                 server.heartbeat.send_now();
             }
             Action::Cover(name) => runtime::cover(name),
+        }
+    }
+}
+
+fn count_answers(actions: &[Action<AppendCall>], server: &Server) {
+    let mut locked = None;
+    for action in actions {
+        if let Action::Answer(call, Ok(_)) = action
+            && call.records > 0
+        {
+            let (meter, now) = locked.get_or_insert_with(|| (server.meter.lock(), now()));
+            meter.count(call.file, call.records, call.payload_bytes, *now - call.arrived);
         }
     }
 }

@@ -34,6 +34,14 @@ impl Leases {
         self.0.read().entries.get(&lease).map(|entry| entry.replica.clone()).ok_or(Refusal::NoLease)
     }
 
+    /// Wakes those who wait for the next sync of any of these leases.
+    pub fn notify_synced(&self, leases: impl Iterator<Item = LeaseId>) {
+        let entries = &self.0.read().entries;
+        leases
+            .filter_map(|lease| entries.get(&lease))
+            .for_each(|entry| entry.replica.synced.notify_waiters());
+    }
+
     pub fn has_any_of(&self, file: FileId) -> bool {
         self.0.read().entries.keys().any(|lease| lease.file == file)
     }

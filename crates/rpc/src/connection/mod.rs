@@ -43,7 +43,7 @@ pub struct Connection {
 struct Shared {
     addr: Addr,
     identity: Identity,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     /// What the server has said that the cluster's level is.
     callee_level: KnownLevel,
     /// The connection begins with a `GetLevel`.
@@ -96,7 +96,7 @@ impl Connection {
             asks_level: identity.level() < Level::NEWEST,
             has_named_level: Once::new(),
             identity,
-            outbox: Outbox::default(),
+            outbox: Arc::default(),
             calls: Mutex::default(),
             closed: SetOnce::new(),
             opened: SetOnce::new(),
