@@ -31,7 +31,7 @@ So the nine copies and six checksums that the design needs are 36%, or 2.5 s/GB.
 | A read that is one piece from the disk is its own reply | A copy less. It wasn't timed |
 | On tmpfs a second write to a segment sleeps, where the kernel had it spin | 0.3% of the profile above. It wasn't timed, and does nothing for a real disk |
 
-With LTO, a clean build of `tallyfs` took 2,900 CPU seconds, against about 2,600 without, and each further program repeats the link. So the test suite, the mutants and `cargo xtask sim` turn it off. **The suite therefore tests packages that lack it.**
+With LTO, a clean build of `tallyfs` took 2,900 CPU seconds, against 2,600 for one with line tables and no LTO, and each further program repeats the link. So the test suite, the mutants and `cargo xtask sim` turn it off. **The suite therefore tests packages that lack it.**
 
 These pairs ran `ebff6e3a` and `cc6ba4b5` at the same time on the same three cores of a very busy Xeon, each with three servers at 70 MB/s, for about 17 s. The later commit also has other work on small records. Every record was verified.
 
