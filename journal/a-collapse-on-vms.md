@@ -70,7 +70,7 @@ We infer that guides weren't getting the successors in time, though nothing logg
 
 | Change | Test |
 |---|---|
-| A guide waits for up to 20 s, in one attempt, for as long as its heartbeats are answered | When an offer takes 5 s, no writer calls a coordinator |
+| A guide waits for up to 20 s, in one attempt, for as long as its heartbeats are answered. It asks again if the leader's own wait for witnesses runs out | When an offer takes over 5 s, no writer calls a coordinator |
 | Guides' polls for leases have their own line at the leader, and don't wait behind their token's other calls. The price is that all tokens share that line | None |
 
 **Neither had been tried on VMs when this was written.** Nothing yet slows a crowd that has lost its guides: once the followers' accept queues drop its packets, each client takes them for dead and tries the others, the leader included.

@@ -16,7 +16,7 @@ use protocol::messages::layout::{
 use protocol::messages::tokens::{ConfirmFileToken, GrantedFileToken, RenewFileToken};
 use protocol::messages::width::Bucket;
 use protocol::{FileId, LeaseId, Principal, Refusal, Request, TokenId, Version};
-use rpc::{Account, Coalescer, HeldPolls, MemoryBudget, Responder, Router, WeakMap};
+use rpc::{Account, CallError, Coalescer, HeldPolls, MemoryBudget, Responder, Router, WeakMap};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -249,8 +249,21 @@ impl Server {
         self.check_guiding(file)?;
         let busy = || Refusal::Unavailable("this server has too many calls to the leader".to_owned());
         let _room = self.guide.calls.try_reserve(Account { principal, file: None }, 1).ok_or_else(busy)?;
+        let (usual_time, deadline) =
+            (R::MAX_WAIT + COORDINATOR_TIMEOUT, runtime::now() + SLOW_LEADER_TIMEOUT);
+        let calling = async {
+            loop {
+                let asked = runtime::now();
+                match self.coordinators.call(request, deadline - asked).await {
+                    // A refusal that comes so late means that the leader's own wait ran out, as its wait for witnesses does.
+                    Err(CallError::Refused(Refusal::Unavailable(_)))
+                        if asked.elapsed() > usual_time && runtime::now() < deadline => {}
+                    answer => return answer,
+                }
+            }
+        };
         let losing_touch = async {
-            runtime::sleep(R::MAX_WAIT + COORDINATOR_TIMEOUT).await;
+            runtime::sleep(usual_time).await;
             while self.heartbeat.has_reply_within(OUT_OF_TOUCH_TIMEOUT) {
                 runtime::sleep(COORDINATOR_TIMEOUT / 4).await;
             }
@@ -258,7 +271,7 @@ impl Server {
         tokio::select! {
             biased;
             // The leader's refusal may be meant for one token alone, so the others that share the call aren't shown it.
-            answer = self.coordinators.call(request, SLOW_LEADER_TIMEOUT) => answer.map_err(|_| out_of_touch()),
+            answer = calling => answer.map_err(|_| out_of_touch()),
             () = losing_touch => Err(out_of_touch()),
         }
     }
