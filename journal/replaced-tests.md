@@ -3216,3 +3216,6 @@ The limits are unchanged up to 2 s, and beyond that they apply to each 2 s. The 
 ## Pacing rotations
 
 `leases_that_begin_together_end_apart` now carries out each hand-over that is proposed, since no more are proposed while ten are under way. Its demands are unchanged. This has had no independent check.
+
+A follower retried a chunk's read for a minute after a passing error, but not the opening of its reader, or the `stat` that follows. So a change of leader made the check report whole files as unread.
+All three now share that minute. An error that isn't passing, or that outlasts the minute, still fails the run.

@@ -437,21 +437,35 @@ async fn read_chunk(
         frames: true,
         ..ReadOptions::default()
     };
-    let mut reader = client.reader(path, options).await?;
+    // The leader may be changing, and a newly sealed chunk can't be read until one of its holders has adopted the seal.
+    let deadline = runtime::now() + 3 * TIMEOUT;
+    let pause_after = async |error: client::Error| {
+        if !error.is_transient() || deadline <= runtime::now() {
+            return Err(error);
+        }
+        runtime::sleep(TIMEOUT / 100).await;
+        Ok(())
+    };
+    let mut reader = loop {
+        match client.reader(path, options.clone()).await {
+            Ok(reader) => break reader,
+            Err(error) => pause_after(error).await?,
+        }
+    };
     let mut frames = Vec::new();
-    let began = runtime::now();
     loop {
         match reader.next().await {
             Ok(Some(record)) => frames.extend(clients::frame_event(0, &record, chunk_size, payloads)),
             Ok(None) => break,
-            // A newly sealed chunk can't be read until one of its holders has adopted the seal.
-            Err(error) if error.is_transient() && began.elapsed() < 3 * TIMEOUT => {
-                runtime::sleep(TIMEOUT / 100).await
-            }
-            Err(error) => return Err(error),
+            Err(error) => pause_after(error).await?,
         }
     }
-    let file_start = client.stat(path).await?.file.map_or(Offset(0), |file| file.start);
+    let file_start = loop {
+        match client.stat(path).await {
+            Ok(stat) => break stat.file.map_or(Offset(0), |file| file.start),
+            Err(error) => pause_after(error).await?,
+        }
+    };
     Ok(Frames { events: frames.into_iter().map(|frame| (0.0, frame)).collect(), file_start })
 }
 
