@@ -237,6 +237,35 @@ fn a_flood_gets_most_of_a_drive_in_commit_groups_that_keep_a_quiet_files_wait_sh
 }
 
 #[test]
+fn copies_get_one_short_transfer_for_each_commit_group_only_on_a_slow_drive_that_is_busy() {
+    for (sync_microseconds, group_milliseconds, is_rationed) in
+        [(2000, 15, true), (2000, 5, false), (200, 15, false)]
+    {
+        let (mut queue, mut now) = (Queue::new(FLOOR_BYTES, true), START);
+        let groups = [(1, Duration::from_micros(sync_microseconds)); 2].into_iter();
+        for (bytes, time) in groups.chain([(2 * FLOOR_BYTES, Duration::from_millis(group_milliseconds)); 20])
+        {
+            let group = queue.start_group(bytes, usize::MAX, now);
+            now = now + time;
+            queue.finish_group(group, now);
+        }
+        for _ in 0..2 {
+            let group = queue.start_group(2 * FLOOR_BYTES, usize::MAX, now);
+            let mut transfer_count = 0;
+            (0..3).for_each(|_| queue.push(Class::Repair, FLOOR_BYTES, ()));
+            while let Some(((), grant)) = queue.poll_turn(now) {
+                queue.finish_turn(grant, None, now);
+                transfer_count += 1;
+            }
+            assert_eq!(transfer_count, if is_rationed { 1 } else { 3 });
+            now = now + Duration::from_millis(group_milliseconds);
+            queue.finish_group(group, now);
+        }
+        assert_eq!(queue.poll_turn(now).is_some(), is_rationed, "copies go on once appends stop");
+    }
+}
+
+#[test]
 fn a_read_may_wait_as_long_as_a_write_only_while_one_is_pending() {
     use Access::{Read, Write};
     // The last write took 500 ms. Then these calls begin, in this order, and never return.

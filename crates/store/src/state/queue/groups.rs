@@ -91,6 +91,7 @@ impl<W> Queue<W> {
     /// Groups finish in the order in which they started.
     pub fn finish_group(&mut self, grant: Grant, now: Instant) {
         self.groups.pop_front();
+        self.has_copied_since_group = false;
         let time = now - mem::replace(&mut self.group_began, now);
         self.turns.begin_after_group(time, now);
         // A group that is kept short to time a sync has left the other appends waiting.

@@ -69,6 +69,8 @@ const FLOOD_TURN_FACTOR: u32 = 3;
 pub const SEEK_TRANSFERS: usize = 4;
 /// A drive whose syncs take this long is taken to serve one request at a time.
 const SERIAL_SYNC_TIME: Duration = Duration::from_millis(4);
+/// One whose syncs are quicker than this has time for copies beside any appends.
+const SLOW_WRITE_TIME: Duration = Duration::from_millis(1);
 
 /// Leave to put this many bytes on the drive.
 #[derive(Clone, Copy, Debug)]
@@ -141,6 +143,7 @@ pub struct Queue<W> {
     bare_sync_time: SyncTime,
     last_turn: Instant,
     last_repair: Option<Instant>,
+    has_copied_since_group: bool,
     last_scan: Option<Instant>,
     /// When a turn was last given to work that somebody waits for.
     last_awaited: Option<Instant>,
@@ -181,6 +184,7 @@ impl<W> Queue<W> {
             bare_sync_time: SyncTime::default(),
             last_turn: Instant::BOOT,
             last_repair: None,
+            has_copied_since_group: false,
             last_scan: None,
             last_awaited: None,
             conversion_resumes_at: Instant::BOOT,
@@ -245,6 +249,18 @@ impl<W> Queue<W> {
         self.has_own_log && self.is_taking_appends(now)
     }
 
+    fn is_repairing(&self, now: Instant) -> bool {
+        self.last_repair.is_some_and(|last| now - last < MEMORY)
+    }
+
+    /// Whether appends keep a slow drive busy, though its syncs are too quick for turns. Each write of a commit group would wait
+    /// behind a copy's, and the next group would grow by what came meanwhile. So copies get one short transfer for each group.
+    fn rations_copies(&self, now: Instant) -> bool {
+        self.shares_drive_with_appends(now)
+            && (SLOW_WRITE_TIME..SERIAL_SYNC_TIME).contains(&self.write_time.estimate())
+            && self.turns.mean_group_time >= GROUP_TIME_MIN
+    }
+
     /// Whether appends have lately had to wait for a later group than the next.
     pub fn has_backlog(&self, now: Instant) -> bool {
         self.last_limited_group.is_some_and(|last| now - last < MEMORY)
@@ -266,7 +282,7 @@ impl<W> Queue<W> {
     /// Both a scrub and the drain give way to repair. A copy asks for its next turn only once the last has ended, so
     /// whatever the shares, they would otherwise get every other turn.
     pub fn pause_after(&self, class: Class, turn_time: Duration, now: Instant) -> Duration {
-        let is_repairing = self.last_repair.is_some_and(|last| now - last < MEMORY);
+        let is_repairing = self.is_repairing(now);
         let factor = match class {
             Class::Scrub if is_repairing || self.is_taking_appends(now) => SCRUB_PAUSE_FACTOR,
             Class::Drain if self.does_drain_give_way(now) => SCRUB_PAUSE_FACTOR,
@@ -354,14 +370,18 @@ impl<W> Queue<W> {
             return None;
         }
         let run_limit = self.run_limit(now);
+        let do_copies_wait =
+            self.has_copied_since_group && !self.groups.is_empty() && self.rations_copies(now);
         let waiting_classes = Class::ALL.into_iter().filter(|class| match run_limit {
             Some(_) => *class == Class::Run,
+            None if *class == Class::Repair && do_copies_wait => false,
             None => *class != Class::Run && !self.waiting[*class as usize].is_empty(),
         });
         let class = waiting_classes.min_by_key(|class| self.served[*class as usize])?;
         let factor_max = match class {
             _ if !self.shares_drive_with_appends(now) => IDLE_WINDOW_FACTOR_MAX,
             _ if is_in_turns && class != Class::Conversion => TURN_FACTOR_MAX,
+            Class::Repair if self.rations_copies(now) => 1,
             Class::Repair | Class::Conversion => REPAIR_WINDOW_FACTOR_MAX,
             _ => WINDOW_FACTOR_MAX,
         };
@@ -407,6 +427,8 @@ impl<W> Queue<W> {
         if class == Class::Scan {
             self.last_scan = Some(now);
         }
+        self.has_copied_since_group |= class == Class::Repair;
+        self.turns.is_copying = self.is_repairing(now);
         self.turns.is_contested =
             self.last_repair.min(self.last_scan).is_some_and(|last| now - last < MEMORY);
         if matches!(class, Class::Rescue | Class::Tail | Class::Seal | Class::Scan | Class::Repair) {

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use runtime::Instant;
 
-/// How long two commit groups and the turn between them should take.
-const APPEND_TIME: Duration = Duration::from_millis(43);
-/// The same while repair and scans both want the drive. Every turn is then full, and a copy's sync comes on top.
-const CONTESTED_APPEND_TIME: Duration = Duration::from_millis(35);
+/// How long the oldest append should wait: for the last commit group, for the turn, and for its own group.
+const APPEND_TIME: Duration = Duration::from_micros(47_500);
+/// The same while repair and scans both want the drive, since every turn is then full.
+const CONTESTED_APPEND_TIME: Duration = Duration::from_millis(40);
+/// The next commit group is taken to last as long as the upper quartile of this many.
+const RECENT_GROUPS: usize = 16;
 /// A turn that has been given nothing new for this long no longer holds appends up. The drive may not be serial after all.
 const HOLD_TIME_MAX: Duration = Duration::from_millis(100);
 
@@ -36,10 +38,12 @@ pub struct Turns<W> {
     /// Nothing more is to begin before the next commit group, if one is waiting.
     pub is_over: bool,
     pub is_contested: bool,
+    pub is_copying: bool,
     has_had_chore: bool,
     pub is_chore_in_flight: bool,
     /// How long the appends that are waiting now have waited for the last commit group.
     last_group_time: Duration,
+    are_appends_waiting: bool,
     /// What their own group would take if it began now, without its seek, and whether it has to seek in any case.
     next_group_time: Duration,
     next_group_seeks: bool,
@@ -48,7 +52,9 @@ pub struct Turns<W> {
     last_grant: Instant,
     /// When the timer that was last asked for goes off.
     timer: Instant,
-    mean_group_time: Duration,
+    pub mean_group_time: Duration,
+    recent_group_times: [Duration; RECENT_GROUPS],
+    long_group_time: Duration,
     /// So many bytes take about as long to transfer as a seek does.
     seek_bytes: usize,
     group_count: u64,
@@ -62,15 +68,19 @@ impl<W> Turns<W> {
             began: Instant::BOOT,
             is_over: false,
             is_contested: false,
+            is_copying: false,
             has_had_chore: false,
             is_chore_in_flight: false,
             last_group_time: Duration::ZERO,
+            are_appends_waiting: false,
             next_group_time: Duration::ZERO,
             next_group_seeks: false,
             sync_time: Duration::ZERO,
             last_grant: Instant::BOOT,
             timer: Instant::BOOT,
             mean_group_time: Duration::ZERO,
+            recent_group_times: Default::default(),
+            long_group_time: Duration::ZERO,
             seek_bytes,
             group_count: 0,
             chores: VecDeque::new(),
@@ -82,10 +92,14 @@ impl<W> Turns<W> {
         self.last_group_time = group_time;
         self.mean_group_time = (self.mean_group_time * 7 + group_time) / 8;
         self.group_count += 1;
+        self.recent_group_times[self.group_count as usize % RECENT_GROUPS] = group_time;
+        let mut times = self.recent_group_times;
+        self.long_group_time = *times.select_nth_unstable(RECENT_GROUPS * 3 / 4).1;
     }
 
     pub fn foresee_group(&mut self, bytes: usize, seeks: bool, sync_time: Duration) {
         self.sync_time = sync_time;
+        self.are_appends_waiting = bytes > 0;
         self.next_group_time = sync_time + self.transfer_time(bytes);
         self.next_group_seeks = seeks;
     }
@@ -103,11 +117,15 @@ impl<W> Turns<W> {
         self.next_group_time = Duration::ZERO;
     }
 
-    /// Where commit groups alone take too long, other work still gets a third of the drive, unless appends are queueing.
+    /// How long this turn may be, by what the waiting appends have left. Where commit groups alone take too long, other work
+    /// still gets a third of the drive, unless appends are queueing.
     pub fn time(&self, has_backlog: bool) -> Duration {
         let least = self.mean_group_time / if has_backlog { 8 } else { 2 };
         let append_time = if self.is_contested { CONTESTED_APPEND_TIME } else { APPEND_TIME };
-        append_time.saturating_sub(2 * self.mean_group_time).max(least)
+        let waited = if self.are_appends_waiting { self.last_group_time } else { Duration::ZERO };
+        // Many of a copy's turns end with a sync.
+        let copy_sync_time = if self.is_copying { self.sync_time * 3 / 4 } else { Duration::ZERO };
+        append_time.saturating_sub(waited + copy_sync_time + self.long_group_time).max(least)
     }
 
     pub fn time_left(&self, has_backlog: bool, now: Instant) -> Duration {
