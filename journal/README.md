@@ -163,11 +163,10 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Guides](guides.md): a stalled client makes little more work than a healthy one, and a lease's servers answer its clients.
 - [Where the time goes](where-the-time-goes.md) at full size: needless moves of leases, a storm of connections, and starved clients that feed their own overload.
 - [The timers of a power cut](the-timers-of-a-power-cut.md): leases run out beside the other waits, and no evidence can replace those.
-- [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table, which now stays packed.
+- [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table, which now stays packed, and 300 million chunks take 6.5 s.
 - [Stays](stays.md): coordinators with no leader keep leases live, and how a leader learns of that.
 - [The control plane on VMs](the-control-plane-on-vms.md): what 50,000 separate clients, quiet files and consumers did to real coordinators.
 - [A server with its own disk](a-server-with-its-own-disk.md): what it sustains on VMs.
-- [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table.
 - [Overtaken followers](overtaken-followers.md): why that check reported lost records and two primaries, and what the lab reports now.
 - [Three reports of the lab that suggested a loss](the-labs-reports-of-losses.md): a failover during the check, two dead servers of a lease, and a run with many moves.
 - [Crowds of clients](crowds-of-clients.md): what 12,000 secured clients cost, and why they connected to every coordinator.
