@@ -104,14 +104,15 @@ fn a_file_that_is_moved_in_while_a_snapshot_waits_has_its_acknowledged_records()
         heal_and_lose_heartbeats(cluster);
         let appender = client.appender("/both/busy").await.unwrap();
         appender.append("a").await.unwrap().await.unwrap();
-        // The snapshot waits for this record's report, which can't come before the move.
-        let busy = cluster.lease(client.stat("/both/busy").await.unwrap().id).unwrap();
-        stop_reports(cluster, &cluster.replicas(&busy)[0]);
+        // The next record just misses a heartbeat, so the snapshot is still waiting for it at the move.
+        let busy = cluster.lease(client.stat("/both/busy").await.unwrap().id).unwrap().id;
+        while cluster.leaders_catalog().lease(busy).unwrap().open_chunk.records == 0 {
+            sleep(SECOND / 100).await;
+        }
         appender.append("b").await.unwrap().await.unwrap();
         let moving = async {
             sleep(SECOND / 50).await;
             client.rename(PATH, "/both/moved", false).await.unwrap();
-            cluster.world.network().heal();
             sleep(2 * SECOND).await;
             replicas.iter().for_each(|replica| replica.restart());
         };

@@ -10,9 +10,9 @@ use std::time::Duration;
 use runtime::Instant;
 
 /// How long the oldest append should wait: for the last commit group, for the turn, and for its own group.
-const APPEND_TIME: Duration = Duration::from_micros(47_500);
+const APPEND_TIME: Duration = Duration::from_micros(48_500);
 /// The same while repair and scans both want the drive, since every turn is then full.
-const CONTESTED_APPEND_TIME: Duration = Duration::from_millis(40);
+const CONTESTED_APPEND_TIME: Duration = Duration::from_millis(39);
 /// The next commit group is taken to last as long as the upper quartile of this many.
 const RECENT_GROUPS: usize = 16;
 /// A turn that has been given nothing new for this long no longer holds appends up. The drive may not be serial after all.
@@ -123,9 +123,9 @@ impl<W> Turns<W> {
         let least = self.mean_group_time / if has_backlog { 8 } else { 2 };
         let append_time = if self.is_contested { CONTESTED_APPEND_TIME } else { APPEND_TIME };
         let waited = if self.are_appends_waiting { self.last_group_time } else { Duration::ZERO };
-        // Many of a copy's turns end with a sync.
-        let copy_sync_time = if self.is_copying { self.sync_time * 3 / 4 } else { Duration::ZERO };
-        append_time.saturating_sub(waited + copy_sync_time + self.long_group_time).max(least)
+        // Turns with copies in them tend to overrun, as when a short copy ends with its sync.
+        let overrun = if self.is_copying { self.sync_time * 3 / 4 } else { Duration::ZERO };
+        append_time.saturating_sub(waited + overrun + self.long_group_time).max(least)
     }
 
     pub fn time_left(&self, has_backlog: bool, now: Instant) -> Duration {
