@@ -81,9 +81,7 @@ impl CrowdMeter {
     /// Whether small records needn't wait for their lease's batch in flight, because the server has CPU to spare or the turns
     /// gather them well enough.
     pub fn is_eager(&self) -> bool {
-        runtime::switch!("T_EAGER", 0) == 1
-            || self.load < 1.0
-            || (self.interval.is_some() && self.load <= EAGER_LOAD_MAX)
+        self.load < 1.0 || (self.interval.is_some() && self.load <= EAGER_LOAD_MAX)
     }
 
     fn interval_after(&self, elapsed: Duration) -> Option<Duration> {
@@ -91,9 +89,6 @@ impl CrowdMeter {
         let load = self.load;
         if load < 1.0 {
             return None;
-        }
-        if let micros @ 1.. = runtime::switch!("T_TURN", 0) {
-            return Some(Duration::from_micros(micros));
         }
         let writers: u32 = self.writers.iter().map(|word| word.count_ones()).sum();
         let writers_gap = elapsed.mul_f64(f64::from(writers) / self.frames as f64);

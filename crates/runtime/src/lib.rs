@@ -33,13 +33,3 @@ pub fn is_resource_exhaustion(error: &std::io::Error) -> bool {
     const EMFILE: i32 = 24;
     error.kind() == std::io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }
-
-/// A temporary switch for experiments.
-#[macro_export]
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -22,7 +22,6 @@ impl Driver {
         let (mut followers, mut inputs) = (Followers::default(), Inputs::default());
         let (mut actions, mut acks) = (Vec::new(), Vec::new());
         let (mut timer, mut armed_for) = (Fuse::terminated(), None);
-        let (mut held, mut next_wave) = (Vec::new(), now());
         loop {
             let mut appended = Vec::new();
             tokio::select! {
@@ -33,14 +32,6 @@ impl Driver {
             }
             std::mem::swap(&mut inputs, &mut self.inputs.lock());
             server.crowd.lock().count(inputs.writers());
-            let wave = std::time::Duration::from_micros(runtime::switch!("T_WAVE", 0));
-            if !wave.is_zero() {
-                held.append(&mut inputs.appends);
-                if now() >= next_wave && !held.is_empty() {
-                    next_wave = now() + wave;
-                    std::mem::swap(&mut held, &mut inputs.appends);
-                }
-            }
             let turn = server.turn_interval();
             let is_eager = server.crowd.lock().is_eager();
             let next_turn = turn.map(|interval| runtime::now() + interval);
@@ -66,12 +57,7 @@ impl Driver {
                 }
                 acks.extend(std::iter::from_fn(|| shard.poll_ack()));
                 self.queue_writes(shard);
-                shard
-                    .poll_timeout()
-                    .into_iter()
-                    .chain(followers.poll_timeout())
-                    .chain((!held.is_empty()).then_some(next_wave))
-                    .min()
+                shard.poll_timeout().into_iter().chain(followers.poll_timeout()).min()
             };
             self.store.submit();
             count_answers(&actions, &server);

@@ -45,9 +45,7 @@ impl<W> State<W> {
         let RunLimits { extent_bytes, total_bytes } = self.run_limits;
         match self.is_log_on_flash() {
             // A burst of short extents is left in the log, and drained from there when it is over.
-            true if (runtime::switch!("T_NORUNS", 0) == 1 || self.pacer.is_saturated())
-                && self.has_few_extents =>
-            {
+            true if self.pacer.is_saturated() && self.has_few_extents => {
                 RunLimits { extent_bytes: 0, total_bytes: total_bytes / 4 }
             }
             true => RunLimits { extent_bytes, total_bytes: total_bytes / 4 },

@@ -117,11 +117,7 @@ impl Pacer {
     /// The time until which a short group should wait for more appends, if it should.
     pub fn pause_end(&self, now: Instant) -> Option<Instant> {
         let is_crowded = self.previous.is_concurrent() && self.previous.files.len() >= CROWD_FILES_MIN;
-        Some(
-            self.last_group
-                + self.previous.interval().min(Duration::from_micros(runtime::switch!("T_GAP", 6000))),
-        )
-        .filter(|end| is_crowded && now < *end)
+        Some(self.last_group + self.previous.interval()).filter(|end| is_crowded && now < *end)
     }
 
     /// The end of the present pause, for the first caller alone.

@@ -82,7 +82,6 @@ impl Chunkserver {
         let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
         let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
-        let threads = NonZero::new(runtime::switch!("T_THREADS", 0) as usize).unwrap_or(threads);
         let builder = |threads| {
             let mut builder = node::runtime_builder(Some(threads));
             builder.on_thread_park(|| {
