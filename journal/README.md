@@ -106,6 +106,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The bulk path](the-bulk-path.md): the copies and checksums of each byte, what link-time optimisation gained, and why sending without a copy lost.
 - [What a server spends on waking threads](wake-ups.md), and why small records were slower.
 - [Lone records again](lone-records.md): a third try at small records and at a lone append, which gained nothing on a quiet machine.
+- [Lone records, a fourth time](a-step-at-a-time.md): what bounds them, applying inputs in the disk's step, and Kafka's producer on tmpfs.
 - [How fast one client appends lines](one-clients-lines.md), by each interface.
 - [Sharing a spinning disk](sharing-a-busy-drive.md): commit groups and the drain take turns, and a log on flash is drained a replica at a time.
 - [Turns on a spinning disk](turns-on-a-spinning-disk.md): one short call between two groups, writing once, a pool of segments, and a design for names in the log.
