@@ -83,3 +83,6 @@ Both led to changes. **Do those hold on real machines?** The two loads run again
 
 They do. With the full number of clients the steady p99 was 37 ms, and a sixth of the full load kept 50 ms through all three faults.
 **Does the main job then meet its target at full size, for ten minutes?** The smallest cluster for that has 144 servers, 40 client machines, and 36 that read every chunk.
+
+It didn't: [that run](where-the-time-goes.md) collapsed when its leader was starved. The leader now ends fewer leases while it is slow, and guides wait for it.
+**Is that enough at full size?** The cause was inferred from that run, and no smaller one showed it, so the same machines are needed again.
