@@ -111,6 +111,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sharing a spinning disk](sharing-a-busy-drive.md): commit groups and the drain take turns, and a log on flash is drained a replica at a time.
 - [Turns on a spinning disk](turns-on-a-spinning-disk.md): one short call between two groups, writing once, a pool of segments, and a design for names in the log.
 - [Births in the log](births.md): a spinning disk syncs new replicas' names later, and a short call waits for a turn that an append can afford.
+- [Turns by deadline](turns-by-deadline.md): a turn gets what the waiting appends have left, and copies are rationed on a busy slow disk.
 - [One pass over a group](one-pass.md): parity and checksums together, why a growing log takes two writes, and the bytes written on flash.
 - [Tuning the peers](tuning-the-peers.md): Kafka on twelve cores, BookKeeper for whole minutes, and why plain commands replaced the comparing script.
 - [Comparing six systems in one sitting](one-sitting.md): being fair to BookKeeper, and what fits in an hour.

@@ -33,6 +33,9 @@ These are alternating runs of `large/20000-files-rack`, on 32 quiet cores and tm
 
 The price is the last row: an idle lease's open chunk has two replicas for 3 s longer. Its finished chunks wait five minutes anyway.
 
+A later run of `ebff6e3a`, on an idle EPYC VM with 32 cores, had a longest append of 581 ms and followers' lag of 1.1 s. **Its p99 from 5 to 10 s was 56 ms, which misses 50.** So that target is met only narrowly, or not at all.
+The seals of 13,600 leases are still being finalized then, 64 at a time. Letting that number follow the leader's delay, as the failovers' does, is the next thing to try.
+
 **It gains nothing where the CPU is already used up.** With 5,000 files on four cores that the steady load kept 90% busy, one run of each had a longest append of 955 ms before and 941 after, and the p99 stayed high for longer.
 That pair is no fair comparison, since the new build was incremental, and its p99 before the death was 75 ms against 29.
 
@@ -41,8 +44,11 @@ That pair is no fair comparison, since the new build was incremental, and its p9
 `large/every-node-restarts` stops each node with SIGTERM. With 1,500 leases on a server, the leader had them all handed over at once, and an append waited 1.2 s on four cores, since a primary takes no appends from when it hears of the hand-over.
 Now a lease serves until its turn. That makes the whole stop longer, and a server gave up after 3 s, which fails the rest over and copies their chunks. It now gives up 3 s after its latest hand-over, or after 12 s in all.
 
-That first run also had one failover, and the coordinators' restarts cost 125 ms at most. **The change hasn't been timed in an optimised build.** An unoptimised one, with a fifth of the quiet files and a tenth of the rate, had no failover and no copy, and its longest append took 822 ms.
-The 17 copies that a restart once caused on a slow disk didn't appear in one run of that case before the change. Hand-overs that outlasted the 3 s would explain them, but that is a guess.
+That first run also had one failover, and the coordinators' restarts cost 125 ms at most. An unoptimised build with the change, a fifth of the quiet files and a tenth of the rate had no failover and no copy, and its longest append took 822 ms.
+Three optimised runs at full size, each on five cores of a busy machine, had no failover and no copy. Their longest appends took 184, 138 and 310 ms. The first was of `ebff6e3a`, and the others of `bd5f875d`.
+
+**The 17 copies that a restart once seemed to cause on a slow disk were rebalancing.** We had guessed at hand-overs that outlasted the 3 s. But that case first gives each server an empty disk, which it takes for too small to be filled.
+In a later run those disks got 58 replicas, while 53 copies were counted and no lease failed over. Without them there was no copy. Once they had been filled, four restarts that each moved a log off a disk of 10 MB/s, in 6 to 13 s, copied nothing.
 
 ## Not done
 

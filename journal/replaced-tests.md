@@ -3219,3 +3219,8 @@ The limits are unchanged up to 2 s, and beyond that they apply to each 2 s. The 
 
 A follower retried a chunk's read for a minute after a passing error, but not the opening of its reader, or the `stat` that follows. So a change of leader made the check report whole files as unread.
 All three now share that minute. An error that isn't passing, or that outlasts the minute, still fails the run.
+
+## A file that is moved in while a snapshot waits
+
+`a_file_that_is_moved_in_while_a_snapshot_waits…` moves a file 20 ms after asking for a snapshot, and relied on the snapshot's waiting that long for another file's heartbeat. After changes elsewhere, the heartbeat came within those 20 ms, so the snapshot was rightly taken before the move.
+The story now waits for a heartbeat and then appends again, so the snapshot has most of a second to wait. Its faults and its assertions are unchanged. This has had no independent check.

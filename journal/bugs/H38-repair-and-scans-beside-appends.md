@@ -1,4 +1,4 @@
-# H38: Repair and scans beside appends missed their limits on slow disks (partly open)
+# H38: Repair and scans beside appends missed their limits on slow disks
 
 ## How it showed
 
@@ -85,3 +85,7 @@ In the remaining seed the measurement ended before any copy was counted. The rev
 Since reads [take turns with commit groups](../turns-on-a-spinning-disk.md), the simulated scans get 37 to 40%. These groups take two syncs of 5 ms, so by our arithmetic no turn gives scans half and appends 50 ms. A pool would, but this disk has none, since it doesn't seek.
 
 Since [a turn is timed as a whole](../births.md#timing-a-turn-as-a-whole), they get 45% in the first seed. Longer turns gave 50 to 52% at a p99 of 48 ms, so that arithmetic was a little too gloomy.
+
+## Outcome
+
+With [turns by deadline](../turns-by-deadline.md), the simulated scans get 52 to 56% in all 16 seeds, at a p99 under 50 ms, and the test has lost its mark. The lab's two scenarios weren't run again.

@@ -50,3 +50,5 @@ All of it.
 These were of `335fd04`, which has the second sync of [L33](L33-two-damages-in-the-last-group.md), on an idle machine. One run of `kill-busiest` had a p99 of 129 ms and a longest append of 159 ms, against limits of 50 and 100. One of `pause-busiest` had a p99 of 95 ms.
 
 Since a commit group [begins early only if it is full](H126-p99-of-a-skewed-load.md#fix), the simulated test has 41 ms before the pause, and 88 and 90 after it.
+
+A trace has since shown that the copies of the open chunks are most of the cause. [Rationing them](../turns-by-deadline.md#copies-on-a-disk-that-takes-no-turns) helps in three seeds of four, and meets the limit in none.

@@ -340,7 +340,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H33](H33-a-log-that-cannot-be-compacted.md) | **Partly open** | A full disk stays full if its log can't be compacted and another program takes the reserve |
 | [H36](H36-a-needless-copy-after-a-power-cut.md) | Fixed | An ordinary power cut could raise the alarm for a coordinator's copy |
 | [H37](H37-a-panic-hung-a-librarys-caller.md) | Fixed | A panic in a background task hung the library's caller |
-| [H38](H38-repair-and-scans-beside-appends.md) | **Partly open** | Repair and scans beside appends missed their limits on slow disks |
+| [H38](H38-repair-and-scans-beside-appends.md) | Fixed | Repair and scans beside appends missed their limits on slow disks |
 | [H39](H39-a-replaced-file-came-back.md) | Fixed | A power cut could bring back, empty, a replica that a copy had replaced |
 | [H42](H42-the-scrubber-missed-its-interval.md) | Fixed | The scrubber could take longer than its interval |
 | [H44](H44-failovers-in-a-cold-start.md) | **Partly open** | A crowd's cold start causes failovers |
