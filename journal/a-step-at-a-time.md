@@ -8,7 +8,7 @@
 `scripts/bench small` has 3,000 records in flight, so twice the rate needs a round trip of 5.7 ms, and under 22 µs of the servers' twelve cores for each record. [They took](lone-records.md) 11 ms and 35 µs.
 
 - **It isn't the load, or one file's primary.** The load had twenty cores and used under four. Hot files are widened, and the busiest server's network threads were within a quarter of the mean.
-- **CPU alone nearly rules it out.** On four saturated cores, where no thread sleeps, a record still took 20 to 24 µs. That would fill twelve cores at twice the rate.
+- **CPU alone nearly rules it out.** On four saturated cores, where no thread sleeps, a record still took 20 to 28 µs, and 38 while the VM had yet to touch its memory. Even the least would nearly fill twelve cores at twice the rate.
 - **The cores aren't full, since the round trip is long.** In the sitting's last run of the old code, at 179,000 a second, they used 7.5. Of its 15.7 ms, an append spent 11.2 at its primary.
   It waited 2.8 for its lease's batch in flight, and 7.6 for the slowest replica, though a group took only 0.7 ms to write and waited 1.2 to start. The rest is queues between threads, which a starved host lengthens.
 - **A batch holds three to six records,** and is handled on three servers. So a batch's costs matter about as much as a record's.
@@ -45,7 +45,7 @@ A lone append's p50 was 0.57 ms against 0.64, in one pair of runs in the sitting
 ## The sitting on a starved host
 
 This was an EPYC VM with 32 cores, with the cluster on twelve and its data on tmpfs. Its CPUs waited 1,647 s for the host in 344 s, and less as time went on: **the old code made 66,000 a second at the start, and 179,000 at the end.** So only neighbouring rows can be compared, and those only roughly.
-Each run lasted 3 s. The switches and the harness are in the commit "Keep the switches and the harness of the trials on lone records in the history".
+Each run lasted 3 s. The harness, and the switches of all that wasn't kept, are in the commit "Keep the switches and the harness of the trials on lone records in the history".
 
 | In the order run | Thousands a second | Servers' CPU, s/GB |
 |---|---|---|

@@ -27,39 +27,16 @@ pub(crate) fn holds(outbox: &Arc<Outbox>) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::io;
-    use std::pin::Pin;
-    use std::task::{Context, Poll};
-
-    use parking_lot::Mutex;
-    use tokio::io::AsyncWrite;
-
     use super::*;
-
-    /// Lists the length of each write.
-    struct Writes(Arc<Mutex<Vec<usize>>>);
-
-    impl AsyncWrite for Writes {
-        fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, piece: &[u8]) -> Poll<io::Result<usize>> {
-            self.0.lock().push(piece.len());
-            Poll::Ready(Ok(piece.len()))
-        }
-
-        fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-            Poll::Ready(Ok(()))
-        }
-
-        fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-            Poll::Ready(Ok(()))
-        }
-    }
+    use crate::socket_writer::tests::OnePieceAtATime;
 
     #[test]
     fn messages_that_are_sent_while_corked_share_one_write_at_the_end() {
         sim_runtime::run(0, |world| async move {
             let sending = async {
-                let (outbox, writes) = (Arc::<Outbox>::default(), Arc::<Mutex<Vec<usize>>>::default());
-                let mut draining = Box::pin(outbox.drain_into(Box::new(Writes(writes.clone())), |_| false));
+                let (outbox, writer) = (Arc::<Outbox>::default(), OnePieceAtATime::default());
+                let writes = writer.lengths.clone();
+                let mut draining = Box::pin(outbox.drain_into(Box::new(writer), |_| false));
                 assert!(futures::poll!(&mut draining).is_pending());
                 let send = |count| {
                     for _ in 0..count {

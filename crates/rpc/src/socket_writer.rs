@@ -91,16 +91,20 @@ impl SocketWriter {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::future::poll_fn;
 
     use super::*;
 
     /// Like TLS to a fast reader, it takes a part of each write, and is never full.
-    struct OnePieceAtATime;
+    #[derive(Default)]
+    pub struct OnePieceAtATime {
+        pub lengths: std::sync::Arc<parking_lot::Mutex<Vec<usize>>>,
+    }
 
     impl AsyncWrite for OnePieceAtATime {
         fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, piece: &[u8]) -> Poll<io::Result<usize>> {
+            self.lengths.lock().push(piece.len());
             Poll::Ready(Ok(piece.len()))
         }
 
@@ -117,7 +121,7 @@ mod tests {
     fn a_long_write_yields_even_if_the_socket_never_fills() {
         sim_runtime::run(0, |world| async move {
             let writing = async {
-                let mut socket = SocketWriter::new(Box::new(OnePieceAtATime));
+                let mut socket = SocketWriter::new(Box::new(OnePieceAtATime::default()));
                 let mut pieces = vec![Bytes::from(vec![0; BYTES_PER_YIELD]); 3];
                 socket.load(&mut pieces, &mut Vec::new());
                 let mut written = Vec::new();
