@@ -3204,7 +3204,7 @@ Every test, checker, scenario and mutant that changed was read as a diff, by som
 | The lab's `HistoryBuilder`, `Report::needs` and `rule_of` | As strict. The checker still gets every event, and only the report's copy is thinned |
 | `a_failed_lease_is_tried_again…`, the helpers of `kafka_memory`, `moves`, `placement` and `kafka_offsets`, and two renamed fields | As strict. No demand changed |
 | `level-3.txt` | Its level is unreleased. No golden file or stored cluster of an earlier level changed |
-| `known_bugs.py` | H1030 left it with its fix. This review took out three more that are fixed, and entered four known issues that it lacked |
+| `known_bugs.py` | H1030 left it with its fix. This review took out three more that are fixed, and entered the known issues that it lacked |
 
 The lab's `follow` was tightened after its review. It compares the replicas of at least one remaining chunk in sixteen, whatever `--fetch-s` is, and a failed read of a chunk stands even if another follower read it.
 

@@ -63,7 +63,16 @@ The first version gave a slow consumer one partition for each fetch, however lit
     go build -C testing/interop/kafka-clients/go -o /tmp/crowd ./crowd
     TMPDIR=/dev/shm testing/interop/kafka-clients/go/crowd/run target/release/tallyfs /tmp/crowd
 
-**The target of 100 ms hasn't been shown to hold, since there has been no run on an idle machine.** These runs of that default load alternated, on five shared cores of a machine with 32 and a load of 45 to 130. They had the first version, in which memory was plentiful only below an eighth.
+**On an idle VM with 32 cores, that default load meets both targets,** which are a p99 of 100 ms, and a peak of a quarter over `--memory`, or 640 MiB. It has 1,700 consumers that have caught up, and 100 each that are slow, frozen and far behind.
+The build was a3877f0f, without link-time optimisation. Every delivery came, and the stragglers read 121 MB/s. These are all three runs. No earlier build was run there, so they don't show what either change gains.
+
+| p50 | p99 | The longest lag | The gateway's peak | Its CPU, in a run of 51 s |
+|---|---|---|---|---|
+| 1.7 ms | 7.6 ms | 29 ms | 392 MiB | 52 s |
+| 1.9 ms | 5.9 ms | 22 ms | 358 MiB | 54 s |
+| 1.7 ms | 5.7 ms | 32 ms | 384 MiB | 51 s |
+
+**A gateway that is starved of CPU still misses the 100 ms.** These runs of the same load alternated, on five shared cores of a machine with 32 and a load of 45 to 130. They had the first version, in which memory was plentiful only below an eighth.
 The disks' reads include searches and scrubbing. Other tests shared those cores in the second and third runs.
 
 | Build | p50 | p99 | Read from disks, for each byte sent | The gateway's peak, with `--memory` of 512 MiB |

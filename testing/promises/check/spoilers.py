@@ -1,6 +1,7 @@
 """Defects that `--spoil` plants under the probes, to show that they can fail. Each stands for a product that breaks a promise."""
 import atexit
 import os
+import re
 import sys
 
 import credentials
@@ -61,7 +62,7 @@ def cat_drops_a_record():
 def moved_files_go_unread():
     def run(cli, c, *args, **options):
         r = cli(c, *args, **options)
-        return r._replace(out=b"".join(line for line in r.out.splitlines(True) if args[0] != "cat" or b'"/archive/' not in line))
+        return r._replace(out=re.sub(rb'(?m)^.*"/(archive/|d/new\d*[13579]").*\n', b"", r.out)) if args[0] == "cat" else r
     around(Cluster, "cli", run)
 
 
