@@ -3224,3 +3224,17 @@ All three now share that minute. An error that isn't passing, or that outlasts t
 
 `a_file_that_is_moved_in_while_a_snapshot_waits…` moves a file 20 ms after asking for a snapshot, and relied on the snapshot's waiting that long for another file's heartbeat. After changes elsewhere, the heartbeat came within those 20 ms, so the snapshot was rightly taken before the move.
 The story now waits for a heartbeat and then appends again, so the snapshot has most of a second to wait. Its faults and its assertions are unchanged. This has had no independent check.
+
+## An independent review of the last changes for 0.4.0
+
+It was made in the same way as the one before, and covers the entries that follow that one.
+
+| Changes | Verdict |
+|---|---|
+| `cost_to_writers` in `slow_failovers.rs` (764e0259) | **Looser.** Its limits were scaled after a case had failed them. A failover that takes longer now earns a larger allowance, and the story sets no limit on that time. Requests to coordinators aren't scaled. The story is new in this release, and its author found that the earlier code still fails it |
+| `follow` compares a sample, and keeps failed reads (e2d4c75d) | Stricter than at the last review. It is still looser than at c88a1763, since up to fifteen chunks in sixteen may go uncompared |
+| `follow` retries the opening of a reader, and `stat` (b370e98f) | Looser only about time: a passing error there no longer fails the run. They share the minute that the read had, and no record's check changed |
+| `leases_that_begin_together_end_apart` | As strict. It still demands sixteen ends, and at most four in a minute |
+| `a_file_that_is_moved_in_while_a_snapshot_waits…` | As strict. It now reaches its case on purpose, and has the same assertions |
+| `scans_get_half_of_the_spare_bandwidth` | Stricter. It loses its mark, and keeps its demands |
+| `wire.py`, and the socket in `a_long_write_yields…` | As strict. The first skips a notice's body, where it took that for the next reply |

@@ -19,6 +19,7 @@ UNFILED = {
     "missed time limits on a starved machine": [12, 28, 29, 67, 89, 235],
     "a Kafka producer's old id under another token": [101],
     "an unacknowledged frame that rots after a power cut": [12, 67, 104],
+    "clients that flood the coordinators of a slow leader": [12, 15],
     "a storm of connections when a rack dies": [12, 127],
     "a reader that waits at a failover during a restore": [138],
     "a Kafka retry behind a gateway that was both cut off and paused": [238],
