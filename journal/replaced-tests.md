@@ -3238,3 +3238,9 @@ It was made in the same way as the one before, and covers the entries that follo
 | `a_file_that_is_moved_in_while_a_snapshot_waits…` | As strict. It now reaches its case on purpose, and has the same assertions |
 | `scans_get_half_of_the_spare_bandwidth` | Stricter. It loses its mark, and keeps its demands |
 | `wire.py`, and the socket in `a_long_write_yields…` | As strict. The first skips a notice's body, where it took that for the next reply |
+
+## A late forget of a server that had run on another's disks
+
+This has had no independent check. Seed 1000000680 failed at 052e778e, because a `Forget` that had been held back succeeded after its server had been heard from with a working disk.
+That server had started on copies of a paused server's disk, and lost that disk again when the other came back. The request forgot only the server's own disk, which had been absent since before its caller looked, as S22 allows.
+The checker now accepts such a success only if every disk that the heartbeat showed working belongs to another server, and hasn't been forgotten. The seed passes with that at the same commit.

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use client::{Change, Client};
+use coordinator::catalog::{Catalog, DiskState};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use protocol::Request;
@@ -63,7 +64,7 @@ async fn hold_mode(client: Client, server: &Node) -> Option<Delivery> {
 }
 
 /// The request is kept only if the server is heard from, with a working disk, after its caller has looked.
-async fn hold_forget(cluster: &Cluster, client: Client, server: &Node) -> Option<Delivery> {
+async fn hold_forget(cluster: &Rc<Cluster>, client: Client, server: &Node) -> Option<Delivery> {
     let late = Forget { addr: server.addr.clone(), disk: None }.prepare(&client).await.ok()?;
     let config = &cluster.settings.coordinator;
     runtime::sleep(2 * config.repair.tick_interval).await;
@@ -72,15 +73,29 @@ async fn hold_forget(cluster: &Cluster, client: Client, server: &Node) -> Option
         loop {
             let exchange = cluster.next_exchange(Heartbeat::METHOD).await;
             let Some((heartbeat, _)) = exchange.granted::<Heartbeat>() else { continue };
-            let is_working = heartbeat.disks.iter().any(|disk| disk.health != DiskHealth::Failed);
-            if is_working && *exchange.caller == *server.machine.name() && exchange.asked_at > since {
-                return;
+            let working = heartbeat.disks.iter().filter(|it| it.health != DiskHealth::Failed);
+            let working = Vec::from_iter(working.map(|it| it.disk));
+            if !working.is_empty() && *exchange.caller == *server.machine.name() && exchange.asked_at > since
+            {
+                return working;
             }
         }
     };
-    runtime::timeout(config.heartbeat_timeout, until_heard).await.ok()?;
+    let working = runtime::timeout(config.heartbeat_timeout, until_heard).await.ok()?;
+    let (cluster, addr) = (cluster.clone(), server.addr.clone());
     let delivery = async move {
-        on_answer("a late forget", client.call(&late).await.ok(), None);
+        let answer = client.call(&late).await.ok();
+        // A server that ran on copies of another's disks may since have lost them, and its own have been absent all along.
+        let have_all_left = |catalog: &Catalog| {
+            working.iter().all(|id| {
+                let disk = catalog.disk_number(*id).map(|number| catalog.disk(number));
+                disk.is_some_and(|it| {
+                    it.state != DiskState::Destroyed && catalog.find_server(&addr) != Ok(it.server)
+                })
+            })
+        };
+        let newest = cluster.catalogs.all().into_iter().map(|(_, it)| it).max_by_key(|it| it.info().index);
+        on_answer("a late forget", answer.filter(|()| !newest.as_ref().is_some_and(have_all_left)), None);
         runtime::cover("a late forget arrives");
     };
     Some(delivery.boxed_local())
