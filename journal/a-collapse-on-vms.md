@@ -109,3 +109,5 @@ The p99 was 3 ms from 10 s after all clients had started at once, and 36 ms from
 | Curing H44 and BP4 | [H44](bugs/H44-failovers-in-a-cold-start.md) is reproduced only on a simulated server that runs 300 steps a second. In BP4, a first freeze of 300 ms looks like a pause until it ends, and a pause may stall appends for only that long |
 
 A sudden overload of a cluster that had been quick still costs each waiting client one handshake. A server that is at its limit of connections still refuses further clients, and no lease moves for that.
+
+A connection that had been accepted within 500 ms at first stood in for a probe. That covered a new client's first check, and so a cut during its handshake stalled it for up to 1.9 s, where two tests allow 1 s. It now stands in for 250 ms.

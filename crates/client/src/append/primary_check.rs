@@ -120,8 +120,7 @@ impl PrimaryCheck {
     async fn examine_silence(&self, sender: &FileSender, lease: &Lease, silence: &mut Silence) -> Finding {
         let (client, config, addr) = (&sender.client, sender.client.config(), &lease.primary().addr);
         // A connection that has just been accepted has shown what a probe would.
-        let is_accepted =
-            silence.count.connection.handshake_age().is_some_and(|age| age < 2 * config.ping_delay);
+        let is_accepted = silence.count.connection.handshake_age().is_some_and(|age| age < config.ping_delay);
         let grace = sender.inspect(lease.id.version, |it| it.route.patience(GRACE));
         if !is_accepted && !self.is_within_reach(config, lease, grace).await {
             silence.was_cut = true;
