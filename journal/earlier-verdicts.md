@@ -143,6 +143,46 @@ Only seeds 101, 201, 301, 311, 314, 401 to 406 and 408, and the rows named "prob
 
 Seed 103 was planned for 3498403 too, and was not started for lack of time. The runs on 844e566 came after [two repairs to the check](replaced-tests.md#two-faults-in-the-check-of-the-promises).
 
+## Two development builds of 0.4.0, a8b58da3 and 90341944
+
+The machine was short of CPU, and the list had 212 promises. No random run read a wrong record, or saw a read end well without an acknowledged one.
+
+Every probe ran on a8b58da3, where each promise has its worst [verdict](../testing/promises/check/README.md). `kafka_secured` couldn't start its cluster there, and held on 90341944.
+
+| Verdict | Count | Promises |
+|---|---|---|
+| `BROKEN` | 9 | 2, 11, 12, 13, 26, 67, 69, 98, 186 |
+| `OPEN BUG` | 33 | 6, 14, 15, 24, 25, 27 to 29, 41, 70, 72 to 74, 76 to 79, 82, 84, 89, 90, 102, 108, 116 to 118, 134, 135, 156, 187, 189, 194, 208 |
+| `LIMITED` | 1 | 55 |
+| `held` | 95 | 137, and the others from 1 to 129 |
+| `not exercised` | 74 | The rest |
+
+`OPEN BUG` goes by the known issues of that commit.
+
+| Promises | Where | What happened |
+|---|---|---|
+| 26 | `three_clones` | Beside clones of all three servers, `cat` exited 0 without acknowledged records. When the originals returned, it stopped at the loss, and the alarms' commands copied them |
+| 26 | `two_images_with_timeout` | With `--third-disk-timeout`, which is off by default, two fresh images made `cat` exit 0 with 10 of 20 records |
+| 67, 69 | `ruined_tables`, `separate_log` | A seal waited for an operator, though no frame was lost (H32, H63) |
+| 12, 186 | `site_power_cut_on_defaults` | If a server stays dead after a power cut, readers of its open files get an error until an operator runs `server forget` (H970) |
+| 13 | `silent_witnesses` | Restarted coordinators serve nothing while two of three chunkservers are down (L210) |
+| 2 | `two_old_images`, `two_images_with_timeout` | They also serve nothing while two of six are on old images and a third is away. Every record is read once it returns (L210) |
+| 2, 11, 98 | `two_new_images`, `three_clones`, `separate_log` | These expected 0.3.0's behaviour. They [were changed](replaced-tests.md#the-check-of-the-promises-for-040), and those checks held on 90341944 |
+| 1, 4, 11, 12, 33, 51, 55, 71 | The random run with seed 1403 | At a load average of 250, about 200 secured commands couldn't reach a coordinator in time. One was the last read of a file, whose 158 records therefore count as missing. One `append` aborted after its error |
+
+Each run's seed was chosen beforehand, and each output lists all 212 promises. The upgrades were from 0.3.0.
+
+| Output | Options | Broken |
+|---|---|---|
+| [Every probe, and a random run, on a8b58da3](../testing/promises/verdicts/a8b58da3.txt) | `--seed 1402 --jobs 6` | As above |
+| [30 probes and a random run on 90341944](../testing/promises/verdicts/90341944-seed1403.txt) | `--seed 1403 --secure --jobs 7` | 1, 2, 4, 11, 12, 26, 33, 51, 55, 67, 71. Three probes met harness errors |
+| [18 probes, those three among them, and a random run](../testing/promises/verdicts/90341944-seed1404.txt) | `--seed 1404 --jobs 4` | None |
+| [A secured random run](../testing/promises/verdicts/90341944-seed1405.txt) | `--seed 1405 --secure --probes none` | None |
+
+Two trial runs of 15 and 4 probes, with seed 1401, showed which probes had to change, and aren't kept. `--source`, `--spoil` and `selftest.py` weren't run. For [48 promises](../testing/promises/PROMISES.md#broadened-as-of-commit-1542b66d), the probes were written for an earlier and narrower wording.
+
+[A second check](../testing/promises/verdicts/f8779cfb-second-check.md) judged an earlier build with its own harness, and reached some promises that this one doesn't.
+
 ## The last check of 0.3.0, on a6c7048e
 
 [Every probe and a random run](../testing/promises/verdicts/a6c7048e.txt) had seed 1301, and broke promises 2, 12, 13, 26, 32, 67, 69, 89 and 186. It found [W986](bugs/W986-a-follower-began-at-old-records.md), and [two probes](../testing/promises/verdicts/2847be89-probes.txt) ran again on the fix.

@@ -3184,7 +3184,7 @@ Every test, checker, scenario and mutant that changed was read as a diff, by som
 | The simulated network resets a gateway's append connection at its close (e3f5bf57) | A batch that is already on the wire at the close, and arrives late. The model drops all that hasn't been delivered, and a real reset drops only what the sender still holds | The model is kinder than a network. The known issues admit the case of a proxy, but no seed can now reach it |
 | X11's two tests (b17f7936) | They were expected to fail, and now demand the stop that they called a bug | It is right, since an honest writer can send the same bytes. But X11 is still a known issue, and has no marked test for this |
 | `a_server_holds_exactly_its_leases…` (8fc7f39f) | The hint on idling in an assignment | The hint affects only when a lease is given back. Every other field is still compared |
-| The suite builds without link-time optimisation (214c0c5f) | A fault that only the shipped build has | The check of the promises ran on a build that has it |
+| The suite builds without link-time optimisation (214c0c5f) | A fault that only the shipped build has | The check of the promises ran on a build without it too. So only the benchmarks, which verify their records, have run the build that is shipped |
 
 ### As strict, or stricter
 
@@ -3244,3 +3244,12 @@ It was made in the same way as the one before, and covers the entries that follo
 This has had no independent check. Seed 1000000680 failed at 052e778e, because a `Forget` that had been held back succeeded after its server had been heard from with a working disk.
 That server had started on copies of a paused server's disk, and lost that disk again when the other came back. The request forgot only the server's own disk, which had been absent since before its caller looked, as S22 allows.
 The checker now accepts such a success only if every disk that the heartbeat showed working belongs to another server, and hasn't been forgotten. The seed passes with that at the same commit.
+
+## An independent review of the late forget
+
+The excuse of 31c46ce7 is **looser**, but only as far as its case needs. Every disk that was heard from must still be in the catalog, undestroyed, and under another server. A late request that destroyed any of them still fails the seed.
+
+## The probe `planned_changes`
+
+Its author changed it after it failed on e689eeae, and nobody else has checked that. It read `stat` as soon as its writers had ended, and got 2,672 for 2,762 records, all of which `cat` had just given at their acknowledged offsets.
+That count is documented to lag by a second. The probe now waits for 3 s, and still demands the exact count.

@@ -42,6 +42,7 @@ def planned_changes(p):
     else:
         stored = {tuple(identify(frame)) for frame in parse(c.must("cat", "/calm", "--format", "json"))}
         acked = {(writer.name, seq, offset) for writer in writers for seq, _, _, _, offset in writer.sent}
+        time.sleep(3)  # The counts of `stat` can lag by a second.
         count = c.json("stat", "/calm")["records"]
         p.expect(229, stored == acked and count == len(acked), f"{len(acked)} records are stored as {count}, {len(acked - stored)} elsewhere")
 
