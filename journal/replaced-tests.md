@@ -3253,3 +3253,9 @@ The excuse of 31c46ce7 is **looser**, but only as far as its case needs. Every d
 
 Its author changed it after it failed on e689eeae, and nobody else has checked that. It read `stat` as soon as its writers had ended, and got 2,672 for 2,762 records, all of which `cat` had just given at their acknowledged offsets.
 That count is documented to lag by a second. The probe now waits for 3 s, and still demands the exact count.
+
+## A late writer's record behind a void
+
+This has had no independent check. In seed 7500129 at da95924b, an operator gave up on an unacknowledged frame that only two disks had had, and the leader then told a late writer that its record was stored just after that void.
+`saved_on_three` demanded that three disks begin with all that the secondary had taken, including the frame that was given up on. The checker now expects the void in its place, if it begins where an operator gave up and lies beyond all that had been acknowledged.
+It demands the other bytes on three disks as before, and the seed passes with that.

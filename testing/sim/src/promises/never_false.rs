@@ -82,6 +82,7 @@ pub(crate) fn on_findings(cluster: &Cluster, request: &FindRecords, findings: &[
 
 /// Counts a chunk as acknowledged through the frame at `position`.
 fn acknowledge_frame(cluster: &Cluster, handle: Handle, position: usize) -> Option<Header> {
+    note_voids_before(cluster, handle, position);
     if cluster.wire_state.borrow().chunks.get(&handle).is_none_or(|chunk| chunk.bytes.len() <= position) {
         note_unanswered_frames(cluster, handle, position);
     }
@@ -90,6 +91,29 @@ fn acknowledge_frame(cluster: &Cluster, handle: Handle, position: usize) -> Opti
     let (header, _) = frames(chunk.bytes.get(position..)?).next()?;
     chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
     Some(header)
+}
+
+/// An operator may have given up on an earlier frame that a secondary took but nobody acknowledged. The disks then owe its void.
+fn note_voids_before(cluster: &Cluster, handle: Handle, position: usize) {
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let given_up = wire_state.file(handle.lease.file).given_up.clone();
+    let start = cluster.chunk_size().start_of(handle.index);
+    let Some(chunk) = wire_state.chunks.get_mut(&handle).filter(|_| !given_up.is_empty()) else { return };
+    for (server, disk) in cluster.servers.iter().flat_map(|it| it.disks.iter().map(move |disk| (it, disk))) {
+        let copy_voids = |_, _, bytes: &[u8]| {
+            let (mut at, mut is_given_up) = (0, false);
+            for (header, _) in frames(bytes) {
+                let known = at..(at + header.frame_bytes()).min(chunk.bytes.len());
+                is_given_up =
+                    header.kind == Kind::Void && (is_given_up || given_up.contains(&(start + at as u64)));
+                if is_given_up && (chunk.acknowledged_bytes..position).contains(&at) && !known.is_empty() {
+                    chunk.bytes[known.clone()].copy_from_slice(&bytes[known]);
+                }
+                at += header.frame_bytes();
+            }
+        };
+        server.durable_replicas_on(disk, |it| it == handle, copy_voids);
+    }
 }
 
 /// A seal can keep batches that no secondary answered, so a lease's frames are read from the disks, through the one at
