@@ -123,3 +123,9 @@ The servers' logs show damage still being discovered for most of that time. The 
 Whether the gap to `444491b` comes from the build or from the code wasn't settled. The scenario hasn't been changed.
 
 The pause now counts only the time that a read had the drive, and not its waits for a turn or a thread. At a load average of about 110 that showed no gain: three pairs of runs, side by side, took 5.1 to 7.9 s with it and 5.8 to 6.6 s without. It wasn't tried on a host as starved as the one that failed.
+
+## Discards wait for last copies
+
+`the_last_copies_are_rescued_ahead_of_the_verification_of_seals` failed after unrelated changes had moved its timing. Its log showed why: two excess replicas were discarded, and each voided the receipt of every copy that was under way to that disk (S20).
+The 14 copies that the first caught had to be verified again, which took 78 s on those disks, and the ten chunks that were still at one copy matched the ten that the second caught.
+An excess replica now stays while a last copy is being made to its disk, and a later audit discards it. Trimmed and removed chunks are deleted as before, since they void no receipt. The test is unchanged.

@@ -99,8 +99,17 @@ pub async fn discard_parts(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[I
         return true;
     }
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
+    // Discarding an excess replica voids the receipts of the copies that are under way to its disk, so it waits for last copies.
+    let is_rescuing = leader.repair.rescues.lock().get(&disk).is_some_and(|it| Arc::strong_count(it) > 1);
+    let must_wait = |item: &Item| {
+        is_rescuing
+            && item.piece.is_none()
+            && matches!(classify(&catalog, disk, item), ReplicaState::Excess(_))
+    };
     let can_discard = |item: &Item| {
-        status_table.status(disk).liveness.is_up() && can_discard(leader, &catalog, &status_table, disk, item)
+        status_table.status(disk).liveness.is_up()
+            && !must_wait(item)
+            && can_discard(leader, &catalog, &status_table, disk, item)
     };
     let (items, replicas): (Vec<_>, Vec<_>) =
         unwanted.iter().copied().filter(can_discard).partition(|item| item.piece.is_some());

@@ -103,6 +103,8 @@ pub(crate) struct Repair {
     pending_discards: Mutex<BTreeMap<DiskNumber, Vec<Item>>>,
     /// The disks that have yet to answer a discard which is no longer waited for, and when that was sent.
     late_discards: Mutex<BTreeMap<DiskNumber, Instant>>,
+    /// Each last copy that is being made holds a clone of its target's entry.
+    rescues: Mutex<BTreeMap<DiskNumber, Arc<()>>>,
     totals: Mutex<RepairTotals>,
     /// The latest scan found nothing to move, but a disk that awaits its share couldn't be offered any.
     is_rebalance_paused: AtomicBool,
@@ -131,6 +133,7 @@ impl Repair {
             audits: Mutex::default(),
             pending_discards: Mutex::default(),
             late_discards: Mutex::default(),
+            rescues: Mutex::default(),
             totals: Mutex::default(),
             is_rebalance_paused: AtomicBool::new(false),
             stoppable: Mutex::default(),
