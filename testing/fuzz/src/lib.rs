@@ -7,7 +7,7 @@ mod targets;
 mod wide_files;
 
 pub use targets::TARGETS;
-pub use targets::messages::methods;
+pub use targets::messages::{NOTICE_METHODS, methods};
 
 /// The most that a target may allocate at once. No input is over a few hundred bytes, so anything that needs this much
 /// has trusted a length that it was given.

@@ -58,6 +58,7 @@ fn every_request_is_fuzzed() {
         }
     }
     let mut fuzzed = tallyfs_fuzz::methods();
+    fuzzed.extend(tallyfs_fuzz::NOTICE_METHODS);
     // A guide's requests take their numbers from those that it passes on.
     fuzzed.retain(|method| *method < 20_000);
     // A held poll takes its number from the poll that it holds, which the scan can't work out.

@@ -1,7 +1,8 @@
-//! The handshake, the envelope, and every request and reply.
+//! The handshake, the envelope, and every request, reply and notice.
 
 use bytes::BytesMut;
 use protocol::messages::Visitor;
+use protocol::messages::guides::{LeaseMoved, Notice};
 use protocol::messages::relay::Relayed;
 use protocol::wire::{self, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 use protocol::{Authorization, ChunkSize, ClusterId, Refusal, Request};
@@ -69,7 +70,11 @@ fn visit_requests(visitor: &mut impl Visitor) {
     consensus::visit_requests(visitor);
 }
 
+/// The methods of the notices that are fuzzed.
+pub const NOTICE_METHODS: [u16; 1] = [LeaseMoved::METHOD];
+
 pub fn run(input: &[u8]) {
+    decode::<LeaseMoved>(&Message { input: Input::new(input), is_reply: true }.bytes_like::<LeaseMoved>());
     let mut input = Input::new(input);
     match input.any() {
         Subject::Request(nth) => choose(nth, Message { input, is_reply: false }),
