@@ -3259,3 +3259,10 @@ That count is documented to lag by a second. The probe now waits for 3 s, and st
 This has had no independent check. In seed 7500129 at da95924b, an operator gave up on an unacknowledged frame that only two disks had had, and the leader then told a late writer that its record was stored just after that void.
 `saved_on_three` demanded that three disks begin with all that the secondary had taken, including the frame that was given up on. The checker now expects the void in its place, if it begins where an operator gave up and lies beyond all that had been acknowledged.
 It demands the other bytes on three disks as before, and the seed passes with that.
+
+## An independent review up to 6618bd80
+
+| Changes | Verdict |
+|---|---|
+| `note_voids_before` (e533fca4) | **Looser,** and narrowly so. The checker now takes a void's bytes from a disk, but only from where an operator gave up, and only beyond all that was acknowledged. The voids that follow that one are believed too |
+| `every_request_is_fuzzed` (6618bd80) | Stricter. The notice that it now lists is decoded from every input, and it still demands the exact list |
