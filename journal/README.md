@@ -163,7 +163,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sharing the leader](sharing-the-leader.md): a fair queue charges each request what it cost, and the Raft log pushes back.
 - [50,000 clients](fifty-thousand-clients.md): 3 GB/s for ten minutes on 214 VMs, a leader swamped by moves, and a check that fell behind.
 - [Guides](guides.md): a stalled client makes little more work than a healthy one, and a lease's servers answer its clients.
-- [Where the time goes](where-the-time-goes.md) at full size: needless moves of leases, a storm of connections, and starved clients that feed their own overload.
+- [Where the time goes](where-the-time-goes.md) at full size: ten minutes at 3 GB/s, a p99 of 237 ms, and an attempt that collapsed.
+- [Where it went before guides](where-the-time-went-before-guides.md): needless moves of leases, a storm of connections, and starved clients that feed their own overload.
 - [The timers of a power cut](the-timers-of-a-power-cut.md): leases run out beside the other waits, and no evidence can replace those.
 - [Restarting a large coordinator](restarting-a-large-coordinator.md): the fleet costs more than the table, which now stays packed, and 300 million chunks take 6.5 s.
 - [Stays](stays.md): coordinators with no leader keep leases live, and how a leader learns of that.

@@ -17,5 +17,5 @@ This is one run of commit `3f849708`, with `tallyfs-lab load`. 3,000 secured cli
 | 200 | 15 and **82** | 103 and 18 | 14 and 28 | 15, and 100 on the worst |
 | 280 | 46 and **4,598** | 140 and 19 | 17 and 30 | 100 |
 
-The busiest servers received 145 MB/s at the second step and 183 at the third, and a tunnel has carried [144 on one connection](where-the-time-goes.md#the-table). A commit group never averaged 3 ms.
+The busiest servers received 145 MB/s at the second step and 183 at the third, and a tunnel has carried [144 on one connection](where-the-time-went-before-guides.md#the-table). A commit group never averaged 3 ms.
 So this bounds a server from below, and says little about one with a real network. It does say that 144 such servers carry 3 GB/s with almost nothing to spare once a rack has died.

@@ -4,7 +4,7 @@
 
 ## The problem
 
-In [the run at full size](where-the-time-goes.md), the middle server received 67 MB/s and the busiest 130, on links that carry about 145. In a later run of a sixth of that size the busiest received 167, and held its appends for a mean of 85 ms.
+In [the run at full size](where-the-time-went-before-guides.md), the middle server received 67 MB/s and the busiest 130, on links that carry about 145. In a later run of a sixth of that size the busiest received 167, and held its appends for a mean of 85 ms.
 
 `on_noisy_hosts_no_server_receives…` in the coordinator's tests shows the same, with 48 equal servers whose delays are noisy. A disk's slowness could fall at any lucky moment, but rose only for a lag beyond the noise.
 A disk that seemed fast was given more, and keeping up with that seemed to confirm it. After three minutes, equal disks had slownesses from 0.5 to over 2.6, and loads from 1 to 127 MB/s.

@@ -6,7 +6,7 @@ A client sends its calls to one follower, which relays them. It closes the conne
 
 ## The problem
 
-In [the run at full size](where-the-time-goes.md) the leader held a descriptor for each client, and refused any beyond 13,125. Each client asked it for the members every 5 s.
+In [the run at full size](where-the-time-went-before-guides.md) the leader held a descriptor for each client, and refused any beyond 13,125. Each client asked it for the members every 5 s.
 When the leader died, every client searched the other four for its successor, which made 8,000 handshakes a second and stalls of 4.6 s.
 
 ## How it works, and why

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the run at full size](where-the-time-goes.md), clients opened 25,000 connections a second with no fault. Those on starved machines opened three times as many as the others, and had 295 leases moved.
+In [the run at full size](where-the-time-went-before-guides.md), clients opened 25,000 connections a second with no fault. Those on starved machines opened three times as many as the others, and had 295 leases moved.
 Every writer also asked the leader for each new lease ([H316](bugs/H316-an-overloaded-leader-makes-more-work.md)), and for a file token every 20 s.
 
 We read the client for each way in which waiting made it do more.

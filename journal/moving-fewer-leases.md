@@ -5,7 +5,7 @@ The code is [`balance/spells.rs`](../crates/coordinator/src/balance/spells.rs) a
 
 ## The problem
 
-In [the run at full size](where-the-time-goes.md), the leader moved 28 leases a second off "slower" disks, with no fault, and 7% of appends met a new lease. That run's meters show why the moves bought nothing.
+In [the run at full size](where-the-time-went-before-guides.md), the leader moved 28 leases a second off "slower" disks, with no fault, and 7% of appends met a new lease. That run's meters show why the moves bought nothing.
 
 | From 60 to 130 s, over 144 servers | |
 |---|---|

@@ -145,7 +145,7 @@ On 56 servers, 3,000 clients appended **2,000 MB/s for a minute with a p99 of 23
 With TLS the p99 was 58 ms, which **misses** 50. While the clients were all starting, appends took up to 2.2 s, which **misses** 1 s.
 
 On 144 servers, 50,000 writers on 12,500 clients appended 2,993 MB/s for three minutes with TLS and retention, and every record checked clean (`50000-clients-short`, one run).
-But [the p99 was 2.4 s, and faults stalled appends for up to 93 s](where-the-time-goes.md). That size hasn't been run since clients stopped calling the leader.
+But [the p99 was 2.4 s, and faults stalled appends for up to 93 s](where-the-time-went-before-guides.md). That size hasn't been run since clients stopped calling the leader.
 
 On 24 servers, [50,000 separate secured clients](the-control-plane-on-vms.md) sent 65,000 records of 1 KiB a second with a p50 of 18 ms and **a p99 of 92, which misses 50**, on VMs where a plain exchange had a p99 of 25 to 50 ms.
 The longest append took **1.1 s at a server's death, 1.3 at a rack's** and 0.5 at the leader's, where the targets are 0.5, 1 and 2 s.

@@ -1,7 +1,7 @@
 # How long a lease stays put
 
 **The rule below has been replaced.** A lease now lasts for a tenth of its file's retention, between 20 s and an hour, less up to a quarter by its id (`coordinator/src/lease/age.rs`).
-At full size, [a change of lease made a third of the slow appends](where-the-time-goes.md), and the life of a lease matters to little else than what retention and the disks' logs keep beyond the rule.
+At full size, [a change of lease made a third of the slow appends](where-the-time-went-before-guides.md), and the life of a lease matters to little else than what retention and the disks' logs keep beyond the rule.
 The one rule replaces the minute, the ten minutes and the exception for wide files. A limit on size counts too, or a quiet lease would hold a wide file's retention back for an hour.
 A concurrent lease's range is still sized for ten minutes at most, since what it leaves unused is lost. The price is that a file with no retention leaves up to an hour of a lease's appends on three disks.
 

@@ -81,8 +81,11 @@ The same 45 machines run the load above with their logs, metrics and profiles ke
 On `ebff6e3a` the first load collapsed after one server's death, since one primary had reached its limit of connections. The second showed that the links' loads were uneven, but has no verdict: we ended it before its slowest reader had finished.
 Both led to changes. **Do those hold on real machines?** The two loads run again, side by side, each on its own machines.
 
-They do. With the full number of clients the steady p99 was 37 ms, and a sixth of the full load kept 50 ms through all three faults.
+They did, in one run of `bd5f875d`, though its hosts stole under 1% of most machines' CPU. With the full number of clients the steady p99 was 37 ms, and all 8,783,321 records were clean.
+The longest appends after the three faults took 1.2, 2.2 and 3.1 s, which misses the goals. We went on, since a sixth of the full load, which gives each server its real share, met them.
 **Does the main job then meet its target at full size, for ten minutes?** The smallest cluster for that has 144 servers, 40 client machines, and 36 that read every chunk.
 
-It didn't: [that run](where-the-time-goes.md) collapsed when its leader was starved. The leader now ends fewer leases while it is slow, and guides wait for it.
+It didn't: [that run](where-the-time-goes.md#the-attempt-that-collapsed) collapsed when its leader was starved. The leader now ends fewer leases while it is slow, and guides wait for it.
 **Is that enough at full size?** The cause was inferred from that run, and no smaller one showed it, so the same machines are needed again.
+
+[It sustained the rate, and missed the p99](where-the-time-goes.md).

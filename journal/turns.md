@@ -89,7 +89,7 @@ A message still costs a boxed future and several small allocations, and a follow
 
 ## What a primary waited for in the large run
 
-In [that run](where-the-time-goes.md) a primary took 15.9 ms, where an exchange and a durable write needed 4.7. We went through its machines' samples, in 1,734 windows of 5 s.
+In [that run](where-the-time-went-before-guides.md) a primary took 15.9 ms, where an exchange and a durable write needed 4.7. We went through its machines' samples, in 1,734 windows of 5 s.
 
 - Waiting for the slower of two exchanges explains 1.8 ms, going by their histogram.
 - It isn't the hosts. The mean was 13.6 ms in the fifth of the windows with the least CPU stolen, and 16.4 in the fifth with the most.

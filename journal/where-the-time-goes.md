@@ -1,92 +1,87 @@
 # Where the time goes at full size
 
-## The question
-
-**With 50,000 secured writers at 3 GB/s, which appends are the slow ones, and what were the machines doing meanwhile?** [The last such run](fifty-thousand-clients.md) had a p99 of 6.7 s, and didn't trace it.
-One machine can't carry this load. The smallest cluster that can is that run's, which has a rack to spare.
+**50,000 separate secured clients sustained 3,000 MB/s for ten minutes through three faults, and all 91,372,437 records checked clean. But the p99 was 237 ms, which misses 50.**
+The attempt before it collapsed. [An earlier build](where-the-time-went-before-guides.md) had a p99 of 2.4 s on a quarter of the clients.
 
 ## The run
 
-This is one run of `large/50000-clients-short` on commit `a8b58da3`, on the defaults, with TLS and a retention of 60 s. It had 144 servers, 40 client machines and 24 that read every chunk, all of four cores, and five coordinators of eight.
-**It is short of the target's size in two ways.** The 50,000 writers shared 12,500 clients, since a leader with 20,000 descriptors takes no more. And there were no quiet files or consumers, only 300 busy files and 100 followers.
+This is one run of `large/50000-clients` on commit `e689eeae`, built without link-time optimisation, on the defaults. It had 300 busy files, 20,000 quiet ones and 10,000 consumers.
+A retention of 100 s was in force throughout, so a busy lease lasted 20 s. There were 144 servers in twelve racks, 40 client machines and 36 that read every chunk, all of four cores, and five coordinators of eight.
 
 The machines were VMs on shared hosts. Their traffic went through tunnels that use their cores, and their processors differ by up to a factor of two. [The lab's page](../testing/lab/README.md#where-the-time-goes) has the commands.
-**All 12,743,755 acknowledged records were judged, with no violation,** and 2,993 MB/s were acknowledged from 60 s on. Sixteen appends were told that their outcome was unknown, since retention had taken their leases while they stalled.
+Every record was read from one replica, and 98,160 replicas were compared. Those of 3,745 chunks weren't, nor were those that retention had dropped.
 
 ## The table
 
-*Half*, *90%* and *last* are over the 40 client machines, or the 144 servers. The steady phase is from 60 to 130 s.
+*Half*, *90%* and *last* are over the 40 client machines, or the 144 servers. No machine is left out. The figures are from 60 to 660 s, unless a row says otherwise.
 
 | | Half | 90% | Last | The limit |
 |---|---|---|---|---|
-| **Single appends, steady.** Over all machines, the p50 was 20.5 ms and the p99 2,410 ms | | | | |
-| A client machine's p50, ms | 19.5 | 27.2 | 42.5 | 5.3 idle, and about 11 under this load |
-| Its p99, ms | 429 | 4,366 | 6,917 | 25 to 50 under this load |
-| **Each phase: a client machine's longest append, s** | | | | |
-| Every client starts, 0 to 60 s. A writer's first append had a p50 of 0.54 and a p99 of 4.1 | 4.0 | 5.1 | 8.4 | About 0.03 |
-| Steady, with no fault | 3.7 | 8.7 | 21.9 | Not measured |
-| A server is killed at 130 s | 0.65 | 1.2 | 92.5 | About 0.04 |
-| A rack of twelve is killed at 155 s | 1.1 | 5.4 | 82.7 | About 0.04 |
-| The leader is killed at 195 s | 4.6 | 8.6 | 43.6 | 0 for an append that keeps its lease |
-| **Each phase: seconds until a client machine's last stall of 1 s had ended** | | | | |
-| After the server's death | 0 | 3.2 | 109 | 0 |
-| After the rack's | 1.2 | 24.1 | 84.0 | 0 |
-| After the leader's. Stalls were still beginning when the load ended, 35 s later | 36.1 | 37.7 | 51.9 | 0 |
-| **A server, steady** | | | | |
-| Computing in Tallyfs, with its system calls, % of four cores | 20 | 25 | 27 | |
-| Sending and receiving in the tunnel and the kernel's threads, % | 26 | 32 | 36 | |
-| Stolen by the host, % | 8 | 20 | 32 | |
-| Idle while a thread waits for the disk, % | 4 | 5 | 5 | |
-| Idle, waiting for the network, % | 42 | 61 | 75 | |
-| The disk is busy, % of the time | 37 | 42 | 46 | |
-| Written, MB/s | 81 | 114 | 150 | 2,300 alone, for a moment |
-| Received, and about as much sent, MB/s | 67 | 100 | 130 | 144 on one connection |
-| From a record's arrival at its primary to its acknowledgement, mean ms | 15.9 | 19.2 | 37.4 | 4.7 under this load |
-| A plain exchange of 46 KiB with another server, mean ms | 4.4 | 6.6 | 10.7 | 2.5 idle |
-| Its p99 is within, ms | 25 | 50 | 100 | 7.2 idle |
-| **A client machine, steady** | | | | |
-| Computing in the clients and their load, % | 17 | 19 | 21 | |
-| Sending in the tunnel and the kernel's threads, % | 19 | 22 | 25 | |
-| Stolen by the host, % | 10 | 28 | 42 | |
-| Idle, waiting for answers or for the next record, % | 53 | 63 | 66 | |
-| Connections opened a second, by its 312 clients | 150 | 204 | 239 | About 2, if leases lasted ten minutes |
-| A plain exchange with another client machine, mean ms | 6.1 | 11.6 | 24.0 | |
-| Its p99 is within, ms | 50 | 100 | 250 | |
-| **The leader, steady** | | | | |
-| Computing 21%, in the tunnel 21%, stolen 3% and idle 55%, with 33,000 packets a second and 13,415 descriptors | | | | |
+| **Single appends.** Over all machines, the p50 was 11.0 ms and the p99 237 ms | | | | |
+| A client machine's p50, ms | 10.4 | 14.3 | 25.3 | About 10 |
+| Its p99, ms | 104 | 395 | 7,174 | 25 to 50 on the middle machine, and over 100 on a tenth |
+| Its longest append, s | 5.5 | 7.0 | 32.2 | |
+| **Each phase: a client machine's p99, ms** | | | | |
+| No fault, 60 to 235 s. Over all machines it was 367 | 77 | 388 | 14,601 | |
+| A server is dead, 245 to 355 s: 109 | 71 | 150 | 330 | |
+| A rack is cut off too, 380 to 535 s: 235 | 111 | 298 | 8,698 | |
+| The leader is dead too, and the servers come back, 560 to 660 s: 214 | 145 | 242 | 1,059 | |
+| **A server** | | | | |
+| Computing in Tallyfs, with its system calls, % of four cores | 14 | 16 | 19 | |
+| Sending and receiving in the tunnel and the kernel's threads, % | 26 | 30 | 35 | |
+| Stolen by the host, % | 8 | 18 | 34 | |
+| Idle while a thread waits for the disk, % | 3 | 4 | 4 | |
+| Idle, waiting for the network, % | 48 | 57 | 75 | |
+| Received, MB/s | 66 | 80 | 88 | About 145 |
+| From a record's arrival at its primary to its acknowledgement, mean ms | 9.6 | 16.8 | 159 | 5.2 |
+| A plain exchange of 46 KiB with another server, mean ms | 4.4 | 6.0 | 9.1 | |
+| Its p99 is within, ms | 25 | 50 | 100 | |
+| **A client machine** | | | | |
+| Computing in the clients and their load, % | 13 | 14 | 17 | |
+| Sending in the tunnel and the kernel's threads, % | 17 | 19 | 22 | |
+| Stolen by the host, % | 10 | 26 | 38 | |
+| Idle, waiting for answers or for the next record, % | 59 | 67 | 70 | |
+| Connections opened a second, by its 1,550 clients | 25 | 50 | 61 | |
+| A plain exchange with another client machine, mean ms | 5.3 | 13.1 | 17.7 | |
+| Its p99 is within, ms | 50 | 250 | 250 | |
 
-**How the limits were counted.** An append needs an exchange with its primary, then one with each secondary at once, and one durable write. Idle, sixteen servers took 2.5 ms for an exchange and 0.3 ms for a durable write of 48 KiB, which gives 5.3 ms.
-Each machine also timed twenty plain exchanges a second during the load, which gives 6.1 + 4.4 + 0.3 ms as the mean. The middle client machine's p99 for one exchange was between 25 and 50 ms, and no append can do better.
-A start needs about twelve idle round trips, for two handshakes, an open and an append. A kill needs about sixteen, for a report, two log entries, a fence, an announcement, a handshake and the resend. Those two are reasoned.
+**How the limits were counted.** An append needs an exchange with its primary, then one with the secondaries, and one commit group. The means that were timed during the load give 5.3 + 4.4 + 0.8 ms. No append's p99 can be below that of one plain exchange.
+So the typical append is at its limit, and the middle machine's p99 is two to four times its limit.
 
-So the typical append is within twice its limit under load, and **the p99 is at least 48 times its limit.** The rate is no problem: no kind of machine was more than about half busy.
-
-| Steady appends | % of all | % of those over 50 ms | p50, ms | p99, ms |
+| Appends | % of all | % of those over 50 ms | p50, ms | p99, ms |
 |---|---|---|---|---|
-| A writer's first in a new lease | 7.1 | 23.5 | 55 | 4,749 |
-| Queued behind one of those | 2.5 | 13.3 | 966 | 8,113 |
-| Mostly waiting in its producer | 1.2 | 6.8 | 567 | 2,733 |
-| The rest | 89.2 | 56.4 | 19 | 651 |
+| A writer's first in a new lease | 4.4 | 7.7 | 11.5 | 688 |
+| Queued behind one of those | 0.3 | 3.6 | 299 | 19,088 |
+| Mostly waiting in its producer | 0.1 | 1.1 | 58 | 1,769 |
+| The rest | 95.2 | 87.5 | 10.9 | 182 |
+
+| The other goals | Measured | Goal |
+|---|---|---|
+| The longest append around a server's death, a rack's cut and the leader's death, s | **2.8, 5.9 and 5.5** | 0.5, 1 and 2 |
+| The p99 of quiet files' appends, and of consumers' lag, ms | **266 and 475** | 50 |
+| 50,000 other clients that send in bursts, for 9 s | 5.0 million records a second, with **a p99 of 1.1 s** | 5 million |
+| The leader's requests a second, from 60 to 235 s | **5,900**, with 41 leases ended | 400, without the consumers |
 
 ## Why the last ones were last
 
-1. **They waited for changes of lease that we made ourselves.** The leader ended 35 leases a second, so a writer changed lease about every 11 s. Of the 5,786 ends that its log shows, 4,610 were because "one of its disks is slower or busier".
-   The moves bought nothing that we can see: the worst server had 4.8% of the remaining slow appends, and 4.2% of all. Each move sends a lease's writers to the leader and through a handshake, so clients opened about 4,400 connections a second in quiet times.
-2. **A storm began with no fault.** At 115 s the clients' new connections rose to 25,000 a second, the followers among the coordinators accepted 3,200 a second, and the leader's packets nearly doubled. Nearly every client machine had appends stall for a second or more, until about 125 s.
-   The leader's death set off a storm of the same size. The leader's log shows what began the first: each lease of a merge counted all its successors' load again, so the mean rate leapt fivefold, and 277 leases were merged in half a second.
-3. **The very last were on starved client machines, which fed their own overload.** Machines 6 and 15 had 44 to 60% of their CPU stolen. Stalled clients there opened three times as many connections as others, and the machines' own CPU use rose by half.
-   Machine 15 never caught up, though a plain exchange took it only 40 to 100 ms on average. These two made the longest appends after the server's and the rack's deaths. The faults themselves cost the middle machine 0.65 and 1.1 s.
-4. **A primary adds about 11 ms to the 4.7 that its exchange and write need.** That mean includes the slower of two secondaries, the spacing of syncs, and the wait for a batch. We haven't divided it among them.
+1. **Their machines were starved.** The two client machines with appends of 32 s each had a spell of 10 s in which the host took 67 to 69% of their CPU. Appends took up to 2.2 s on the middle machine with no fault, so this run doesn't show what a fault alone costs.
+2. **Ordinary appends make the tail now, and changes of lease don't.** An append touches four machines, and a tenth of the servers lost a fifth of their CPU or more. One primary's mean was 159 ms. We haven't traced how much of the tail is such servers', or whether leases left them soon enough.
+3. **The bursts' p99 was over 1 s on most machines alike.** Their rate rose a hundredfold in one step, and the phase ended 10 s later. We suppose that the files were still being widened, but haven't traced it.
 
-## What follows
+On quiet hosts, with 0.2% stolen, a sixth of this load on 24 servers had a p99 of 24 ms, and 26 to 32 through the same faults, except that the rack of two was killed. Its longest append took 0.23 s. That is one run of `bd5f875d`.
+It suggests that the hosts account for most of the miss, but a sixth of the load doesn't prove that.
 
-The machines mostly waited, so how they coordinate has to change before their CPU does.
+## The attempt that collapsed
 
-1. Move a lease only for lasting slowness, and price a move by its writers.
-2. Let a stalled client make no more work than a healthy one: one handshake at a time, and no polling of the coordinators.
-3. Take the leader out of a writer's change of lease, and out of an idle client's life. That also lifts the limit of 13,125 clients.
-4. Shorten [the primary's own wait](turns.md#what-a-primary-waited-for-in-the-large-run).
+Commit `bd5f875d` had run the same scenario on another 226 VMs. From 60 to 235 s its p99 was 880 ms. Its leader's host took 50 to 60% of its CPU, and at 270 s [appends stopped](a-collapse-on-vms.md#a-slow-leader-at-full-size) for about a minute, with no new fault.
+The readers fell behind, so the check held retention back, the disks filled at about 510 s, and the cluster didn't recover before the load ended. It made 2,545 MB/s.
 
-The next run needs a longer retention. A lease now lasts a tenth of that, and at least 20 s, so with 60 s about 3.8% of appends would meet a new lease from age alone.
+**That run's check failed, and it is no evidence of safety.** Of 48 million acknowledged records, 36 million were read. A hundred files couldn't be read to their end. The errors that we found in its evidence were timeouts, a missing leader and seals that weren't yet final, which the readers didn't always retry.
+About 2,300 chunks had too few replicas or racks. In the examples that were kept, all three were in the rack that had been cut off, and so had the only free space.
 
-Hosts like these leave almost nothing of the 50 ms at the p99, since one plain exchange takes half of it or more. A client machine with half of its CPU stolen can't meet it whatever the cluster does.
+The second run's leader also lost 47% of its CPU for half a minute, and the rate held. But its hosts were kinder, so that doesn't prove the cure.
+
+## What stands in the way
+
+- On such hosts, one plain exchange takes the whole 50 ms at the p99 on half of the client machines. Every append waits for three particular servers, so it can't be repeated elsewhere when one is slow.
+- The leader takes 9,000 packets a second, which nearly fills the tunnel of a starved VM. Clients that lose their guides still flood the coordinators.
