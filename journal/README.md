@@ -113,6 +113,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Births in the log](births.md): a spinning disk syncs new replicas' names later, and a short call waits for a turn that an append can afford.
 - [Turns by deadline](turns-by-deadline.md): a turn gets what the waiting appends have left, and copies are rationed on a busy slow disk.
 - [One pass over a group](one-pass.md): parity and checksums together, why a growing log takes two writes, and the bytes written on flash.
+- [Timing 0.4.0](timing-0.4.0.md): the final sitting, which a busy host half spoiled, and the first full runs on the disk.
 - [Tuning the peers](tuning-the-peers.md): Kafka on twelve cores, BookKeeper for whole minutes, and why plain commands replaced the comparing script.
 - [Comparing six systems in one sitting](one-sitting.md): being fair to BookKeeper, and what fits in an hour.
 - [A sustained rate on flash](sustained-on-flash.md): spacing groups out, cleaning sooner, and a disk that throttles.
