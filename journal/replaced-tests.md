@@ -3266,3 +3266,8 @@ It demands the other bytes on three disks as before, and the seed passes with th
 |---|---|
 | `note_voids_before` (e533fca4) | **Looser,** and narrowly so. The checker now takes a void's bytes from a disk, but only from where an operator gave up, and only beyond all that was acknowledged. The voids that follow that one are believed too |
 | `every_request_is_fuzzed` (6618bd80) | Stricter. The notice that it now lists is decoded from every input, and it still demands the exact list |
+
+## A last fetch that is told to try again
+
+Seed 418 failed because the last Kafka consumer's first fetch got `NOT_LEADER_OR_FOLLOWER`. The checker meant to repeat the fetch after that error, but first demanded that the consumer had no record left to read.
+It now skips that one demand for that one error. The fetch must still succeed whole before the liveness phase ends, and must pass no loss in silence. Why the port gave the error wasn't traced. This has had no independent check.

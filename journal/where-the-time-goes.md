@@ -77,7 +77,7 @@ Commit `bd5f875d` had run the same scenario on another 226 VMs. From 60 to 235 s
 The readers fell behind, so the check held retention back, the disks filled at about 510 s, and the cluster didn't recover before the load ended. It made 2,545 MB/s.
 
 **That run's check failed, and it is no evidence of safety.** Of 48 million acknowledged records, 36 million were read. A hundred files couldn't be read to their end. The errors that we found in its evidence were timeouts, a missing leader and seals that weren't yet final, which the readers didn't always retry.
-About 2,300 chunks had too few replicas or racks. In the examples that were kept, all three were in the rack that had been cut off, and so had the only free space.
+About 2,300 chunks had too few replicas or racks. In the examples that were kept, all three were in the rack that had been cut off, which we suppose had the only free space.
 
 The second run's leader also lost 47% of its CPU for half a minute, and the rate held. But its hosts were kinder, so that doesn't prove the cure.
 

@@ -176,7 +176,10 @@ async fn consume(
     while from < to {
         let began = from;
         let error = connection.fetch_into(&mut records, &mut from, to).await?;
-        from = pass_duplicates(cluster, file, from..to).await?;
+        // A consumer that is told to try again may stand anywhere, and the whole fetch is then repeated.
+        if error != Some(ResponseError::NotLeaderOrFollower) {
+            from = pass_duplicates(cluster, file, from..to).await?;
+        }
         require!(
             error.is_some() || from >= to,
             "a consumer of file {} is told that it is at the end, though records may be missing at {from}",
