@@ -88,6 +88,10 @@ const NOT_RUN: &[(&str, &str)] = &[
     ("large/crowd-12000", "it has as many secured clients as large/12000-clients"),
     ("large/crowd-50000", "it takes over four minutes, with four times as many"),
     ("large/crowd-at-once", "it has nearly as many as large/12000-clients, and all start within a second"),
+    (
+        "large/crowd-set-back",
+        "it has 8,000 secured clients, and judges only limits on time, which need an idle machine",
+    ),
     ("speed/long-overload", "it takes over ten minutes, which is its purpose"),
 ];
 
