@@ -3271,3 +3271,11 @@ It demands the other bytes on three disks as before, and the seed passes with th
 
 Seed 418 failed because the last Kafka consumer's first fetch got `NOT_LEADER_OR_FOLLOWER`. The checker meant to repeat the fetch after that error, but first demanded that the consumer had no record left to read.
 It now skips that one demand for that one error. The fetch must still succeed whole before the liveness phase ends, and must pass no loss in silence. Why the port gave the error wasn't traced. This has had no independent check.
+
+## Prefetches during the lab's last read
+
+`restart_with_open_chunks` failed in about one run in six, on `ebff6e3a` too. A disk was reported as hung 8 s into the check's read-back, and its leases were failing over while the replicas were listed.
+The lab makes reads free for that read-back, but its modelled disk still charged for prefetches. No read waited for those, so a server queued 45 MB in one second on a disk of 4 MiB/s, and its next sync waited 13 s.
+Prefetches are now free whenever reads are. Nothing changes before the check, and no limit, workload or seed changed. This has had no independent check.
+
+Making reads wait for their prefetches was tried first, and didn't help, since free reads wait for nothing. The model still lets an ordinary read have a prefetched page before it has arrived.

@@ -392,7 +392,7 @@ static void charge_read(int fd, int64_t at, int64_t bytes) {
 static void take_advice(int fd, int64_t at, int64_t bytes, int how) {
     struct extent part = part_of(fd, at, bytes), run;
     switch (how) {
-    case POSIX_FADV_WILLNEED: fetch_absent(part); break;
+    case POSIX_FADV_WILLNEED: if (!knobs->free_reads) fetch_absent(part); break;
     case POSIX_FADV_DONTNEED: while (next_run(&part, CLEAN, &run)) set_state(run, ABSENT); break;
     case POSIX_FADV_NOREUSE: break;
     default: reads_at_random[fd % MAX_DESCRIPTORS] = how == POSIX_FADV_RANDOM;

@@ -145,6 +145,18 @@ fn a_read_costs_only_the_pages_that_a_real_cache_would_lack() {
 }
 
 #[test]
+fn a_prefetch_costs_its_pages_unless_reads_are_free() {
+    let Some(disk) = under_shim() else { return };
+    let file = disk.cold_file();
+    let prefetch_us = |page: u64| {
+        disk.cost_us(|| fadvise(&file, page * PAGE, (10 * PAGE).try_into().ok(), Advice::WillNeed))
+    };
+    assert_eq!(prefetch_us(60), SEEK_US + 10 * PAGE_US);
+    disk.knobs.set(Knob::FreeReads, 1);
+    assert_eq!(prefetch_us(100), 0);
+}
+
+#[test]
 fn buffered_writes_stay_cached_until_they_are_synced_and_dropped() {
     let Some(disk) = under_shim() else { return };
     let file = disk.open("a", 0);
