@@ -24,7 +24,7 @@ impl Level {
     /// The oldest level at which this release sends, answers or decides anything.
     pub const OLDEST_RUNNING: Self = Self(2);
     /// This release's level, at which a new cluster starts.
-    pub const NEWEST: Self = Self(3);
+    pub const NEWEST: Self = Self(4);
 
     pub fn has(self, feature: Feature) -> bool {
         self >= feature.level()
