@@ -112,6 +112,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L902](L902-an-election-ended-the-time-to-catch-up.md) | Fixed | An election ended readers' time to catch up |
 | [L903](L903-an-alarm-advised-trimming-another-file.md) | Fixed | An alarm advised trimming another file |
 | [L983](L983-a-producer-met-its-batches-under-another-name.md) | Fixed | A Kafka producer's batch was taken for one that it had sent to another topic |
+| [L1320](L1320-a-topic-without-its-retention.md) | Fixed | An interrupted CreateTopics left a topic under its directory's retention |
+| [L1321](L1321-undelete-forgot-compaction.md) | Fixed | `undelete` put a compacted topic's partition under retention without asking |
 
 | Wrong answers | State | What happened |
 |---|---|---|

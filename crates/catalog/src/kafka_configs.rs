@@ -85,7 +85,7 @@ impl Catalog {
 
     /// K9: no rule and no trim takes a record of a compacted topic.
     pub fn is_compacted(&self, node: FileId) -> bool {
-        !self.kafka_configs.0.is_empty() && self.ancestors(node).any(|it| self.is_compacted_topic(it))
+        !self.kafka_configs.0.is_empty() && self.kept_by(node).is_compacted()
     }
 
     /// Whether the policy is set on this very node.

@@ -7,6 +7,7 @@ use protocol::{FileId, FilePath, Refusal};
 use super::Catalog;
 use super::path_limits::PathSize;
 use super::quotas::units_for;
+use super::revisions::Setting;
 
 impl Catalog {
     /// The node itself if it is a file, and otherwise its files 0, 1, 2 and so on, up to the first that is missing.
@@ -20,7 +21,7 @@ impl Catalog {
     }
 
     pub(super) fn create_topic(&mut self, request: &CreateTopic) -> Result<(), Refusal> {
-        let &CreateTopic { ref path, partitions, ref configs, .. } = request;
+        let &CreateTopic { ref path, partitions, ref configs, retention, .. } = request;
         if self.resolve(path).is_ok() {
             return Err(Refusal::Exists(path.clone()));
         }
@@ -33,6 +34,11 @@ impl Catalog {
         files.iter().try_for_each(|file| self.create(file).map(drop))?;
         if !configs.values.is_empty() {
             self.put_kafka_configs(self.resolve(path)?, configs.0.clone());
+        }
+        if retention.is_some() {
+            let topic = self.resolve(path)?;
+            self.retentions.set(topic, *retention);
+            self.revise(Setting::Retention(topic));
         }
         self.set_width(path, Some(WidthLimits { min: 1, max: 1 }))
     }

@@ -82,7 +82,7 @@ async fn find(context: &Context, name: &str, may_create: bool) -> Result<Arc<Top
     let topics = &context.session.topics;
     match topics.refreshed(name).await {
         Err(ResponseError::UnknownTopicOrPartition) if may_create => {
-            match topics.create(&topics.path_of(name)?, 1, &Default::default()).await {
+            match topics.create(&topics.path_of(name)?, 1, &Default::default(), None).await {
                 Ok(()) | Err(Error::Exists(_)) => topics.fresh(name).await,
                 // A consumer that may only read waits for a producer to make the topic.
                 Err(Error::Forbidden(_)) => Err(ResponseError::UnknownTopicOrPartition),

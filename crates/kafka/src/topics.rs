@@ -11,6 +11,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature, Level};
+use protocol::messages::housekeeping::Retention;
 use protocol::messages::kafka_configs::KafkaConfigs;
 use protocol::messages::tokens::GetReadScope;
 use protocol::messages::topics::{
@@ -236,6 +237,7 @@ impl Topics {
         path: &FilePath,
         partitions: u32,
         configs: &KafkaConfigs,
+        retention: Option<Retention>,
     ) -> Result<(), Error> {
         let request = |creation| CreateTopic {
             added: Added,
@@ -243,6 +245,7 @@ impl Topics {
             path: path.clone(),
             partitions,
             configs: configs.clone().into(),
+            retention: retention.into(),
         };
         self.client
             .create(path, None, |creation| async move { self.client.change(&request(creation)).await })

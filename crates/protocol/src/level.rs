@@ -302,6 +302,14 @@ pub enum Feature {
     #[error("holding back retention for provisional seals")]
     RetentionAfterFinalSeals,
 
+    /// A topic gets its retention in the entry that makes it.
+    #[error("making a topic with its retention")]
+    TopicsWithRetention,
+
+    /// A compacted topic's partition goes on keeping everything if it comes back from the trash without its topic (K9).
+    #[error("bringing back what compaction kept")]
+    UndeletedCompaction,
+
     /// The leader judges each resent frame once, and the catalog keeps the verdict for every reader.
     #[error("judging duplicates once")]
     Verdicts,
@@ -429,6 +437,7 @@ impl Feature {
             | Self::ShortSeals
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
+            Self::TopicsWithRetention | Self::UndeletedCompaction => Level(4),
             Self::Verdicts
             | Self::Objects
             | Self::Renames

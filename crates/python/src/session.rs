@@ -275,7 +275,7 @@ impl Session {
             // The request is made first, since it is refused if the rule changes after that (S22).
             let rename = client.prepare_rename(path, to, replace).await?;
             let preview = PreviewDrop::Rename { from: rename.from.clone(), to: rename.to.clone() };
-            if !allow_drop && client.call(&preview).await?.may_drop() {
+            if !allow_drop && client.call(&preview).await?.needs_consent() {
                 return Err(Error::Invalid(format!(
                     "{path} wasn't moved, since the retention rule at {to} would drop some of its records for good; \
                      pass allow_drop=True to go ahead"

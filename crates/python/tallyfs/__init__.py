@@ -321,7 +321,8 @@ class FileSystem:
     def mv(self, path: str, to: str, *, replace: bool = False, allow_drop: bool = False, end_topic: bool = False) -> None:
         """Moves a file or directory in one step. Appenders and readers follow it.
 
-        If a retention rule at `to` would drop some of its records, this raises `Invalid` unless `allow_drop` is set.
+        If a retention rule at `to` would drop some of its records, now or at a lower age, this raises `Invalid` unless
+        `allow_drop` is set.
         So it does, unless `end_topic` is set, if it would take the file of a Kafka topic that has producers or groups, or one
         of a topic's several partitions.
         """

@@ -38,8 +38,8 @@ impl Consent {
         }
     }
 
-    /// For a rename or an undelete, which asks if retention would drop records that it doesn't drop now. An undelete also
-    /// asks if less may be kept than before the removal. It returns the id of what was examined, which the change must name.
+    /// For a rename or an undelete, which asks if retention would drop records now, or sooner than it would have.
+    /// It returns the id of what was examined, which the change must name.
     pub async fn ask_to_move(self, client: &Client, change: &PreviewDrop, to: &FilePath) -> Result<FileId> {
         let preview = client.call(change).await?;
         if preview.may_drop() {
@@ -48,11 +48,13 @@ impl Consent {
                 None => format!("The retention rules at and beneath {to} would apply again."),
             };
             self.ask(&format!("{rule} {}", show_drop(&preview)))?;
-        } else if let (PreviewDrop::Undelete { .. }, Some(retention)) = (change, preview.retention)
-            && !*preview.keeps_as_much
-        {
+        } else if let Some(retention) = preview.retention.filter(|_| preview.needs_consent()) {
+            let less = match change {
+                PreviewDrop::Undelete { .. } => "before it was removed. --to can put it under another rule",
+                _ => "it keeps now",
+            };
             self.ask(&format!(
-                "{to} would keep only {}, which may be less than before it was removed. --to can put it under another rule.",
+                "{to} would keep only {}, which may be less than {less}.",
                 show_retention(retention)
             ))?;
         }

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention, Trim};
-use protocol::{FileId, FilePath, LeaseId, Offset, Refusal};
+use protocol::{FileId, FilePath, LeaseId, Offset, Refusal, Version};
 
+use super::kept::Kept;
 use super::retention::DroppedChunks;
 use super::trim_limit::Trimmer;
 use crate::{Catalog, Uptime};
@@ -16,17 +17,18 @@ const PREVIEW_CHUNKS_MAX: u32 = 1 << 16;
 #[derive(Clone, Copy)]
 pub struct DropTarget {
     top: FileId,
-    /// What the change would keep of each file at or beneath `top` that has no nearer rule, if not everything.
-    keep: Option<Keep>,
     kind: Kind,
-    /// An undelete takes the node from a suspended rule to one that is in force.
+    /// What `top` would keep from then on.
+    kept: Kept,
+    /// The change takes the node from a suspended rule to one that is in force.
     ends_suspension: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
-    Trim,
+    Trim(Keep),
     NewRule,
+    Rename,
     /// No rule is applied in the trash, so every rule at or beneath `top` takes effect anew.
     Undelete,
 }
@@ -34,54 +36,90 @@ enum Kind {
 impl Catalog {
     pub fn drop_target(&self, change: &PreviewDrop) -> Result<DropTarget, Refusal> {
         let mut ends_suspension = false;
-        let (top, retention, kind) = match change {
+        let (top, kind, kept) = match change {
             PreviewDrop::Trim(Trim { path, file, keep }) => {
                 self.check_may_trim(path, *file)?;
                 self.resolve_file(path)?;
-                return Ok(DropTarget { top: *file, keep: Some(*keep), kind: Kind::Trim, ends_suspension });
+                (*file, Kind::Trim(*keep), Kept::default())
             }
             PreviewDrop::SetRetention { path, retention } => {
-                let above = self.retention_at(path, []);
-                let own = retention.map(|rule| rule.beneath(above.unwrap_or_default()));
-                (self.resolve(path)?, own.or(above), Kind::NewRule)
+                let top = self.resolve(path)?;
+                let own = Kept::new(top, *retention, self.is_compacted_topic(top));
+                (top, Kind::NewRule, own.beneath(self.kept_along(self.ancestors(top).skip(1))))
             }
             PreviewDrop::Rename { from, to } => {
                 let top = self.resolve(from)?;
-                (top, self.retention_after_move(top, to), Kind::NewRule)
+                ends_suspension = self.suspended_rules_along(self.ancestors_at(to, [top]))
+                    < self.suspended_rules_along(self.ancestors(top));
+                (top, Kind::Rename, self.kept_along(self.ancestors_at(to, [top])))
             }
             PreviewDrop::Undelete { from, to } => {
                 let top = self.last_removed_from(from)?;
                 let rules = self.undeleted_rules(top, to);
                 ends_suspension = rules.ends_suspension;
-                (top, Some(rules.retention), Kind::Undelete)
+                (top, Kind::Undelete, rules.kept)
             }
         };
-        Ok(DropTarget { top, keep: retention.and_then(limit_of), kind, ends_suspension })
+        Ok(DropTarget { top, kind, kept, ends_suspension })
+    }
+
+    /// The nodes that a change would put a limit on, from its top down, each with the limits that it would then have.
+    fn limited_nodes(&self, target: DropTarget) -> impl Iterator<Item = (FileId, Retention)> {
+        let is_same = |id, kept: Kept| {
+            let [before, after] = [self.kept_by(id), kept].map(|it| (it.is_compacted(), it.limits()));
+            before == after
+        };
+        let is_reached = move |id: FileId, kept: Kept| match target.kind {
+            Kind::Trim(_) => false,
+            Kind::Undelete => true,
+            Kind::NewRule if id == target.top => kept.limits().has_limit(),
+            Kind::Rename if !target.ends_suspension => !is_same(id, kept),
+            // A nearer rule that is whole shields all that is beneath it, unless compaction did.
+            Kind::NewRule | Kind::Rename => {
+                id == target.top
+                    || self.retentions.on(id).is_none_or(|own| own.inherits.is_some())
+                    || !is_same(id, kept)
+            }
+        };
+        let mut unvisited = vec![(target.top, target.kept)];
+        let reached = std::iter::from_fn(move || {
+            loop {
+                let (id, kept) = unvisited.pop()?;
+                if !kept.is_compacted() && is_reached(id, kept) {
+                    unvisited
+                        .extend(self.children(id, None).map(|it| (it, self.kept_along([it]).beneath(kept))));
+                    return Some((id, kept.limits()));
+                }
+            }
+        });
+        reached.filter(|(_, limits)| limits.has_limit())
     }
 
     /// The files that a change would put a limit on, each with that limit.
     fn limited_files(&self, target: DropTarget) -> impl Iterator<Item = (FileId, Keep)> {
-        let is_undelete = target.kind == Kind::Undelete;
-        let mut unvisited =
-            Vec::from_iter((target.keep.is_some() || is_undelete).then_some((target.top, target.keep)));
-        std::iter::from_fn(move || {
-            loop {
-                let (id, keep) = unvisited.pop()?;
-                if self.is_compacted_topic(id) {
-                    continue;
-                }
-                if let (Some(_), Some(keep)) = (self.file(id), keep) {
-                    return Some((id, keep));
-                }
-                unvisited.extend(self.children(id, None).filter_map(|child| {
-                    match self.retentions.on(child) {
-                        None => Some((child, keep)),
-                        Some(own) => (is_undelete || own.inherits.is_some())
-                            .then(|| (child, limit_of(own.beneath(rule_of(keep).unwrap_or_default())))),
-                    }
-                }));
+        let trimmed = if let Kind::Trim(keep) = target.kind { Some((target.top, keep)) } else { None };
+        let files = self.limited_nodes(target).filter(|(id, _)| self.file(*id).is_some());
+        trimmed.into_iter().chain(files.map(|(id, limits)| (id, Keep::Within(limits))))
+    }
+
+    /// The limits of the first node that would keep less than it last did.
+    fn first_to_keep_less(&self, target: DropTarget) -> Option<Retention> {
+        let keeps_less = |&(id, limits): &(FileId, Retention)| {
+            let had = self.last_kept_by(id);
+            if target.kind != Kind::Rename {
+                return target.ends_suspension || !limits.keeps_as_much_as(had.limits());
             }
-        })
+            // A move answers only for the records that it brings. A limit on size takes none of those unless the preview counts
+            // them or more are appended, but a limit on age takes them all in the end.
+            let by_age = Retention::new(limits.age, None);
+            let is_sooner = if target.ends_suspension {
+                by_age.has_limit()
+            } else {
+                !by_age.keeps_as_much_as(had.limits())
+            };
+            self.file(id).is_some_and(|file| file.version > Version(0)) && (is_sooner || had.is_compacted())
+        };
+        self.limited_nodes(target).find(keeps_less).map(|(_, limits)| limits)
     }
 
     /// The leases whose latest appends count towards a rule on size. A preview is short of those that are unreported.
@@ -89,15 +127,6 @@ impl Catalog {
         let by_size = |(_, keep): &(_, Keep)| matches!(keep, Keep::Within(Retention { bytes: Some(_), .. }));
         let files = self.limited_files(target).filter(by_size);
         files.flat_map(|(file, _)| self.live_leases(file)).map(|grant| grant.lease.id).collect()
-    }
-
-    /// The limits of a node at `path`, if the rules of `nearer` came before those of the directories that are there now.
-    pub(super) fn retention_at(
-        &self,
-        path: &FilePath,
-        nearer: impl IntoIterator<Item = FileId>,
-    ) -> Option<Retention> {
-        self.retention_along(self.ancestors_at(path, nearer)).map(|(_, retention)| retention)
     }
 
     /// `nearer`, and then the directories that are above `path` now.
@@ -111,14 +140,6 @@ impl Catalog {
         nearer.into_iter().chain(above)
     }
 
-    /// The rule that a node would come under by moving to `to`, unless the same limits have as much force on it already.
-    fn retention_after_move(&self, id: FileId, to: &FilePath) -> Option<Retention> {
-        let before = self.retention_of(id).map(|(_, retention)| retention);
-        let ends_suspension = self.suspended_rules_along(self.ancestors_at(to, [id]))
-            < self.suspended_rules_along(self.ancestors(id));
-        self.retention_at(to, [id]).filter(|after| ends_suspension || Some(*after) != before)
-    }
-
     /// Drops the chunks from this copy of the catalog, by the code that would drop them from the real one, and
     /// counts what went. The `uncounted` files may have had appends that the catalog lacks.
     pub fn count_drops(
@@ -128,20 +149,25 @@ impl Catalog {
         uncounted: &BTreeSet<FileId>,
     ) -> DropPreview {
         self = self.as_if_folded();
-        let trimmer = if target.kind == Kind::Trim { Trimmer::Request } else { Trimmer::Unguarded };
+        let is_trim = matches!(target.kind, Kind::Trim(_));
+        let trimmer = if is_trim { Trimmer::Request } else { Trimmer::Unguarded };
         self.head.uptime = self.head.uptime.max(now);
-        let retention = rule_of(target.keep);
-        let mut preview = DropPreview { node: target.top, retention, ..DropPreview::default() };
-        *preview.keeps_as_much = target.kind == Kind::Undelete
-            && !target.ends_suspension
-            && retention.unwrap_or_default().keeps_as_much_as(self.retention_when_removed(target.top));
+        let retention = match target.kind {
+            Kind::Trim(Keep::Within(retention)) => Some(retention),
+            _ => self
+                .limited_nodes(target)
+                .next()
+                .filter(|(id, _)| *id == target.top)
+                .map(|(_, limits)| limits),
+        };
+        let less = self.first_to_keep_less(target);
+        let mut preview =
+            DropPreview { node: target.top, retention: retention.or(less), ..DropPreview::default() };
+        *preview.keeps_as_much = !is_trim && less.is_none();
         let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();
         for (id, keep) in original.limited_files(target) {
-            let keep = match target.kind {
-                Kind::Trim => original.orderly_keep(id, keep, &mut preview),
-                Kind::NewRule | Kind::Undelete => keep,
-            };
+            let keep = if is_trim { original.orderly_keep(id, keep, &mut preview) } else { keep };
             let chunks_left = dropped.chunks_left;
             self.drop_oldest(id, keep, trimmer, &mut dropped);
             let [before, after] = [&original, &self].map(|it| it.file(id).expect("it is a file").totals);
@@ -154,13 +180,11 @@ impl Catalog {
             preview.unsealed_leases +=
                 u64::from(chunks_left - dropped.chunks_left) - (before.chunks - after.chunks);
             preview.uncounted_files += u64::from(uncounted.contains(&id));
-            match target.kind {
-                Kind::Trim => preview.start = self.finish_trim(id, keep),
-                Kind::NewRule | Kind::Undelete => {
-                    preview.later_records += self.drop_later(id, keep, &mut dropped)
-                }
+            match is_trim {
+                true => preview.start = self.finish_trim(id, keep),
+                false => preview.later_records += self.drop_later(id, keep, &mut dropped),
             }
-            let has_other_rule = target.kind == Kind::Undelete && Some(keep) != target.keep;
+            let has_other_rule = target.kind == Kind::Undelete && Some(keep) != retention.map(Keep::Within);
             if has_other_rule && (dropped.chunks_left < chunks_left || uncounted.contains(&id)) {
                 preview.retention = None;
             }
@@ -208,13 +232,4 @@ impl Catalog {
         self.drop_oldest(file, keep, Trimmer::Unguarded, dropped);
         before - self.file_mut(file).totals.records
     }
-}
-
-/// What a rule keeps, unless that is everything.
-fn limit_of(retention: Retention) -> Option<Keep> {
-    retention.has_limit().then_some(Keep::Within(retention))
-}
-
-fn rule_of(keep: Option<Keep>) -> Option<Retention> {
-    if let Some(Keep::Within(retention)) = keep { Some(retention) } else { None }
 }

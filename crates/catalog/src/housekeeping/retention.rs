@@ -45,30 +45,6 @@ pub(super) fn exceeds_retention(
 }
 
 impl Catalog {
-    /// The limits that govern a file, and the node on which its nearest rule was set.
-    pub fn retention_of(&self, id: FileId) -> Option<(FileId, Retention)> {
-        self.retention_along(self.ancestors(id))
-    }
-
-    /// The same for a node that would have these ancestors.
-    pub(super) fn retention_along(
-        &self,
-        ancestors: impl Iterator<Item = FileId>,
-    ) -> Option<(FileId, Retention)> {
-        let mut is_compacted = false;
-        let mut ancestors = ancestors.inspect(|id| is_compacted |= self.is_compacted_topic(*id)).fuse();
-        let rule = self.rule_along(&mut ancestors)?;
-        ancestors.for_each(drop);
-        (!is_compacted).then_some(rule)
-    }
-
-    /// The limits that are set for a node with these ancestors, even if it is in a compacted topic.
-    pub fn rule_along(&self, ancestors: impl Iterator<Item = FileId>) -> Option<(FileId, Retention)> {
-        let mut rules = self.deciding_rules(ancestors);
-        let (set_on, nearest) = rules.next()?;
-        Some((set_on, nearest.beneath(rules.next().map(|(_, rule)| rule).unwrap_or_default())))
-    }
-
     /// The nearest rule of these ancestors, and then the one that it inherits a limit from, if any.
     pub(crate) fn deciding_rules(
         &self,

@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
-use protocol::level::{Added, Feature};
+use protocol::level::{Added, Feature, Hint};
 use protocol::messages::coding::CodingRule;
 use protocol::messages::housekeeping::Retention;
 use protocol::messages::width::WidthLimits;
 use protocol::{FileId, FilePath};
 use serde::{Deserialize, Serialize};
 
+use super::kept::Kept;
 use crate::{Catalog, NodeLocation, ROOT};
 
 /// The directory that an entry of the trash was removed from, and the rules that governed it at that moment.
@@ -24,6 +25,7 @@ pub(crate) struct TrashOrigin {
     retention: Retention,
     width: Option<WidthLimits>,
     coding: Option<CodingRule>,
+    is_compacted: Hint<4, bool>,
 }
 
 /// The rules that an undelete sets. Its preview counts on the same.
@@ -36,8 +38,8 @@ pub(super) struct UndeletedRules {
     coding: Option<CodingRule>,
     /// The rule that the node must be given so as to keep as much as it did.
     own_retention: Option<Retention>,
-    /// The limits that will govern the node.
-    pub retention: Retention,
+    /// What the node will keep.
+    pub kept: Kept,
     /// A rule that governed the node is suspended, and the one that takes its place is in force.
     pub ends_suspension: bool,
 }
@@ -51,9 +53,10 @@ impl Catalog {
             let origin = TrashOrigin {
                 added: Added,
                 directory,
-                retention: self.retention_of(directory).map(|(_, rule)| rule).unwrap_or_default(),
+                retention: self.kept_by(directory).limits(),
                 width: self.width_rules.nearest(self.ancestors(directory)).map(|(_, rule)| rule),
                 coding: self.coding_rules.nearest(self.ancestors(directory)).map(|(_, rule)| rule),
+                is_compacted: (self.has(Feature::UndeletedCompaction) && self.is_compacted(directory)).into(),
             };
             self.trash_origins.set(id, Some(origin));
         }
@@ -63,13 +66,21 @@ impl Catalog {
         self.trash_origins.on(self.trash_entry_above(id)?)
     }
 
-    /// The limits that governed a node when it was removed. An entry from before level 2 has no origin, and so may have
-    /// inherited none.
-    pub(super) fn retention_when_removed(&self, id: FileId) -> Retention {
-        let inherited = self.origin_of(id).map(|origin| origin.retention).unwrap_or_default();
-        let rules = Vec::from_iter(self.ancestors(id).filter_map(|it| self.retentions.on(it)));
-        let limits = rules.into_iter().rfold(inherited, |above, rule| rule.beneath(above));
-        Retention::new(limits.age, limits.bytes)
+    /// What a node keeps, or if it is in the trash, what it kept when it was removed. An entry from before level 2 has no
+    /// origin, and so may have inherited no limit.
+    pub(super) fn last_kept_by(&self, id: FileId) -> Kept {
+        let inherited =
+            self.origin_of(id).map(|TrashOrigin { directory, retention, is_compacted, .. }| {
+                // An origin from before level 4 doesn't say whether its directory was compacted, but has no limit if it was.
+                let is_still_compacted = self.node(directory).is_some() && self.is_compacted(directory);
+                let limits = Retention::new(retention.age, retention.bytes);
+                Kept::new(
+                    directory,
+                    Some(limits),
+                    *is_compacted || (is_still_compacted && !limits.has_limit()),
+                )
+            });
+        self.kept_by(id).beneath(inherited.unwrap_or_default())
     }
 
     pub(super) fn undeleted_rules(&self, id: FileId, to: &FilePath) -> UndeletedRules {
@@ -84,19 +95,25 @@ impl Catalog {
         }
         let remade = rules.originals.iter().copied().flatten();
         let nearer = [id].into_iter().chain(remade);
-        let found = self.retention_at(to, nearer.clone()).unwrap_or_default();
+        rules.kept = self.kept_along(self.ancestors_at(to, nearer.clone()));
         let left = self.origin_of(id).map(|it| it.directory).filter(|it| self.namespace.get(*it).is_some());
         let former = self.ancestors(id).chain(left.into_iter().flat_map(|it| self.ancestors(it)));
         rules.ends_suspension =
             self.suspended_rules_along(self.ancestors_at(to, nearer)) < self.suspended_rules_along(former);
         if let Some(origin) = replaced {
-            rules.own_retention =
-                Some(self.retention_when_removed(id)).filter(|had| !found.keeps_as_much_as(*had));
+            let mut had = self.last_kept_by(id);
+            if !self.has(Feature::UndeletedCompaction) {
+                had = had.ignoring_compaction();
+            }
+            let Retention { age, bytes, .. } = had.limits();
+            if !rules.kept.limits().keeps_as_much_as(had.limits()) {
+                rules.own_retention = Some(Retention::new(age, bytes));
+                rules.kept = Kept::new(id, rules.own_retention, false);
+            }
             rules.width = self.width_rules.nearest(self.ancestors(id)).map(|(_, rule)| rule).or(origin.width);
             rules.coding =
                 self.coding_rules.nearest(self.ancestors(id)).map(|(_, rule)| rule).or(origin.coding);
         }
-        rules.retention = rules.own_retention.unwrap_or(found);
         rules
     }
 

@@ -57,7 +57,7 @@ impl Catalog {
     }
 
     /// The last of the nodes above `path` that exists.
-    pub(crate) fn nearest_directory_above(&self, path: &FilePath) -> FileId {
+    pub fn nearest_directory_above(&self, path: &FilePath) -> FileId {
         let mut above = path.names();
         above.next_back();
         above.try_fold(ROOT, |id, name| self.child(id, name).ok_or(id)).unwrap_or_else(|id| id)

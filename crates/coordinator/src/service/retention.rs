@@ -8,7 +8,7 @@ use protocol::messages::housekeeping::{
     TrashPage, TrimTo, Undelete,
 };
 use protocol::messages::namespace::FilesPage;
-use protocol::{FilePath, Offset, Refusal, TokenId};
+use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 use runtime::Instant;
 
 use super::changes::{in_doubt_if, nonce_reused};
@@ -86,17 +86,17 @@ pub async fn get_retention(
     leader: Arc<Leader>,
     request: GetRetention,
 ) -> Result<Option<RetentionInfo>, Refusal> {
-    leader.read(|catalog| retention_at(catalog, &request.path))
+    leader.read(|catalog| Ok(retention_info(catalog, catalog.resolve(&request.path)?)))
 }
 
-fn retention_at(catalog: &Catalog, path: &FilePath) -> Result<Option<RetentionInfo>, Refusal> {
-    let found = catalog.resolve(path)?;
-    Ok(catalog.rule_along(catalog.ancestors(found)).map(|(node, retention)| RetentionInfo {
+pub(super) fn retention_info(catalog: &Catalog, node: FileId) -> Option<RetentionInfo> {
+    let kept = catalog.kept_by(node);
+    kept.rule().map(|(set_on, retention)| RetentionInfo {
         retention,
-        is_compacted: catalog.is_compacted(found).into(),
-        is_suspended: catalog.is_retention_suspended(node).into(),
-        set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
-    }))
+        is_compacted: kept.is_compacted().into(),
+        is_suspended: catalog.is_retention_suspended(set_on).into(),
+        set_on: catalog.path_of(set_on).parse().unwrap_or_else(|_| FilePath::root()),
+    })
 }
 
 pub async fn list_trash(

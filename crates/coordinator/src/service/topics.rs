@@ -16,6 +16,7 @@ use protocol::{Addr, FileId, FilePath, LeaseId, Nonce, Refusal, TokenId};
 use runtime::Instant;
 
 use super::Leader;
+use super::retention::retention_info;
 use crate::catalog::{Catalog, Command, Stage};
 
 const HAND_OVERS_AT_ONCE: usize = 32;
@@ -206,6 +207,10 @@ impl Leader {
         let _turn = under_way.write().await;
         if self.read(|catalog| catalog.resolve(&request.path).is_ok()) && self.answer_to(nonce).is_none() {
             return Err(Refusal::Exists(request.path));
+        }
+        if request.retention.is_some() && self.answer_to(nonce).is_none() {
+            let above = self.read(|it| retention_info(it, it.nearest_directory_above(&request.path)));
+            above.map_or(Ok(()), |rule| rule.check_revives_no_limit(*request.retention))?;
         }
         self.propose_once(nonce, Command::CreateTopic(request).by(token)).await.map(drop)
     }

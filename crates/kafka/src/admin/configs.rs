@@ -15,6 +15,7 @@ use kafka_protocol::messages::{
     incremental_alter_configs_response,
 };
 use protocol::FilePath;
+use protocol::messages::changes::Revision;
 use protocol::messages::housekeeping::RetentionLimit::{self, Age, Bytes};
 use protocol::messages::housekeeping::{GetRetention, Retention, RetentionInfo, SetRetention};
 use protocol::messages::kafka_configs::PRODUCER_EXPIRY_MS;
@@ -122,49 +123,57 @@ impl Changes {
         [self.age_ms, self.bytes] == [Change::Keep; 2]
     }
 
-    /// The policy and the limits change in two steps, and between them the topic keeps no less than before or after.
+    /// The policy and the limits change in two steps, and only the second can make the topic keep less. So a request that is
+    /// interrupted or refused drops no record, and a retry finishes it.
     async fn apply(self, session: &Session, topic: &Topic) -> Result<(), Failure> {
+        let Session { client, .. } = session;
+        let rule = self.prepare_rule(client, topic).await?;
         let store = self.stored.apply(session, &topic.path, topic.node);
-        let limit = self.apply_retention(&session.client, topic);
-        if self.stored.applied(topic.configs.clone())?.keeps_every_record() {
-            store.await?;
-            return limit.await;
+        let limit = async {
+            match rule {
+                Some((seen, change)) => Ok(client.change_over(seen, change).await?),
+                None => Ok(()),
+            }
+        };
+        if topic.configs.keeps_every_record() {
+            limit.await?;
+            return store.await;
         }
-        limit.await?;
-        store.await
+        store.await?;
+        limit.await
     }
 
-    pub(super) async fn apply_retention(
+    /// The change to the topic's own rule, if there is one, and the revision that it was decided on.
+    async fn prepare_rule(
         &self,
         client: &Client,
         Topic { path, node, .. }: &Topic,
-    ) -> Result<(), Failure> {
+    ) -> Result<Option<(Revision, SetRetention)>, Failure> {
         if self.keeps_retention() {
-            return Ok(());
+            return Ok(None);
         }
         let seen = client.revision(Some(path)).await?;
         let nearest = client.call(&GetRetention { path: path.clone() }).await?;
         let own = nearest.as_ref().filter(|rule| rule.set_on == *path).map(|rule| rule.retention);
         let retention = self.applied(own);
-        let change = SetRetention { path: path.clone(), node: *node, retention };
         check_revives_no_limit(nearest, retention)?;
-        Ok(client.change_over(seen, change).await?)
+        Ok(Some((seen, SetRetention { path: path.clone(), node: *node, retention })))
     }
 
-    /// Refuses before a topic is made in `directory` what `apply` would refuse afterwards.
+    /// Refuses before a topic is made in `directory` what would be refused of an existing one.
     pub(super) async fn check_for_new_topic(
         &self,
         session: &Session,
         directory: FilePath,
     ) -> Result<(), Failure> {
         self.stored.check(session).await?;
-        // The token may not cover the directory, and `apply` checks again.
+        // The token may not cover the directory, and the leader checks again.
         let nearest = session.client.call(&GetRetention { path: directory }).await.unwrap_or_default();
         check_revives_no_limit(nearest, self.applied(None))
     }
 
     /// The topic's own rule after the changes.
-    fn applied(&self, own: Option<Retention>) -> Option<Retention> {
+    pub(super) fn applied(&self, own: Option<Retention>) -> Option<Retention> {
         let age = self.age_ms.applied(setting(own, Age).map(|rule| rule.age), Duration::from_millis);
         let bytes = self.bytes.applied(setting(own, Bytes).map(|rule| rule.bytes), u64::from);
         let inherits = match (age, bytes) {

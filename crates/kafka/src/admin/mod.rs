@@ -4,6 +4,7 @@ mod broker_configs;
 pub mod configs;
 pub mod log_dirs;
 pub mod records;
+mod staged_topics;
 mod stored_configs;
 pub mod topics;
 

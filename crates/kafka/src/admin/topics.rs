@@ -11,11 +11,12 @@ use kafka_protocol::messages::{
     DeleteTopicsRequest, DeleteTopicsResponse,
 };
 use protocol::Nonce;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::housekeeping::ListTrash;
 use protocol::messages::topics::{AddPartitions, PARTITIONS_MAX};
 
 use super::configs::{Changes, FROM_TOPIC};
+use super::staged_topics::StagedTopic;
 use super::{Failure, outcome};
 use crate::Context;
 use crate::registry::REPLICAS;
@@ -66,9 +67,15 @@ async fn create_one(session: &Session, topic: &CreatableTopic, validate_only: bo
             .await?
             .map_or(Ok(()), |_| Err(client::Error::Exists(path).into()));
     }
-    topics.create(&path, partitions, &changes.stored.applied(Default::default())?).await?;
-    let created = topics.fresh(&topic.name).await?;
-    changes.apply_retention(client, &created).await
+    let configs = changes.stored.applied(Default::default())?;
+    match changes.applied(None) {
+        Some(retention) if !topics.cluster_has(Feature::TopicsWithRetention).await? => {
+            StagedTopic { path, partitions, configs, retention }.create(session).await?;
+        }
+        retention => topics.create(&path, partitions, &configs, retention).await?,
+    }
+    topics.forget(&topic.name);
+    Ok(())
 }
 
 fn check_partitions(count: i32, has_assignments: bool) -> Result<u32, Failure> {

@@ -506,7 +506,8 @@ pub struct DropPreview {
     pub unsealed_leases: u64,
     /// The coordinator stopped counting, so more would go than this says.
     pub is_partial: bool,
-    /// For an undelete, whether the node is known to keep from then on as much as it did before its removal.
+    /// Whether the node, and all that is beneath it, is known to keep from then on as much as it last did. For a rename,
+    /// that counts only files that have had records, and no limit on size unless they leave a compacted topic.
     pub keeps_as_much: crate::level::Hint<2, bool>,
     /// For a trim, where the file would start if nothing more were kept for the sake of the later records (W8).
     pub kept_from: crate::level::Hint<3, Offset>,
@@ -516,5 +517,10 @@ impl DropPreview {
     /// Whether the change could cost any record that is there now.
     pub fn may_drop(&self) -> bool {
         self.files + self.later_records + self.uncounted_files > 0
+    }
+
+    /// Whether a rename or an undelete needs its caller's consent, since records would go now, or sooner than they would have.
+    pub fn needs_consent(&self) -> bool {
+        self.may_drop() || (self.retention.is_some() && !*self.keeps_as_much)
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::consumers::ConsumerName;
+use super::housekeeping::Retention;
 use super::kafka_configs::KafkaConfigs;
 use super::namespace::{Creation, Opened};
 use crate::level::{Added, Hint, Since};
@@ -118,11 +119,17 @@ pub struct CreateTopic {
     pub partitions: u32,
     /// They come with the topic, so that no rule on a directory ever applies to a compacted one (K9).
     pub configs: Since<3, KafkaConfigs>,
+    /// The topic's own rule. Without one, it follows its directory.
+    pub retention: Since<4, Option<Retention>>,
 }
 
 impl CreateTopic {
     fn rights_needed(&self) -> Rights {
-        if self.configs.values.is_empty() { Rights::APPEND } else { Rights::ADMIN }
+        if self.configs.values.is_empty() && self.retention.is_none() {
+            Rights::APPEND
+        } else {
+            Rights::ADMIN
+        }
     }
 }
 

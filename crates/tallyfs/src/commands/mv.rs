@@ -10,7 +10,7 @@ use crate::destination::Destination;
 
 /// Move a file or directory in one step. Appenders and readers follow it
 ///
-/// It asks first if a retention rule at the new path would drop some of its records.
+/// It asks first if a retention rule at the new path would drop some of its records, now or at a lower age.
 #[derive(clap::Args)]
 pub struct Mv {
     from: FilePath,

@@ -47,7 +47,8 @@ impl Rm {
         let mut has_removed = false;
         for (path, node, mut trash) in found {
             match client.remove_exactly(path, node, self.recursive).await {
-                Err(client::Error::NotFound(_)) if self.force => {}
+                // A purge that was interrupted has left its path in the trash.
+                Err(client::Error::NotFound(_)) if self.force || !trash.is_empty() => {}
                 Err(error) if has_removed && error.is_transient() => {
                     return Err(error.after(&format!("the paths before {path} were removed")).into());
                 }

@@ -123,12 +123,12 @@ pub fn all() -> Result<Vec<Flood>> {
             let topic = it.path("topic");
             let open = OpenTopic { added: Default::default(), path: topic.clone() };
             if it.call(open.clone()).await.is_none() {
-                _ = it.call(CreateTopic { added: Default::default(), creation: Creation::regardless(nonce()), path: topic, partitions: PARTITIONS_MAX, configs: Default::default() }).await;
+                _ = it.call(CreateTopic { added: Default::default(), creation: Creation::regardless(nonce()), path: topic, partitions: PARTITIONS_MAX, configs: Default::default(), retention: None.into() }).await;
             }
             it.call(open).await
         };
         CreateTopic => {
-            it.call(CreateTopic { added: Default::default(), creation: Creation::regardless(nonce()), path: it.new_path(), partitions: PARTITIONS_MAX, configs: Default::default() }).await
+            it.call(CreateTopic { added: Default::default(), creation: Creation::regardless(nonce()), path: it.new_path(), partitions: PARTITIONS_MAX, configs: Default::default(), retention: None.into() }).await
         };
         AddPartitions => {
             let (path, node) = create(it).await?;

@@ -31,6 +31,7 @@ mod kafka_ended_topics;
 mod kafka_group_moves;
 mod kafka_groups;
 mod kafka_idle_readers;
+mod kafka_interrupted_changes;
 mod kafka_memory;
 mod kafka_moved_retries;
 mod kafka_new_partitions;

@@ -10,6 +10,7 @@ mod disk_seals;
 mod expiry;
 mod holders;
 mod kafka_producers;
+mod kept;
 mod lease_manager;
 mod leases;
 mod limits;
