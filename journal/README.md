@@ -92,6 +92,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Windows for resends](windows-for-resends.md): a resend is stored only while its evidence is safe, and a later writer asks the leader.
 - [Duplicates](duplicates.md): a reader looks back, and a cursor carries what a look-back can't find.
 - [Reading by time](reading-by-time.md): a time resolves to a cursor that no later append or seal can move.
+- [One start for a reader](one-start-for-a-reader.md): the moment of asking fixes it, by commit marks if they come at once, and otherwise by stamps.
 - [Reading packs, and reading by number](reading-packs-and-numbers.md): unpack last, judge resends a record at a time, and take every offset for passed.
 - [Tails that fall behind](tails-that-fall-behind.md): one connection was the limit, so a follower reads from the least busy replica.
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.

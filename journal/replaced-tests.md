@@ -3279,3 +3279,11 @@ The lab makes reads free for that read-back, but its modelled disk still charged
 Prefetches are now free whenever reads are. Nothing changes before the check, and no limit, workload or seed changed. This has had no independent check.
 
 Making reads wait for their prefetches was tried first, and didn't help, since free reads wait for nothing. The model still lets an ordinary read have a prefetched page before it has arrived.
+
+## Readers that passed a trim before their first record
+
+These asserted [W1340](bugs/W1340-an-unstarted-reader-passed-a-trim.md) as right. Each now demands `Trimmed` of the reader that was opened before the trim. This has had no independent check.
+
+- `a_read_of_the_last_records_passes_a_trim_of_older_ones_but_its_cursor_passes_no_newer_one`, which is now `neither_a_read_of_the_last_records_nor_its_cursor_passes_a_trim`.
+- `a_copy_that_is_damaged_or_lost_or_trimmed_does_not_hide_its_record`. It and the first make their old assertions of a reader that is opened after the trim.
+- `a_frame_that_is_trimmed_before_its_verdict_comes_is_trimmed_like_any_other`.

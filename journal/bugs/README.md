@@ -298,6 +298,10 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W991](W991-a-stream-passed-a-second-trim.md) | Fixed | A Spark stream passed a second trim of a wide file in silence |
 | [W1002](W1002-du-listed-no-trash-for-an-entry.md) | Fixed | `du DIR` showed no trash for an entry, although `du DIR/ENTRY` did |
 | [W1065](W1065-a-window-passed-a-lost-history.md) | Fixed | After a restore, a window of time left out the lost records with no error |
+| [W1340](W1340-an-unstarted-reader-passed-a-trim.md) | Fixed | A reader passed a trim that came before its first record |
+| [W1341](W1341-a-start-at-the-end-skipped-records.md) | Fixed | A start at the end skipped what was appended while it waited |
+| [W1342](W1342-since-passed-a-lost-history.md) | Fixed | A read with only `--since` passed a lost history |
+| [W1343](W1343-last-with-a-stop-gave-nothing.md) | Fixed | `last` with a stop gave no records |
 | [W1020](W1020-splits-after-a-silent-loss.md) | Fixed | A job of splits repeats a record after all three disks lose it |
 | [W1100](W1100-an-offset-that-readers-pass.md) | Fixed | At level 2, a retried Kafka batch in a wide file was acknowledged at the offset of the copy that readers pass |
 | [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |

@@ -123,7 +123,7 @@ pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Seq
 pub use rpc::Credentials;
 // For the Kafka port, which passes packs on as they are stored.
 #[doc(hidden)]
-pub use read::StoredFrame;
+pub use read::{Moment, StoredFrame};
 // For the S3 port.
 pub use read::{
     Cursor, FilesCursor, FilesReader, Gap, Headers, OnGap, ReadOptions, Reader, ReaderMemory, Record,

@@ -9,7 +9,7 @@ use protocol::messages::consumers::{
 use protocol::messages::layout::Locate;
 use protocol::{FilePath, Nonce, Offset, RecordNumber, TokenId};
 
-use crate::{Client, Error, Opened, ReadOptions, Reader, Start};
+use crate::{Client, Error, Moment, Opened, ReadOptions, Reader, Start};
 
 /// How often a change is tried, if somebody else opens the consumer each time between the look and the request.
 const TRIES_MAX: usize = 64;
@@ -149,11 +149,12 @@ impl Client {
         to: Start,
         create: bool,
     ) -> Result<RecordNumber, Error> {
+        let asked = Moment::now();
         let named = NamedConsumer::new(self, name, path).await?;
         let number = match to {
             Start::Beginning => None,
             Start::Time(time) => Some(self.number_at_time_of(named.opened.clone(), time).await?),
-            Start::End => Some(self.start_at_end_of(named.opened.clone()).await?),
+            Start::End => Some(self.end_at_of(named.opened.clone(), &asked).await?),
             Start::Number(number) => match named.end().await? {
                 end if end < number => {
                     return Err(Error::Invalid(format!(

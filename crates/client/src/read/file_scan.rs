@@ -39,8 +39,6 @@ struct LeaseScan {
 pub struct FileScanner {
     source: SourceFile,
     merge: Merge,
-    /// The reader wants whatever is left below this offset, so until it has had a frame, a trim there is no error.
-    may_skip_below: Offset,
     /// The stream of exclusive leases. There is none while a concurrent lease is being read.
     head: Option<LeaseStream>,
     /// The scans of concurrent leases that aren't running, starting with the one that ran last.
@@ -57,7 +55,6 @@ impl FileScanner {
         let mut scanner = Self {
             source: source.clone(),
             merge: Merge::new(order, source.chunk_size, from.clone(), to),
-            may_skip_below: Offset(0),
             head: None,
             idle: VecDeque::new(),
             running: FuturesUnordered::new(),
@@ -67,11 +64,6 @@ impl FileScanner {
         };
         from.leases.iter().for_each(|lease| scanner.add_scan(lease));
         scanner
-    }
-
-    /// Has a trim below `offset` be no error, until the scan has had a frame.
-    pub fn skipping_trims_below(self, offset: Offset) -> Self {
-        Self { may_skip_below: offset, ..self }
     }
 }
 
@@ -118,7 +110,7 @@ impl FileScanner {
         }
         let head = self.head.as_mut().expect("it was just made");
         let scanned = head.next().await;
-        let stretch = skip_trim(scanned, head, self.may_skip_below)?;
+        let stretch = pass_trim(scanned, head)?;
         self.merge.handle_first_version(head.locator().first_version());
         self.merge.handle_head_version(head.locator().history().map(|history| history.version));
         Ok(stretch.map(|stretch| self.advance(None, stretch)))
@@ -220,7 +212,7 @@ impl FileScanner {
     fn handle_scanned(&mut self, mut scan: LeaseScan, scanned: Scanned) -> Result<FrameBatch, Error> {
         self.merge.handle_first_version(scan.stream.locator().first_version());
         let version = scan.version;
-        let scanned = skip_trim(scanned, &mut scan.stream, self.may_skip_below);
+        let scanned = pass_trim(scanned, &mut scan.stream);
         let Some(scanned) = scanned.transpose() else {
             self.merge.handle_stream_end(version);
             return Ok(FrameBatch::default());
@@ -231,9 +223,6 @@ impl FileScanner {
 
     fn advance(&mut self, concurrent: Option<Version>, stretch: Stretch) -> FrameBatch {
         let Stretch { mut frames, lease, end, .. } = stretch;
-        if !frames.is_empty() {
-            self.may_skip_below = Offset(0);
-        }
         // Frames before the reader's start are scanned only to find where the next one starts.
         let wanted_from = self.merge.advance(concurrent, end);
         frame::drop_below(&mut frames, wanted_from);
@@ -241,12 +230,9 @@ impl FileScanner {
     }
 }
 
-fn skip_trim(scanned: Scanned, stream: &mut LeaseStream, may_skip_below: Offset) -> Scanned {
+/// Names a trim and goes on after it, if the read allows gaps.
+fn pass_trim(scanned: Scanned, stream: &mut LeaseStream) -> Scanned {
     match scanned {
-        Err(Error::Trimmed { start }) if stream.at() < may_skip_below => {
-            stream.skip_to(start.min(may_skip_below));
-            Ok(Some(stream.empty_stretch()))
-        }
         Err(Error::Trimmed { start }) => {
             stream.locator().source().gaps.pass(super::Gap::Trimmed(stream.at()..start))?;
             stream.skip_to(start);

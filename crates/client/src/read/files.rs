@@ -77,6 +77,7 @@ impl Client {
         cursor: Option<FilesCursor>,
         warn: impl Fn(Error),
     ) -> Result<FilesReader, Error> {
+        options.asked.get_or_insert_with(crate::Moment::now);
         let mut saved = None;
         match cursor.map(|it| it.0) {
             Some(Places::One(cursor)) => options.from = Start::Cursor(cursor),

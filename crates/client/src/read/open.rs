@@ -7,6 +7,7 @@ use protocol::{Offset, Version};
 
 use super::cursor::Origin;
 use super::gaps::{Gap, Gaps};
+use super::moment::{InDoubt, Moment};
 use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::Position;
@@ -52,9 +53,10 @@ impl Client {
     async fn reader_at_path(
         &self,
         path: &str,
-        options: ReadOptions,
+        mut options: ReadOptions,
         waits: SealWaits,
     ) -> Result<Reader, Error> {
+        options.asked.get_or_insert_with(Moment::now);
         if options.follow {
             self.refuse_in_snapshot("followed, since it never grows")?;
         }
@@ -74,6 +76,7 @@ impl Client {
         mut options: ReadOptions,
         seal_waits: SealWaits,
     ) -> Result<Reader, Error> {
+        let asked = options.asked.take().unwrap_or_else(Moment::now);
         options.allow_repeats |= options.allow_gaps;
         super::window::check_window(&options.from, options.to.as_ref())?;
         let amended = *opened.amended;
@@ -85,7 +88,7 @@ impl Client {
             ..self.source(opened, options.give_up_after)
         };
         if options.is_numbered() {
-            return Box::pin(source.numbered_reader(path, options)).await;
+            return Box::pin(source.numbered_reader(path, options, &asked)).await;
         }
         if options.offset_order && !options.follow {
             return Err(Error::Invalid(
@@ -93,18 +96,16 @@ impl Client {
             ));
         }
         let mut undated = OffsetSet::default();
-        let mut stop_cut = None;
         let mut to = match &options.to {
             Some(Stop::Time(time)) => {
-                let cut = stop_cut.insert(source.cut_at_time(*time, Bound::Stop).await?);
+                let cut = source.cut_at_time(*time, Bound::Stop).await?;
                 undated.insert_all(&cut.undated);
-                Some(source.position_at(cut))
+                Some(source.position_at(&cut))
             }
             Some(stop) => Some(source.resolve_stop(stop, path).await?),
             None => None,
         };
         let cursor_at = |position| Cursor { amended, ..source.cursor_at(position) };
-        let mut may_skip_below = Offset(0);
         let cursor = match options.from {
             Start::Cursor(ref cursor) => {
                 source.check_cursor(cursor, path)?;
@@ -138,9 +139,7 @@ impl Client {
                 if source.is_window_trimmed(&options.from, options.to.as_ref()).await? {
                     source.gaps.pass(Gap::TrimmedWindow)?;
                 }
-                if let Some(stop) = &stop_cut
-                    && let Some(lost) = Box::pin(source.history_lost_between(&cut, stop)).await?
-                {
+                if let Some(lost) = Box::pin(source.history_lost_between(&cut, to.as_ref())).await? {
                     source.gaps.pass(Gap::Lost(lost))?;
                 }
                 let origin = Origin { scanned_from: position.head.offset, delivered_from: Offset(0) };
@@ -148,19 +147,21 @@ impl Client {
             }
             Start::Beginning => {
                 let layout = source.locate(Default::default(), 1).await?;
-                // A follower of a file with nothing to trim yet is owed every record that comes.
-                if !(options.follow && layout.chunks.is_empty()) {
-                    may_skip_below = Offset(u64::MAX);
-                }
                 cursor_at(Position::at_version(layout.start, layout.version))
             }
             Start::End | Start::Last(_) => {
-                let mut start = source.find_end().await?;
-                may_skip_below = start.lowest();
+                let count = if let Start::Last(count) = options.from { count } else { 0 };
+                let mut start = match (options.follow, count) {
+                    (true, _) => source.end_at(&asked, InDoubt::New).await?,
+                    (false, 0) => source.end_at(&asked, InDoubt::Old).await?,
+                    (false, _) => source.find_end().await?,
+                };
+                let before_stop = to.iter().cloned().fold(start.clone(), Position::intersection);
                 if !options.follow {
-                    to = Some(to.into_iter().fold(start.clone(), Position::intersection));
+                    to = Some(before_stop.clone());
                 }
-                if let Start::Last(count @ 1..) = options.from {
+                if count > 0 {
+                    start = before_stop;
                     let last = Box::pin(source.find_last(count, &start, amended)).await?;
                     if last.is_whole_file && amended > Version(0) {
                         undated.insert(Offset(0)..last.start.offset + 1);
@@ -176,7 +177,7 @@ impl Client {
         source.pass_losses_among(undated).await?;
         let follows_none = cursor.origin.is_none() && !matches!(options.from, Start::Cursor(_));
         let first_amended = if follows_none { amended } else { Version(0) };
-        Ok(Reader::new(source, cursor, Query { may_skip_below, first_amended, ..Query::new(options, to) }))
+        Ok(Reader::new(source, cursor, Query { first_amended, ..Query::new(options, to) }))
     }
 
     pub(super) fn source(

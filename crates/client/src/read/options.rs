@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use protocol::{Offset, RecordNumber};
 
-use super::{Cursor, OnGap};
+use super::{Cursor, Moment, OnGap};
 
 /// Where a [`Reader`](crate::Reader) starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Start {
-    /// The oldest record that hasn't been trimmed.
+    /// The oldest record that hasn't been trimmed when the reader is opened. Any later trim is a gap.
     #[default]
     Beginning,
     /// The first record at or after this offset, which may be any number.
@@ -35,9 +35,10 @@ pub enum Start {
     ///
     /// Opening the reader waits until the time is 2 s in the past. A time more than a minute ahead is refused.
     Time(std::time::SystemTime),
-    /// After every record that has been acknowledged when the reader is opened.
+    /// After every record that has been acknowledged when the reader is asked for, and before all that are appended while it
+    /// is being opened.
     End,
-    /// That many records before the end. Where the file was wide, and some of them may be older than a record that is
+    /// That many records before the end, or before the stop if there is one. Where the file was wide, and some of them may be older than a record that is
     /// left out, this is refused with [`Error::AmbiguousLast`](crate::Error::AmbiguousLast) (W7).
     Last(u64),
     /// The first record with this number or a higher one. It implies [`number_order`](ReadOptions::number_order), and may
@@ -112,6 +113,9 @@ pub struct ReadOptions {
     /// Without this, a numbered read fetches nothing until its caller is waiting for that.
     #[doc(hidden)]
     pub reads_ahead: bool,
+    /// When a start at the end was asked for, if that was before the reader is opened.
+    #[doc(hidden)]
+    pub asked: Option<Moment>,
 }
 
 impl Default for ReadOptions {
@@ -132,6 +136,7 @@ impl Default for ReadOptions {
             meets_every_leap: false,
             delivered_from: Offset(0),
             reads_ahead: true,
+            asked: None,
         }
     }
 }

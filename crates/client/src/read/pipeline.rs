@@ -33,8 +33,6 @@ pub struct Query {
     pub job_amended: Option<Version>,
     /// The same for a read that follows no other, or for the job of its split.
     pub first_amended: Version,
-    /// Until a record has been returned, a trim below this offset is no error.
-    pub may_skip_below: Offset,
     /// Its records are only being counted, so it stops at none.
     pub is_counting: bool,
     /// Frames at any other offsets are left out. Its ranges start and end between frames.
@@ -202,12 +200,11 @@ impl Pipeline {
     }
 
     fn read_on(&self, cursor: Cursor) -> Steps {
-        let Query { options, to, may_skip_below, .. } = &self.query;
+        let Query { options, to, .. } = &self.query;
         if cursor.number.is_some() {
             return self.judge(self.source.numbered_scan(options, &cursor), &cursor);
         }
-        let scan = FileScanner::new(&self.source, Order::of(options), cursor.position(), to.clone())
-            .skipping_trims_below(if cursor.origin.is_none() { *may_skip_below } else { Offset(0) });
+        let scan = FileScanner::new(&self.source, Order::of(options), cursor.position(), to.clone());
         self.judge(scan, &cursor)
     }
 

@@ -1,6 +1,6 @@
 //! Seeking without reading the whole file: to its end, and to one record.
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use protocol::frame::{HEADER_BYTES, Header, Kind};
 use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
 use protocol::{ChunkIndex, Offset, Version};
@@ -23,7 +23,8 @@ use crate::{Client, Error};
 const PACK_SEARCH_BYTES: u32 = 4096;
 
 impl SourceFile {
-    /// Finds a position that is after every acknowledged record, and before every record that is appended later.
+    /// Finds a position that is after every acknowledged record, and before every record that is appended once it has
+    /// returned. A start needs [`Self::end_at`], since this may wait.
     pub async fn find_end(&self) -> Result<Position, Error> {
         let (list, marks) = self.find_marks().await?;
         Ok(self.end_of(list, marks))
@@ -31,9 +32,6 @@ impl SourceFile {
 
     /// The leases that were open at one moment, and the commit mark that each has reached since (W5).
     pub async fn find_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
-        if self.awaits_seals {
-            return self.find_first_marks().await;
-        }
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
             let list = self.call(&ListLeases { file: self.file }).await?;
@@ -45,53 +43,8 @@ impl SourceFile {
         }
     }
 
-    /// The same for a start, which keeps to its first list. Beginning again after a wait for one lease would skip all that
-    /// the others had acknowledged meanwhile.
-    pub async fn find_first_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
-        let (list, found) = loop {
-            let list = self.call(&ListLeases { file: self.file }).await?;
-            let asking =
-                list.leases.iter().map(|listed| self.mark_unless_ended(listed.clone(), list.version));
-            let found = try_join_all(asking).await?;
-            // A list's `next` isn't beyond an exclusive lease that was still running, and no other lease ran beside that one.
-            let has_outgrown = |(it, mark): (&UnsealedLease, &Option<Offset>)| {
-                it.concurrent.is_none() && !it.is_skipped && mark.is_none()
-            };
-            if !list.leases.iter().zip(&found).any(has_outgrown) {
-                break (list, found);
-            }
-        };
-        let (leases, marks) =
-            list.leases.into_iter().zip(found).filter_map(|(it, mark)| Some((it, mark?))).unzip();
-        Ok((LeaseList { leases, ..list }, marks))
-    }
-
-    /// The lease's commit mark, or `None` once it has been sealed or skipped, so that all of it lies before the end.
-    async fn mark_unless_ended(
-        &self,
-        mut listed: UnsealedLease,
-        mut version: Version,
-    ) -> Result<Option<Offset>, Error> {
-        let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
-        while !listed.is_skipped {
-            locator.handle_version(version);
-            let mark = match listed.is_open {
-                true => locator.commit_mark(&listed).await,
-                false => Err(Error::Unsealed { offset: self.chunk_size.start_of(listed.lease.unrecorded) }),
-            };
-            match mark {
-                Ok(mark) => return Ok(Some(mark)),
-                Err(error) => locator.handle_failure(error).await?,
-            }
-            let list = self.call(&ListLeases { file: self.file }).await?;
-            let Some(same) = list.leases.into_iter().find(|it| it.lease.id == listed.lease.id) else { break };
-            (listed, version) = (same, list.version);
-        }
-        Ok(None)
-    }
-
     /// Asks every lease of one list for its commit mark (W5). A skipped lease acknowledges no more, and is passed.
-    async fn marks_of(&self, mut list: LeaseList) -> Result<(LeaseList, Vec<Offset>), Error> {
+    pub async fn marks_of(&self, mut list: LeaseList) -> Result<(LeaseList, Vec<Offset>), Error> {
         list.leases.retain(|it| !it.is_skipped);
         if let Some(ending) = list.leases.iter().find(|it| !it.is_open) {
             return Err(Error::Unsealed { offset: self.chunk_size.start_of(ending.lease.unrecorded) });

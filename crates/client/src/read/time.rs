@@ -20,6 +20,7 @@ use protocol::messages::places::{
 use protocol::{ChunkIndex, ConcurrentLease, Offset, RecordNumber, TimeOfDay, Version};
 
 use super::locate::Locator;
+use super::moment::FirstLook;
 use super::offset_set::OffsetSet;
 use super::plan::{Extent, Finality, ReadPlan};
 use super::position::{LeasePosition, Place, Position};
@@ -125,13 +126,13 @@ impl SourceFile {
         since: Option<SystemTime>,
         until: Option<SystemTime>,
     ) -> Result<(OffsetSet, Option<Range<Offset>>), Error> {
-        let mut stop_cut = None;
+        let mut stop = None;
         let mut lost_history = None;
         let mut undated = OffsetSet::default();
         let mut offsets = OffsetSet::from(Offset(0)..Offset(u64::MAX));
         if let Some(until) = until {
-            let cut = stop_cut.insert(self.cut_at_time(until, Bound::Stop).await?);
-            offsets = self.position_at(cut).passed();
+            let cut = self.cut_at_time(until, Bound::Stop).await?;
+            offsets = stop.insert(self.position_at(&cut)).passed();
             undated.insert_all(&cut.undated);
         }
         if let Some(since) = since {
@@ -143,9 +144,7 @@ impl SourceFile {
             }
             offsets = offsets.without(&self.position_at(&cut).passed());
             undated.insert_all(&cut.undated);
-            if let Some(stop) = &stop_cut {
-                lost_history = Box::pin(self.history_lost_between(&cut, stop)).await?;
-            }
+            lost_history = Box::pin(self.history_lost_between(&cut, stop.as_ref())).await?;
         }
         Ok((offsets, self.loss_among(&undated).await?.or(lost_history)))
     }
@@ -207,7 +206,7 @@ impl SourceFile {
         let TrimmedLeases { later, unknown, is_complete } = candidates.trimmed.0.clone().unwrap_or_default();
         let held_back = candidates.if_held_back();
         let earliest = held_back.as_ref().unwrap_or(&candidates);
-        let cut = self.find_cut(time, bound, earliest, [&later[..], &unknown].concat()).await?;
+        let cut = self.find_cut(time, bound, earliest, [&later[..], &unknown].concat(), None).await?;
         let is_in_doubt = (held_back.is_some() && !self.splits_window) || !unknown.is_empty();
         let unkept = candidates
             .gone
@@ -218,7 +217,7 @@ impl SourceFile {
         }
         let passed = self.position_at(&cut).passed();
         let passed_at = async |time, bound| {
-            let cut = Box::pin(self.find_cut(time, bound, &candidates, later.clone())).await?;
+            let cut = Box::pin(self.find_cut(time, bound, &candidates, later.clone(), None)).await?;
             Ok::<_, Error>(self.position_at(&cut).passed())
         };
         let first = first_lease(&self.locate(ChunkIndex(0), 1).await?);
@@ -238,17 +237,30 @@ impl SourceFile {
         Ok(cut)
     }
 
+    /// Where a time lies by what is stored now. No other read has to meet this cut, so it doesn't wait until nothing can move it.
+    pub async fn cut_at_moment(
+        &self,
+        time: TimeOfDay,
+        candidates: &TimeCandidates,
+        look: &FirstLook,
+    ) -> Result<Cut, Error> {
+        let later = candidates.trimmed.0.clone().unwrap_or_default().later;
+        self.find_cut(time, Bound::Start, candidates, later, Some(look)).await
+    }
+
     async fn find_cut(
         &self,
         time: TimeOfDay,
         bound: Bound,
         candidates: &TimeCandidates,
         trimmed_later: Vec<Version>,
+        look: Option<&FirstLook>,
     ) -> Result<Cut, Error> {
         let mut walk = Walk {
             source: self,
             time,
             trimmed_later,
+            look,
             leases: Vec::new(),
             version: Version(0),
             provisional: None,
@@ -270,7 +282,7 @@ impl SourceFile {
             walk.check_finalized()?;
         }
         let (leases, places): (Vec<_>, Vec<_>) = walk.leases.into_iter().unzip();
-        let searches = places.into_iter().chain([head]).map(|later| self.boundary_of(later, time));
+        let searches = places.into_iter().chain([head]).map(|later| self.boundary_of(later, time, look));
         let mut boundaries = join_all(searches).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         let lost_earlier = candidates.gone.map(|gone| gone.lost_earlier).unwrap_or_default();
         let mut undated = OffsetSet::default();
@@ -309,10 +321,15 @@ impl SourceFile {
         Boundary { offset: self.chunk_size.start_of(index), record: ChunkOrdinal::start_of(index) }
     }
 
-    async fn boundary_of(&self, later: Later, time: TimeOfDay) -> Result<Boundary, Error> {
+    async fn boundary_of(
+        &self,
+        later: Later,
+        time: TimeOfDay,
+        look: Option<&FirstLook>,
+    ) -> Result<Boundary, Error> {
         match later {
             Later::At(boundary) => Ok(boundary),
-            Later::Within(extent) => Ok(boundary_in(&extent, self.search(&extent, time).await?)),
+            Later::Within(extent) => Ok(boundary_in(&extent, self.search(&extent, time, look).await?)),
         }
     }
 
@@ -321,8 +338,15 @@ impl SourceFile {
         Ok(TimeOfDay::of(&Header::decode(&frame).expect("the frame has been verified")))
     }
 
-    async fn search(&self, extent: &Extent, time: TimeOfDay) -> Result<FoundFrame, Error> {
-        self.client.find_frame(&extent.replicas, extent.to, Target::Time(time)).await
+    async fn search(
+        &self,
+        extent: &Extent,
+        time: TimeOfDay,
+        look: Option<&FirstLook>,
+    ) -> Result<FoundFrame, Error> {
+        let found = self.client.find_frame(&extent.replicas, extent.to, Target::Time(time)).await?;
+        let Some(look) = look else { return Ok(found) };
+        self.settle_doubt(extent, time, look, found).await
     }
 }
 
@@ -344,6 +368,8 @@ struct Walk<'a> {
     time: TimeOfDay,
     /// The leases whose trimmed frames went on past the time.
     trimmed_later: Vec<Version>,
+    /// Set if the time is the moment of a start at the end.
+    look: Option<&'a FirstLook>,
     /// The concurrent leases so far that go on past the time.
     leases: Vec<(ConcurrentLease, Later)>,
     version: Version,
@@ -394,7 +420,8 @@ impl Walk<'_> {
                 self.check_finalized()?;
                 break;
             }
-            if self.trimmed_later.iter().any(|&earlier| precedes(earlier)) {
+            let is_new = self.look.is_some_and(|look| look.version < lease);
+            if is_new || self.trimmed_later.iter().any(|&earlier| precedes(earlier)) {
                 break;
             }
             let finding = match self.trimmed_later.contains(&lease) {
@@ -453,6 +480,11 @@ impl Walk<'_> {
                 .filter(|it| matches!(it, Finding::Later(_)))
                 .unwrap_or(next));
         }
+        if let LayoutTail::Unsealed { indices, .. } = &layout.tail
+            && self.look.is_some_and(|look| look.skipped.contains(&lease))
+        {
+            return Ok(Finding::Earlier(self.source.chunk_boundary(indices.end)));
+        }
         let LayoutTail::Open(lease) = layout.tail else { return Err(Error::Unsealed { offset: plan.end }) };
         let first = self.source.chunk_boundary(lease.unrecorded);
         let listed = UnsealedLease { lease, is_open: true, is_skipped: false, concurrent };
@@ -463,7 +495,7 @@ impl Walk<'_> {
         plan.add_open(&listed.lease, commit);
         candidates.extend(plan.extents.into_iter().map(|extent| Candidate { extent, is_padded: false }));
         match self.bisect(&candidates).await?.unwrap_or(Finding::Earlier(first)) {
-            Finding::Earlier(_) if *stamped_from < self.time => {
+            Finding::Earlier(_) if *stamped_from < self.time && self.look.is_none() => {
                 runtime::cover("a time waits for earlier stamps to be committed");
                 Err(Error::Unavailable("records from before that time are still being stored".to_owned()))
             }
@@ -501,7 +533,8 @@ impl Walk<'_> {
             }
         }
         let provisional = candidates.get(high).filter(|it| it.extent.finality == Finality::Provisional);
-        self.provisional = self.provisional.or(provisional.map(|it| it.extent.start()));
+        self.provisional =
+            self.provisional.or(provisional.filter(|_| self.look.is_none()).map(|it| it.extent.start()));
         Ok(later.or(earlier))
     }
 
@@ -516,7 +549,7 @@ impl Walk<'_> {
     async fn probe(&mut self, Candidate { extent, is_padded }: &Candidate) -> Result<Finding, Error> {
         let (source, index) = (self.source, extent.replicas.handle.index);
         if !is_padded {
-            let found = source.search(extent, self.time).await?;
+            let found = source.search(extent, self.time, self.look).await?;
             let boundary = boundary_in(extent, found);
             return Ok(if found.is_end {
                 self.passed_ends.insert(boundary.offset..boundary.offset + 1);
@@ -528,7 +561,7 @@ impl Walk<'_> {
         Ok(match source.stamp_at(extent, extent.to.saturating_sub(HEADER_BYTES as u32)).await? {
             // A seal has made the pad afresh, and no record was lost, so the chunk's other stamps say as much.
             None if !self.has_loss_in(extent).await? && source.stamp_at(extent, 0).await?.is_some() => {
-                let found = source.search(extent, self.time).await?;
+                let found = source.search(extent, self.time, self.look).await?;
                 match found.stamp {
                     Some(_) => Finding::Later(Later::At(boundary_in(extent, found))),
                     None => Finding::Earlier(source.chunk_boundary(index + 1)),

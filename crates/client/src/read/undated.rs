@@ -7,6 +7,7 @@ use protocol::messages::numbers::LeapCause;
 use protocol::{Offset, RecordNumber, Version};
 
 use super::offset_set::OffsetSet;
+use super::position::Position;
 use super::source_file::SourceFile;
 use super::time::Cut;
 use crate::Error;
@@ -47,18 +48,18 @@ impl SourceFile {
         crossed.try_for_each(|lost| self.gaps.pass(super::Gap::Lost(lost)))
     }
 
-    /// A lost history that may have had records between two times. Nobody knows when one began, so only a frame that is stored
-    /// before it, and is from the later time on, shows that it had none.
+    /// A lost history that may have had records from a time on, up to any stop. Nobody knows when one began, so only a frame that is stored
+    /// before it, and after the stop, shows that it had none.
     pub async fn history_lost_between(
         &self,
         since: &Cut,
-        until: &Cut,
+        until: Option<&Position>,
     ) -> Result<Option<Range<Offset>>, Error> {
         if !since.is_amended {
             return Ok(None);
         }
         let Some(lost) = self.histories_lost_since(since).await?.into_iter().next() else { return Ok(None) };
-        let stop = self.position_at(until).lowest();
+        let Some(stop) = until.map(Position::lowest) else { return Ok(Some(lost)) };
         let last_chunk = self.chunk_before(lost.start).await?;
         let began_later =
             stop < lost.start && last_chunk.is_some_and(|(chunk, _)| stop < self.chunk_end(chunk));

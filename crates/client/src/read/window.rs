@@ -44,6 +44,11 @@ impl SourceFile {
         self.may_have_trimmed(since, Some(until), self.find_time(since).await?).await
     }
 
+    /// Whether a trim may have taken a record from `time` or later.
+    pub async fn has_trimmed_since(&self, time: SystemTime) -> Result<bool, Error> {
+        self.may_have_trimmed(time, None, self.find_time(time).await?).await
+    }
+
     /// An earlier time for a read that goes on after a trim, if it needs one to miss nothing. A resend's stamp is rounded down
     /// to its second, so a chunk that was trimmed before stamps were kept may be all that put it after `since`. Ask once that
     /// has been resolved.
@@ -58,7 +63,7 @@ impl SourceFile {
             .then(|| start_of_second(since)))
     }
 
-    async fn find_time(&self, time: SystemTime) -> Result<TimeCandidates, Error> {
+    pub async fn find_time(&self, time: SystemTime) -> Result<TimeCandidates, Error> {
         self.call(&FindTime { added: Added, file: self.file, time: time.into() }).await
     }
 

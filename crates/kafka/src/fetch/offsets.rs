@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use client::{Client, Error, ReadOptions, Reader, Start, StoredFrame};
+use client::{Client, Error, Moment, ReadOptions, Reader, Start, StoredFrame};
 use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::list_offsets_response::{
@@ -39,6 +39,7 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 type Found = Option<(RecordNumber, i64)>;
 
 pub async fn handle(context: Context, request: ListOffsetsRequest) -> ListOffsetsResponse {
+    let asked = Moment::now();
     let names = BTreeSet::from_iter(request.topics.iter().map(|it| it.name.clone()));
     // A cached name could give the end of a file that has just been moved away.
     let topics = &context.session.topics;
@@ -54,7 +55,7 @@ pub async fn handle(context: Context, request: ListOffsetsRequest) -> ListOffset
             .extend(topic.partitions.iter().map(|it| (topic.name.clone(), it.partition_index, it.timestamp)));
     }
     let answers = futures::stream::iter(questions)
-        .map(|(name, index, time)| answer(&context, found[&name].clone(), name, index, time));
+        .map(|(name, index, time)| answer(&context, found[&name].clone(), name, index, time, &asked));
     let mut answers = answers.buffered(LOOK_UPS_MAX).collect::<Vec<_>>().await.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = answers.by_ref().take(topic.partitions.len()).collect();
@@ -69,12 +70,13 @@ async fn answer(
     name: TopicName,
     index: i32,
     time_ms: i64,
+    asked: &Moment,
 ) -> ListOffsetsPartitionResponse {
     let answer = ListOffsetsPartitionResponse::default().with_partition_index(index);
     let finding = async {
         let partition = topic?.partition(index).ok_or(ResponseError::UnknownTopicOrPartition)?;
         let binding = partition.binding(&name, index);
-        context.session.topics.unless_moved(&binding, find(context, partition, time_ms).await).await
+        context.session.topics.unless_moved(&binding, find(context, partition, time_ms, asked).await).await
     };
     match finding.await {
         Ok(Some((offset, time_ms))) => answer.with_offset(offset).with_timestamp(time_ms),
@@ -88,10 +90,14 @@ pub async fn start_of(context: &Context, partition: &Partition) -> Result<Record
 }
 
 /// V6: the start is looked up second, so that it is never above the end.
-async fn end_of(context: &Context, partition: &Partition) -> Result<RecordNumber, ResponseError> {
+async fn end_of(
+    context: &Context,
+    partition: &Partition,
+    asked: &Moment,
+) -> Result<RecordNumber, ResponseError> {
     let client = &context.session.client;
     let end =
-        client.start_at_end_of(partition.opened.clone()).await.map_err(|error| errors::for_topic(&error))?;
+        client.end_at_of(partition.opened.clone(), asked).await.map_err(|error| errors::for_topic(&error))?;
     let start = start_of(context, partition).await?;
     Box::pin(live_end_among(client, partition, start..end)).await.map_err(|error| errors::for_topic(&error))
 }
@@ -101,11 +107,12 @@ async fn find(
     context: &Context,
     partition: Partition,
     time_ms: i64,
+    asked: &Moment,
 ) -> Result<Option<(i64, i64)>, ResponseError> {
     let client = &context.session.client;
     let untimed = |number| Some((number, NO_TIME));
     let found = match time_ms {
-        LATEST => Ok(untimed(end_of(context, &partition).await?)),
+        LATEST => Ok(untimed(end_of(context, &partition, asked).await?)),
         EARLIEST => Ok(untimed(start_of(context, &partition).await?)),
         _ if time_ms < HIGHEST_TIME => return Err(ResponseError::UnsupportedVersion),
         _ => {

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use client::{Error, FilesReader, ReadOptions, Start, Stop};
+use client::{Error, FilesReader, Moment, ReadOptions, Start, Stop};
 use protocol::{FilePath, Offset, RecordNumber};
 
 use crate::bounds::{Seek, Window, advise, check_numbers, warn_of_order};
@@ -119,6 +119,7 @@ impl Tail {
             allow_gaps: self.allow_gaps,
             on_gap: crate::records::warn_of_gaps(),
             offset_order: self.order == Some(Order::Offset),
+            asked: Some(Moment::now()),
             ..global.cluster.read_options()
         };
         let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());

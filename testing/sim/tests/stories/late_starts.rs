@@ -1,6 +1,6 @@
-//! Starts at a file's end that a seal holds up, while other leases go on acknowledging records.
+//! Starts at a file's end that a fault holds up, while records go on being acknowledged (T14).
 
-use client::{AppendOptions, Appender, Client, ReadOptions, Start};
+use client::{AppendOptions, Appender, Client, Error, Moment, ReadOptions, Start};
 use futures::future::join_all;
 use protocol::RecordNumber;
 use protocol::messages::layout::ListLeases;
@@ -186,5 +186,80 @@ fn kafkas_latest_is_above_an_old_record_that_is_numbered_after_a_new_one() {
         let (latest, ()) = tokio::join!(gateway.0.list_offset(-1), appending);
         assert_eq!(latest.unwrap(), Ok(RecordNumber(end + 2)));
         assert_eq!(gateway.consume(end, end + 2).await.unwrap(), "no");
+    });
+}
+
+const STARTS_AT_THE_END: [(Start, bool); 4] =
+    [(Start::End, false), (Start::End, true), (Start::Last(1), false), (Start::Last(1), true)];
+
+/// A paused secondary leaves the first copies of the new records in the old lease, and a paused primary leaves only resends.
+#[test]
+fn no_start_at_the_end_skips_what_is_sent_while_it_waits_for_a_failover() {
+    for paused in [0, 2] {
+        let settings = Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) };
+        tell_as(Story::on(settings), async move |cluster, client, [mut gateway, _]| {
+            let appender = client.appender(PATH).await.unwrap();
+            send(&appender, "ab").await;
+            let replicas = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+            replicas[paused].machine.pause();
+            let appending = async {
+                sleep(SECOND / 10).await;
+                send(&appender, "cd").await;
+            };
+            let seeking = client.seek_consumer("late", PATH, Start::End, true);
+            let opening = open_followers(&client, &STARTS_AT_THE_END);
+            let (followers, place, latest, ()) =
+                tokio::join!(opening, seeking, gateway.0.list_offset(-1), appending);
+            assert_eq!((latest.unwrap(), place), (Ok(RecordNumber(2)), Ok(RecordNumber(2))));
+            let read = join_all(followers.into_iter().map(async |mut it| drain(&mut it).await)).await;
+            assert_eq!(read, ["cd", "cd", "bcd", "bcd"].map(|it| (it.to_owned(), None)));
+        });
+    }
+}
+
+/// So it is for a file that waits for its turn among those of a directory, or for a leader.
+#[test]
+fn a_follower_that_is_opened_late_starts_where_the_file_ended_when_it_was_asked_for() {
+    usual().tell(async |cluster, client| {
+        let (_, [primary, ..]) = append(cluster, &client, "ab").await;
+        let appender = client.appender(PATH).await.unwrap();
+        send(&appender, "c").await;
+        // The next record is resent within the second of the asking, and so has a stamp from before it.
+        let into_second = protocol::TimeOfDay::from(runtime::wall_time());
+        sleep(SECOND - into_second.since(into_second.whole_second()) + SECOND / 100).await;
+        let asked = Some(Moment::now());
+        sleep(SECOND / 20).await;
+        primary.stop(Stop::Crash);
+        send(&appender, "d").await;
+        append(cluster, &client, "efghijkl").await;
+        let open = async |(from, number_order)| {
+            client.reader(PATH, ReadOptions { from, number_order, asked: asked.clone(), ..following() }).await
+        };
+        let read = STARTS_AT_THE_END.map(async |start| drain(&mut open(start).await.unwrap()).await);
+        let expected = ["defghijkl", "defghijkl", "cdefghijkl", "cdefghijkl"];
+        assert_eq!(join_all(read).await, expected.map(|it| (it.to_owned(), None)));
+
+        sleep(3 * SECOND).await;
+        let until = cluster.chunk_size().start_of(cluster.lease(cluster.files()[0].id).unwrap().unrecorded);
+        cluster.release(&cluster.files()[0], until);
+        let start = client.trim(PATH, &client::Stop::Seek(until)).await.unwrap();
+        for late in STARTS_AT_THE_END {
+            assert_eq!(open(late).await.err(), Some(Error::Trimmed { start }));
+        }
+    });
+}
+
+#[test]
+fn the_last_records_are_those_before_the_stop_in_either_order() {
+    usual().tell(async |cluster, client| {
+        append(cluster, &client, "abcdef").await;
+        sleep(SECOND).await;
+        let to = Some(client::Stop::Time(runtime::wall_time()));
+        append(cluster, &client, "ghijkl").await;
+        for number_order in [false, true] {
+            let options =
+                ReadOptions { from: Start::Last(3), to: to.clone(), number_order, ..Default::default() };
+            assert_eq!(read_with(&client, options).await, ("def".to_owned(), None));
+        }
     });
 }

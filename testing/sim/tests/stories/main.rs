@@ -15,6 +15,7 @@ mod cut_records;
 mod dead_disks;
 mod directories;
 mod ended_tokens;
+mod every_start;
 mod exhausted_servers;
 mod failover_limits;
 mod failover_time;

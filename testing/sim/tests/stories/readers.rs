@@ -92,17 +92,19 @@ fn a_follower_that_has_had_no_record_is_told_of_a_trim_of_records_that_came_afte
 }
 
 #[test]
-fn a_read_of_the_last_records_passes_a_trim_of_older_ones_but_its_cursor_passes_no_newer_one() {
+fn neither_a_read_of_the_last_records_nor_its_cursor_passes_a_trim() {
     tell(Settings::plain(1 << 20), async |cluster, client| {
         let writer = client.appender(PATH).await.unwrap();
         let old = fill_chunks(cluster, &writer).await;
         let open = |from| client.reader(PATH, ReadOptions { from, ..ReadOptions::default() });
-        let (early, mut late) = (open(Start::Last(20)).await.unwrap(), open(Start::Last(20)).await.unwrap());
-        trim(cluster, &client, old[8]).await;
-        assert_eq!(count(early).await, 12);
+        let (mut early, mut late) =
+            (open(Start::Last(20)).await.unwrap(), open(Start::Last(20)).await.unwrap());
+        let start = trim(cluster, &client, old[8]).await;
+        assert_eq!(early.next().await, Err(Error::Trimmed { start }));
+        assert_eq!(count(open(Start::Last(20)).await.unwrap()).await, 12);
 
         let start = trim(cluster, &client, fill_chunks(cluster, &writer).await[8]).await;
-        assert_eq!(late.next().await, Ok(None));
+        assert_eq!(late.next().await, Err(Error::Trimmed { start }));
         let next = open(Start::Cursor(late.cursor())).await.unwrap().next().await;
         assert_eq!(next.map(|record| record.unwrap().offset), Err(Error::Trimmed { start }));
     });

@@ -18,10 +18,12 @@ use protocol::RecordNumber;
 use protocol::messages::consumers::KnownTrim;
 use protocol::messages::layout::ListLeases;
 
+use self::end_start::NumberedEnd;
 use self::run_scan::RunScanner;
 use self::runs::Tolerance;
 use super::cursor::Origin;
 use super::gaps::{Gap, Gaps};
+use super::moment::{InDoubt, Moment};
 use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::position::{Place, Position};
@@ -58,14 +60,11 @@ impl Client {
         Ok(self.source(opened, self.config().timeout).locate(Default::default(), 1).await?.start)
     }
 
-    /// The lowest number above all the records that had been acknowledged when the call began, however long it takes to learn that.
+    /// The lowest number above all the records that had been acknowledged at a moment, however long it takes to learn that.
     #[doc(hidden)]
-    pub async fn start_at_end_of(&self, opened: Opened) -> Result<RecordNumber, Error> {
-        let source = self.source(opened, self.config().timeout);
-        let (end, new) = source.start_at_end().await?;
-        let Some(new) = new else { return Ok(end) };
-        let (first_new, older) = source.start_with(&new, end).await?;
-        Ok(older.last().map_or(first_new, |last| last.end))
+    pub async fn end_at_of(&self, opened: Opened, asked: &Moment) -> Result<RecordNumber, Error> {
+        let source = SourceFile { gaps: Gaps::ignored(), ..self.source(opened, self.config().timeout) };
+        Ok(source.numbered_end_at(asked, InDoubt::Old).await?.after_old())
     }
 
     #[doc(hidden)]
@@ -93,9 +92,14 @@ impl ReadOptions {
 }
 
 impl SourceFile {
-    pub async fn numbered_reader(self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
+    pub async fn numbered_reader(
+        self,
+        path: &str,
+        mut options: ReadOptions,
+        moment: &Moment,
+    ) -> Result<Reader, Error> {
         let asked = options.clone();
-        let (cursor, loss) = self.resolve_numbers(path, &mut options).await?;
+        let (cursor, loss) = self.resolve_numbers(path, &mut options, moment).await?;
         if self.is_numbered_window_trimmed(&asked, cursor.known_trim).await? {
             self.gaps.pass(Gap::TrimmedWindow)?;
         }
@@ -121,6 +125,7 @@ impl SourceFile {
         &self,
         path: &str,
         options: &mut ReadOptions,
+        moment: &Moment,
     ) -> Result<(Cursor, Option<Range<Offset>>), Error> {
         if options.offset_order || options.frames {
             return Err(not_by_number("follow in the order of offsets, or show frames"));
@@ -163,11 +168,12 @@ impl SourceFile {
             }
             Start::End | Start::Last(_) => {
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
-                let (end, new) = match options.follow {
-                    true => Box::pin(self.start_at_end()).await?,
-                    false => (self.end_number().await?, None),
+                let found = match (options.follow, count) {
+                    (true, _) => Box::pin(self.numbered_end_at(moment, InDoubt::New)).await?,
+                    (false, 0) => Box::pin(self.numbered_end_at(moment, InDoubt::Old)).await?,
+                    (false, _) => NumberedEnd::at(self.end_number().await?, self.file_numbers().await?),
                 };
-                let numbers = self.file_numbers().await?;
+                let (end, numbers) = (found.after_old(), found.numbers);
                 options.skip_trimmed_below = numbers.trimmed_below;
                 options.to = Some(Stop::Number(if options.follow { to } else { to.min(end) }));
                 // The last records are those before the stop.
@@ -176,13 +182,8 @@ impl SourceFile {
                 if start < end {
                     loss = Box::pin(self.loss_among_last(start..end, end < to)).await?;
                 }
-                match new {
-                    Some(new) => {
-                        let (first, skipped) = Box::pin(self.start_with(&new, start)).await?;
-                        Cursor { skipped, ..self.cursor_at_number(first.max(numbers.first)) }
-                    }
-                    None => self.cursor_at_number(start),
-                }
+                let (first, skipped) = found.start_with(start);
+                Cursor { skipped, ..self.cursor_at_number(first) }
             }
             Start::Time(time) => {
                 let (mut cut, mut number) = self.numbered_cut(*time).await?;
@@ -197,7 +198,7 @@ impl SourceFile {
                 let behind = Box::pin(self.loss_behind(&cut, number)).await?;
                 loss = behind.map(|it| it.offsets).filter(|lost| lost.start < stop);
                 if let (None, Some(stop)) = (&loss, &stop_cut) {
-                    loss = Box::pin(self.history_lost_between(&cut, stop)).await?;
+                    loss = Box::pin(self.history_lost_between(&cut, Some(&self.position_at(stop)))).await?;
                 }
                 options.skip_trimmed_below = self.file_numbers().await?.trimmed_below;
                 Cursor { origin: is_window.then_some(Origin::at(Offset(0))), ..self.cursor_at_number(number) }

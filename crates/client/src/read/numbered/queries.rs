@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use protocol::level::Added;
 use protocol::messages::data::CommitMark;
-use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
+use protocol::messages::layout::{LayoutTail, ListLeases, UnsealedLease};
 use protocol::messages::numbers::{
     AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, Leap, ListRuns, RUNS_PER_PAGE_MAX, RunPage,
 };
@@ -62,7 +62,7 @@ impl SourceFile {
     }
 
     /// A number above those of all the records that have been acknowledged, and not above that of any that is appended once it
-    /// has returned. A start needs [`Self::start_at_end`], since this may wait.
+    /// has returned. A start needs [`Self::numbered_end_at`], since this may wait.
     pub async fn end_number(&self) -> Result<RecordNumber, Error> {
         let began = runtime::now();
         match self.end_of_live_lease().await {
@@ -75,15 +75,6 @@ impl SourceFile {
     /// Waits until the catalog itself has numbered all the records that have been acknowledged, and gives its next number.
     pub async fn await_numbered(&self, began: runtime::Instant) -> Result<RecordNumber, Error> {
         let (list, marks) = self.find_marks().await?;
-        self.await_numbered_to(&list, marks, began).await
-    }
-
-    pub(super) async fn await_numbered_to(
-        &self,
-        list: &LeaseList,
-        marks: Vec<Offset>,
-        began: runtime::Instant,
-    ) -> Result<RecordNumber, Error> {
         let marks = list.leases.iter().map(|listed| listed.lease.id.version).zip(marks).collect();
         let request = AwaitNumbered { added: Added, file: self.file, version: list.version, marks };
         let mut seal_wait = None;

@@ -41,7 +41,7 @@ impl SourceFile {
         };
         // Each split decides for itself whether to allow repeats.
         options.allow_repeats = false;
-        let (start, loss) = self.resolve_numbers(path, &mut options).await?;
+        let (start, loss) = self.resolve_numbers(path, &mut options, &crate::Moment::now()).await?;
         let first = start.number.expect("the read is numbered");
         let stop = options.to_number();
         // On a wide file, records at those offsets may be numbered after the first that is beyond them.

@@ -359,7 +359,8 @@ fn a_copy_that_is_damaged_or_lost_or_trimmed_does_not_hide_its_record() {
         cluster.script().layout.chunks.remove(0);
         cluster.script().layout.start = offset_of(1, 0);
         cluster.script().layout.trimmed_to = offset_of(1, 0);
-        assert_eq!(drain(&mut opened_before).await, (vec![2, 3, 4, 5], Ok(())));
+        assert_eq!(drain(&mut opened_before).await, (vec![], Err(Error::Trimmed { start: offset_of(1, 0) })));
+        assert_eq!(cluster.read(Start::Beginning).await, [2, 3, 4, 5]);
         assert_eq!(cluster.read(Start::Last(100)).await, [2, 3, 4, 5]);
         let outcome = drain(&mut cluster.reader(Start::Cursor(cursor)).await).await;
         assert_eq!(outcome, (vec![], Err(Error::Trimmed { start: offset_of(1, 0) })));

@@ -175,7 +175,8 @@ fn a_frame_that_is_trimmed_before_its_verdict_comes_is_trimmed_like_any_other() 
             assert!(runtime::timeout(SECOND, reader.next()).await.is_err());
         }
         trim_first_chunk(&cluster);
-        assert_eq!(drain(&mut new).await, (vec![6], Ok(())));
-        assert_eq!(drain(&mut resumed).await, (vec![], Err(Error::Trimmed { start: offset_of(2, 0) })));
+        for reader in [&mut new, &mut resumed] {
+            assert_eq!(drain(reader).await, (vec![], Err(Error::Trimmed { start: offset_of(2, 0) })));
+        }
     });
 }

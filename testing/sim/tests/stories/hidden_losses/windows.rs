@@ -349,6 +349,17 @@ fn each_window_that_may_have_had_records_of_a_lost_history_fails() {
                 expect_window(&client, times[2], times[3], "", false).await;
                 expect_window(&client, times[1], now, &format!("b{letters}"), false).await;
                 expect_window(&client, accepted, now, letters, true).await;
+                for (since, is_whole) in [(times[2], false), (accepted, true)] {
+                    let options = ReadOptions { from: Start::Time(since), ..ReadOptions::default() };
+                    let read = async { letters_of(client.reader(PATH, options).await?).await }.await;
+                    let splits = client.splits_between(PATH, Some(since), None, 1).await.unwrap();
+                    for outcome in [read, letters_of_splits(&client, splits, false).await] {
+                        match is_whole {
+                            true => assert_eq!(outcome.unwrap(), letters),
+                            false => assert!(matches!(outcome, Err(Error::Lost { .. })), "{outcome:?}"),
+                        }
+                    }
+                }
             }
         });
     }
