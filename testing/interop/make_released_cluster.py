@@ -24,6 +24,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import make_released_directories as directories
 import make_released_failovers as failovers
 import make_released_features as features
 from harness import eventually, running
@@ -75,6 +76,8 @@ class Maker:
             self.tokens[name] = made["token"]
         self.cluster.run("token", "revoke", made["id"])
         self.cluster.run("token", "rotate-key")
+        [writer] = [it["id"] for it in self.cluster.json("token", "list") if it["name"] == "writer"]
+        self.tokens["renewed writer"] = self.cluster.json("token", "renew", writer)["token"]
 
     def make_rules(self) -> None:
         self.cluster.run("mkdir", "/queues", "/wide", "/empty/directory")
@@ -162,13 +165,12 @@ class Maker:
         cluster.run("init", "--chunk-size", "1MiB")
         cluster.await_health()
 
-        missed = features.reopened_seal(self)
         failovers.second_seal(self)
         self.make_tokens()
         self.make_rules()
         failovers.resends(self)
         # What is read from these files is recorded, and not compared with what was sent.
-        hard = failovers.PATHS[:4]
+        hard = [*failovers.RESENT, failovers.SEALED_AGAIN]
         self.hard_cursors = {name: it["path"] for name, it in self.cursors.items() if it["path"] in hard}
         self.cursors = {name: it for name, it in self.cursors.items() if it["path"] not in hard}
         self.records = {path: it for path, it in self.records.items() if path not in hard}
@@ -178,7 +180,8 @@ class Maker:
         cluster.force_snapshot()
         self.make_wide_file()
         features.coded_chunks(self)
-        stored = {step.__name__: step(self) for step in [features.packs, features.consumers, features.snapshot]}
+        steps = [features.packs, features.consumers, features.snapshot, directories.directory_readers]
+        stored = {step.__name__: step(self) for step in steps}
         self.make_trash("/queues/removed early")
         self.make_batch()
         cluster.force_snapshot()
@@ -186,7 +189,7 @@ class Maker:
         # From here on, the coordinators have each change only in their logs.
         snapshot = (cluster.dirs_of(COORDINATORS[0])[0] / "snapshot").read_bytes()
         self.make_trash("/queues/removed late")
-        stored |= {"kafka": features.kafka(self), "missed": missed}
+        stored |= {"kafka": features.kafka(self), "ended_topic": directories.ended_topic(self)}
         self.make_batch()
         self.append("/queues/open", 50)
         self.save_cursor("open", "/queues/open")
@@ -246,7 +249,7 @@ def main(binary: str, archive: str) -> None:
             expected = maker.make()
         # Reading moves consumers, so the release reads a copy.
         shutil.copytree(stored, copy, ignore=lambda parent, _: ["logs"] if Path(parent) == stored else [])
-        cursors = maker.hard_cursors | {"past a cut": failovers.SEALED_AGAIN, "reopened": failovers.REOPENED}
+        cursors = maker.hard_cursors | {"past a cut": failovers.SEALED_AGAIN}
         with ReleasedCluster.open(binary, copy) as cluster:
             cluster.start(*cluster.nodes)
             cluster.await_health()

@@ -20,11 +20,10 @@ if TYPE_CHECKING:
 
 ENDS_WITH_DUPLICATE = "/queues/last-resent"
 TWICE_RESENT = "/queues/twice-resent"
-TRIMMED_FIRST_COPY = "/queues/first-copy-trimmed"
 SEALED_AGAIN = "/queues/sealed-again"
-REOPENED = "/features/reopened"
 WIDE = "/wide/clicks"
-PATHS = [ENDS_WITH_DUPLICATE, TWICE_RESENT, TRIMMED_FIRST_COPY, SEALED_AGAIN, REOPENED, WIDE]
+RESENT = [ENDS_WITH_DUPLICATE, TWICE_RESENT]
+PATHS = [*RESENT, SEALED_AGAIN, WIDE]
 
 
 def frames_of(cluster: ReleasedCluster, path: str) -> list[dict[str, Any]]:
@@ -44,13 +43,12 @@ def mark_places(maker: "Maker", path: str) -> None:
     group.subscribe([path.removeprefix("/queues/")])
     group.commit(message=group.consume(count, TIMEOUT)[count - 1], asynchronous=False)
     group.close()
-    if path != TRIMMED_FIRST_COPY:
-        cluster.run("snapshot", "create", path, "midway")
+    cluster.run("snapshot", "create", path, "midway")
 
 
 def resends(maker: "Maker") -> None:
     cluster = maker.cluster
-    for path in [ENDS_WITH_DUPLICATE, TWICE_RESENT, TRIMMED_FIRST_COPY]:
+    for path in RESENT:
         maker.append_twice(path, between=partial(mark_places, maker, path))
     assert kinds_of(cluster, ENDS_WITH_DUPLICATE) == ["record", "record", "duplicate"]
 
@@ -59,13 +57,6 @@ def resends(maker: "Maker") -> None:
     maker.append(TWICE_RESENT, 2)
     cluster.run("snapshot", "create", TWICE_RESENT, "whole")
     assert kinds_of(cluster, TWICE_RESENT).count("duplicate") == 2
-
-    maker.append(TRIMMED_FIRST_COPY, 2)
-    _, first_copy, resend, *_ = frames_of(cluster, TRIMMED_FIRST_COPY)
-    assert (resend["kind"], resend["data"]) == ("duplicate", first_copy["data"])
-    before = resend["offset"] >> 20 << 20
-    cluster.run("trim", TRIMMED_FIRST_COPY, "--before", before, "--resend-window", "0s", "--yes")
-    assert frames_of(cluster, TRIMMED_FIRST_COPY)[0]["offset"] == resend["offset"]
 
 
 def second_seal(maker: "Maker") -> None:
@@ -84,7 +75,7 @@ def second_seal(maker: "Maker") -> None:
         eventually("the primary has the record", lambda: cluster.has_logged(primary, lines[1]))
         cluster.kill(*others)
         # These reads end with an error, at the next lease, whose servers are down.
-        cat = ["cat", path, "--timeout", "2s"]
+        cat = ["cat", path, "--allow-repeats", "--timeout", "2s"]
         eventually("the first seal is read", lambda: cluster.attempt(*cat).stdout.splitlines() == lines)
         printed = cluster.attempt(*cat, "--format", "json", "--cursor", cluster.dir / "cursors/past a cut").stdout
         cut = json.loads(printed.splitlines()[1])
@@ -110,11 +101,11 @@ def reads_to_try(cluster: ReleasedCluster, cursors: dict[str, str]) -> list[dict
         commands += [["cat", path, option, it["offset"], "--seek"] for it in frames for option in ["--from", "--to"]]
         commands += [["cat", path, "--at", it["offset"]] for it in frames]
         commands += [["cat", path, "--from-number", it["number"] + 1] for it in numbered]
-    commands += [["cat", path, "--snapshot", "midway"] for path in [ENDS_WITH_DUPLICATE, TWICE_RESENT]]
+    commands += [["cat", path, "--snapshot", "midway"] for path in RESENT]
     commands += [["cat", TWICE_RESENT, "--snapshot", "whole"]]
     reads: list[dict[str, Any]] = [{"argv": [*argv, "--format", "json"]} for argv in commands]
     reads += [{"argv": ["cat", path, "--format", "json"], "cursor": name} for name, path in cursors.items()]
-    consume = [["consume", name, path] for path in PATHS[:3] for name in ["midway", "new"]]
+    consume = [["consume", name, path] for path in RESENT for name in ["midway", "new"]]
     return reads + [{"argv": [*argv, "--format", "json", "--", "cat"]} for argv in consume]
 
 
@@ -156,5 +147,5 @@ def record_reads(cluster: ReleasedCluster, cursors: dict[str, str], token: str) 
     reads = reads_to_try(cluster, cursors)
     for read in reads:
         read["records"], read["error"] = run_read(cluster, read)
-    groups = [(name, path) for path in PATHS[:3] for name in ["midway-group", "new-group"]] + [("new-group", SEALED_AGAIN)]
+    groups = [(name, path) for path in RESENT for name in ["midway-group", "new-group"]] + [("new-group", SEALED_AGAIN)]
     return {"reads": reads, "group_reads": [[*it, read_as_group(cluster, token, *it, 0)] for it in groups]}

@@ -1,14 +1,9 @@
 """The steps of `make_released_cluster.py` for what releases have stored since 0.2.0. Each returns what a test expects."""
 
-import json
-import shutil
-import signal
-import subprocess
 from typing import TYPE_CHECKING
 
 from confluent_kafka import Consumer, Producer
-from harness import TIMEOUT, eventually, running
-from released import COORDINATORS
+from harness import TIMEOUT, eventually
 
 if TYPE_CHECKING:
     from make_released_cluster import Maker
@@ -64,41 +59,3 @@ def coded_chunks(maker: "Maker") -> None:
     maker.append(path, 25, width=100_000)
     maker.cluster.run("coding", path, "--after", "0s")
     eventually("two chunks are coded", lambda: maker.cluster.coded_chunks(path) >= 2)
-
-
-def reopened_seal(maker: "Maker") -> list[str]:
-    """A seal from one old image, which a returning disk lengthens. Returns the records that a saved cursor missed."""
-    cluster, path, lines = maker.cluster, "/features/reopened", maker.new_lines(3, 40)
-    argv = cluster.command("append", path, "--acks", "--timeout", "100s")
-    with running(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1) as writer:
-
-        def append(line: str) -> None:
-            assert writer.stdin and writer.stdout
-            writer.stdin.write(line + "\n")
-            maker.acknowledged(path, [json.loads(writer.stdout.readline())["offset"]], [line])
-
-        append(lines[0])
-        servers = cluster.json("locate", path)["chunks"][0]["replicas"]
-        old, *late = [cluster.home_of(addr) for addr in servers]
-        for addr in COORDINATORS:
-            cluster.processes[addr].send_signal(signal.SIGSTOP)
-        subprocess.run(["cp", "--archive", old, old.with_suffix(".image")], check=True)
-        for line in lines[1:]:
-            append(line)
-        cluster.kill(*COORDINATORS, *servers)
-    shutil.rmtree(old)
-    old.with_suffix(".image").rename(old)
-    for home in late:
-        home.rename(home.with_suffix(".unmounted"))
-    cluster.start(*COORDINATORS, *servers)
-    maker.append(path, 1)
-    assert len(cluster.run("cat", path, "--cursor", cluster.dir / "cursors/reopened").splitlines()) == 2
-
-    cluster.kill(*servers[1:])
-    for home in late:
-        shutil.rmtree(home)
-        home.with_suffix(".unmounted").rename(home)
-    cluster.start(*servers[1:])
-    eventually("the records are back", lambda: len(cluster.attempt("cat", path).stdout.splitlines()) == 4)
-    cluster.await_health()
-    return lines[1:]

@@ -8,6 +8,7 @@ import subprocess
 from functools import partial
 from pathlib import Path
 
+import make_released_directories as directories
 import make_released_failovers as failovers
 import pytest
 import wire
@@ -18,6 +19,9 @@ from released import COORDINATORS, GATEWAY, SERVERS, ReleasedCluster
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
 assert ARCHIVES
 NEWEST_DISK_FORMAT = 5 + wire.LEVEL
+# Only releases before 0.4.0 reopened a seal, or let a trim part a resend from its first copy.
+REOPENED = "/features/reopened"
+TRIMMED_FIRST_COPY = "/queues/first-copy-trimmed"
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name)
@@ -77,6 +81,8 @@ def check_tokens(cluster, expected):
     assert attempt("writer", "append", "/queues/by token").returncode == 0
     assert attempt("reader", "cat", "/queues/by token").stdout == "by token\n"
     assert attempt("admin", "token", "list").returncode == 0
+    if "renewed writer" in expected["tokens"]:
+        assert attempt("renewed writer", "append", "/queues/by renewed token").returncode == 0
     assert "allow" in attempt("reader", "append", "/queues/by token").stderr
     assert "allow" in attempt("reader", "cat", "/wide/clicks").stderr
     refused = attempt("revoked", "cat", "/queues/by token")
@@ -132,6 +138,28 @@ def check_replicas(cluster):
     cluster.await_health()
 
 
+def check_directory_readers(cluster, stored):
+    cat = ["cat", directories.SPOOL, "--cursor"]
+    for owed in [sorted(stored["unread"]), []]:
+        assert sorted(cluster.run(*cat, cluster.dir / "cursors/spool").splitlines()) == owed
+        for run in directories.CONSUMERS:
+            ended = cluster.attempt("consume", *run, "--timeout", "100s", "--", "cat")
+            assert (ended.returncode, sorted(ended.stdout.splitlines())) == (0, owed), ended.stderr
+    snapshot = ["--snapshot", directories.SNAPSHOT]
+    assert cluster.run(*cat, cluster.dir / "cursors/spool in a snapshot", *snapshot) == ""
+    assert cluster.run("cat", directories.SPOOL, *snapshot).splitlines() == stored["snapshot"]
+
+
+def check_ended_topic(cluster, token, stored):
+    assert cluster.run("cat", "/archive/ended").splitlines() == stored["old"]
+    read_as_group = partial(failovers.read_as_group, cluster, token, path=directories.ENDED_TOPIC)
+    assert read_as_group("caught-up", count=5) == [[10**12 + at, line[:12]] for at, line in enumerate(stored["new"])]
+    assert {"INVALID_RECORD" in text for _, text in read_as_group("behind", count=1)} == {True}
+    compacted = f"/queues/{directories.COMPACTED_TOPIC}"
+    assert cluster.run("cat", compacted).splitlines() == stored["compacted"]
+    assert "keeps everything" in cluster.run("retention", f"{compacted}/0")
+
+
 def check_features(cluster, expected):
     stored = expected["features"]
     assert cluster.run("cat", "/features/packed").splitlines() == stored["packs"]
@@ -142,10 +170,14 @@ def check_features(cluster, expected):
         ended = cluster.attempt("consume", name, "/features/consumed", *options, "--timeout", "100s", "--", "cat")
         assert (ended.returncode, sorted(ended.stdout.splitlines())) == (0, sorted(stored["consumers"]))
 
-    cat = ["cat", "/features/reopened", "--cursor", cluster.dir / "cursors/reopened"]
-    ended = cluster.attempt(*cat, "--timeout", "100s")
-    assert (ended.returncode, ended.stdout) == (1, "") and "between offsets" in ended.stderr
-    assert cluster.run(*cat, "--allow-repeats").splitlines() == stored["missed"]
+    if "missed" in stored:
+        cat = ["cat", REOPENED, "--cursor", cluster.dir / "cursors/reopened"]
+        ended = cluster.attempt(*cat, "--timeout", "100s")
+        assert (ended.returncode, ended.stdout) == (1, "") and "between offsets" in ended.stderr
+        assert cluster.run(*cat, "--allow-repeats").splitlines() == stored["missed"]
+    if "directory_readers" in stored:
+        check_directory_readers(cluster, stored["directory_readers"])
+        check_ended_topic(cluster, expected["tokens"]["admin"], stored["ended_topic"])
 
     assert cluster.run("cat", "/queues/topic").splitlines() == stored["kafka"]
     group = Consumer(cluster.kafka_settings(expected["tokens"]["admin"]) | {"group.id": "group"})
@@ -159,7 +191,7 @@ def check_features(cluster, expected):
 def may_fail(read, error):
     """Whether the changelog has a read fail, which the release that stored the file answered."""
     is_cursor_across_a_change = read.get("cursor") in ["past a cut", "reopened"]
-    is_doubtful_resend = failovers.TRIMMED_FIRST_COPY in read["argv"] and "is a repeat" in error
+    is_doubtful_resend = TRIMMED_FIRST_COPY in read["argv"] and "is a repeat" in error
     return is_cursor_across_a_change or is_doubtful_resend
 
 
@@ -176,7 +208,7 @@ def check_recorded_reads(cluster, expected):
     for name, path, wanted in expected["group_reads"]:
         read_as_group = partial(failovers.read_as_group, cluster, expected["tokens"]["admin"], name, path)
         start = None
-        if path == failovers.TRIMMED_FIRST_COPY:
+        if path == TRIMMED_FIRST_COPY:
             # Both groups stand at the resend, and only one has had its first copy.
             [resend, _], *wanted = wanted
             if not all(at == resend and "INVALID_RECORD" in text for at, text in read_as_group(1) or [(None, "")]):
@@ -228,7 +260,7 @@ def test_all_that_a_release_stored_is_read_back_after_finalizing_and_a_restart(r
     check_everything(released, expected)
     assert released.json("upgrade", "status")["finalized"]
     # In 0.3.0's archive the reopened file's numbers leap further, and the recorded reads have each of them.
-    for path in expected["records"].keys() - ({failovers.REOPENED} if "reads" in expected else set()):
+    for path in expected["records"].keys() - ({REOPENED} if "reads" in expected else set()):
         eventually(f"each record of {path} has a number", lambda path=path: is_numbered(released, path))
         # 0.1.0's records are numbered from 0 at the upgrade. Later ones had their numbers before they were trimmed.
         is_from_zero = "features" not in expected or path != "/queues/trimmed"
@@ -281,7 +313,7 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
     check_replicas(released)
 
 
-def previous_release():
+def release_0_3_0():
     if "TALLYFS_RELEASES" not in os.environ:
         missing("TALLYFS_RELEASES isn't set")
     return Path(os.environ["TALLYFS_RELEASES"], "tallyfs-0.3.0")
@@ -290,7 +322,7 @@ def previous_release():
 @pytest.mark.parametrize("released", ARCHIVES[:2], ids=["0.1.0", "0.2.0"], indirect=True)
 def test_no_node_or_client_joins_a_cluster_that_runs_at_an_old_level_until_that_is_finalized(released, expected):
     coordinator, server = COORDINATORS[0], SERVERS[0]
-    released.binary = previous_release()
+    released.binary = release_0_3_0()
     released.start(*released.nodes)
     released.await_health()
     level, formats = released.json("upgrade", "status")["level"], disk_formats(released)
@@ -304,7 +336,7 @@ def test_no_node_or_client_joins_a_cluster_that_runs_at_an_old_level_until_that_
     refused = released.attempt("ls", "--timeout", "2s")
     assert refused.returncode != 0 and "stop every node" in refused.stderr, refused
 
-    released.binary = previous_release()
+    released.binary = release_0_3_0()
     assert (released.json("upgrade", "status")["level"], disk_formats(released)) == (level, formats)
     released.start(coordinator)
     eventually("it is finalized", lambda: released.attempt("upgrade", "finalize", "--yes").returncode == 0)
@@ -320,7 +352,7 @@ def test_a_cluster_that_is_started_at_an_old_level_after_a_new_coordinator_stays
     released.start(coordinator)
     eventually("it is listening", lambda: "is listening" in released.log_of(coordinator).read_text())
 
-    released.binary = previous_release()
+    released.binary = release_0_3_0()
     released.start(*(node for node in released.nodes if node != coordinator))
     eventually("it has stopped", lambda: released.processes[coordinator].poll() is not None)
     assert released.processes[coordinator].returncode == 1
@@ -335,7 +367,7 @@ def test_a_cluster_that_is_started_at_an_old_level_after_a_new_coordinator_stays
 
 
 @pytest.mark.parametrize("released", ARCHIVES[:1], ids=["0.1.0"], indirect=True)
-def test_a_migrated_cluster_has_the_previous_releases_features_before_it_is_finalized(released):
+def test_a_migrated_cluster_has_the_features_of_level_2_before_it_is_finalized(released):
     released.start(*released.nodes)
     released.await_health()
     token = released.json("token", "create", "--rights", "append")["token"]
@@ -347,7 +379,7 @@ def test_a_migrated_cluster_has_the_previous_releases_features_before_it_is_fina
 
 
 def test_a_numbered_batch_with_an_oversized_line_is_recognised_after_its_gateways_upgrade():
-    with Cluster.start(servers=3, binary=previous_release()) as cluster, cluster.another_gateway() as upgraded:
+    with Cluster.start(servers=3, binary=release_0_3_0()) as cluster, cluster.another_gateway() as upgraded:
         label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": "0"}
         first, retry = (it.post("/f", b"paid\n" + b"z" * (2 << 20), headers=label) for it in [cluster.gateway, upgraded])
         assert (retry.json["offsets"], retry.headers["Tallyfs-Repeat"]) == (first.json["offsets"], "true")

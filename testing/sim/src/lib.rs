@@ -84,7 +84,8 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         }
         settings.consumers_per_client = (seed / 3 % 3) as usize;
         if seed % 3 == 2 || seed % 6 == 4 {
-            settings.cluster.level = Level::OLDEST_RUNNING.into();
+            let old_levels = u64::from(Level::NEWEST.0 - Level::OLDEST_RUNNING.0);
+            settings.cluster.level = Level(Level::OLDEST_RUNNING.0 + (seed / 18 % old_levels) as u8).into();
         }
         settings.has_log_devices = seed % 6 == 1;
         settings.has_kafka = seed % 5 == 3 && !settings.secured;

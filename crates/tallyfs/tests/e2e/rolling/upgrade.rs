@@ -207,7 +207,7 @@ impl Pipe {
 
 #[test]
 fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_forwards_and_is_finalized() {
-    let Some(old) = &released_binary("0.3.0") else { return };
+    let Some(old) = &released_binary("0.4.0") else { return };
     let new = Path::new(BINARY);
     let mut site = Site::start(old);
     let login = site.login.clone();
