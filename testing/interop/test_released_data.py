@@ -154,7 +154,7 @@ def check_ended_topic(cluster, token, stored):
     assert cluster.run("cat", "/archive/ended").splitlines() == stored["old"]
     read_as_group = partial(failovers.read_as_group, cluster, token, path=directories.ENDED_TOPIC)
     assert read_as_group("caught-up", count=5) == [[10**12 + at, line[:12]] for at, line in enumerate(stored["new"])]
-    assert {"INVALID_RECORD" in text for _, text in read_as_group("behind", count=1)} == {True}
+    assert {"POLICY_VIOLATION" in text for _, text in read_as_group("behind", count=1)} == {True}
     compacted = f"/queues/{directories.COMPACTED_TOPIC}"
     assert cluster.run("cat", compacted).splitlines() == stored["compacted"]
     assert "keeps everything" in cluster.run("retention", f"{compacted}/0")
