@@ -20,10 +20,10 @@ use crate::error::LOST_IDENTITY_ADVICE;
 use crate::identity::Identity;
 use crate::layout::{
     CHUNKS, FILLED, FREE, IDENTITY, INCOMING, LENGTHS, LIST, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE,
-    ReplicaName, STAMP, SUMS, SegmentId, TENANTS, birth_mark_in, pool_path,
+    ReplicaName, STAMP, SUMS, SegmentId, TENANTS, birth_mark_in, list_path, pool_path,
 };
 use crate::lengths::{self, Lengths};
-use crate::log::Patch;
+use crate::log::{ExtentList, Patch};
 use crate::state::{Damage, Listing, Log, Replicas, Segment, Stage};
 use crate::upkeep::{compact, health};
 use crate::{Config, OpenError, Owner, births, check_owner, log_home, quarantine};
@@ -120,8 +120,12 @@ pub async fn open(owner: Option<&dyn Owner>, dir: &Path, mut config: Config) -> 
         ..
     } = read_patched_contents(dir, &home).await.map_err(failed)?;
     // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
-    for path in damaged_indexes {
-        disk::remove(&path).await.map_err(failed)?;
+    // The lists go only once the marks have durably gone.
+    let is_list = |path: &PathBuf| path.file_name().is_some_and(|it| it.to_string_lossy().contains(LIST));
+    for batch in damaged_indexes.chunk_by(|a, b| is_list(a) == is_list(b)) {
+        for path in batch {
+            disk::remove(path).await.map_err(failed)?;
+        }
         disk::sync_dir(&home.join(LOG)).await.map_err(failed)?;
     }
     if has_lost_log {
@@ -326,6 +330,30 @@ impl Contents {
         }
     }
 
+    /// Without its record, which a removal takes away first, only its list shows how long a listed replica is. Returns whether
+    /// every such list could be read.
+    async fn find_unrecorded_lengths(&mut self, dir: &Path, entries: &[Entry]) -> bool {
+        let listed = entries.iter().filter_map(|it| it.name.strip_suffix(LIST)?.parse().ok());
+        let lacks_length = |handle: &Handle| {
+            self.replicas.get(*handle).is_some_and(|it| it.name == ReplicaName::first(*handle))
+                && self.lengths.get(*handle) == 0
+        };
+        let read_list = |handle| {
+            let path = list_path(dir, handle);
+            runtime::on_disk_thread(async move { (handle, disk::read(&path).await) })
+        };
+        let unrecorded = Vec::from_iter(listed.filter(lacks_length));
+        let mut lists = stream::iter(unrecorded).map(read_list).buffered(CONCURRENT_CALLS);
+        while let Some((handle, read)) = lists.next().await {
+            let Some(list) = read.ok().flatten().and_then(|bytes| ExtentList::decode(&bytes)) else {
+                return false;
+            };
+            let replica = self.replicas.get_mut(handle).expect("it was found above");
+            replica.length = list.0.iter().map(|(_, extent)| extent.end()).fold(replica.length, u32::max);
+        }
+        true
+    }
+
     /// Returns the number of the last segment that lacks a table.
     async fn find_extents(&mut self, dir: &Path, indexes: Indexes) -> io::Result<Option<u32>> {
         let entries = disk::list(&dir.join(LOG)).await?;
@@ -366,12 +394,7 @@ impl Contents {
         let salts: BTreeSet<_> = segments.values().map(|(id, _)| id.salt).collect();
         let taken = self.log.pool.salts.extract_if(.., |salt| salts.contains(salt));
         self.leftovers.extend(taken.map(|salt| pool_path(dir, salt)));
-        // Without its record, only its extents show how long a replica is.
-        let mut listed =
-            entries.iter().filter_map(|it| self.replicas.get(it.name.strip_suffix(LIST)?.parse().ok()?));
-        let lacks_length = listed
-            .any(|it| it.name == ReplicaName::first(it.name.handle) && self.lengths.get(it.name.handle) == 0);
-        if lacks_length {
+        if !self.find_unrecorded_lengths(dir, &entries).await {
             let is_of_shelf = |it: &&Entry| it.name.ends_with(TENANTS) || it.name.contains(LIST);
             let mut names: Vec<_> = entries.iter().filter(is_of_shelf).map(|it| &it.name).collect();
             // No segment may stay marked without the lists.

@@ -299,3 +299,24 @@ fn flash_erases_an_append_that_was_cancelled_while_it_was_being_written() {
     };
     two_lives(config, append, async |_, _, _| ());
 }
+
+/// A removal takes a replica's recorded length away before its file.
+#[test]
+fn a_stop_during_a_removal_leaves_the_shelf_as_it_is() {
+    let fill_and_begin_a_removal = async |disk: &Volume, store| {
+        fill_the_shelf(disk, store).await;
+        let prefix = format!("{}.", chunk(2, 3).handle);
+        let is_its =
+            |path: &std::path::Path| path.file_name().unwrap().to_str().unwrap().starts_with(&prefix);
+        assert!(files_in(disk, tallyfs_store::LOG).iter().any(|(path, _)| is_its(path)), "it has a list");
+        let (record, _) = files_in(disk, "lengths").into_iter().find(|(path, _)| is_its(path)).unwrap();
+        runtime::disk::remove(&record).await.unwrap();
+        runtime::disk::sync_dir(record.parent().unwrap()).await.unwrap();
+    };
+    two_lives(config_with_few_extents, fill_and_begin_a_removal, async |_, store, start_reads| {
+        assert!(start_reads < 20, "a start made {start_reads} reads");
+        check_reads(&store, chunks(24)).await;
+        runtime::sleep(200 * SECOND).await;
+        assert!(store.stats().drained_bytes_total < 15_000_000, "{:?}", store.stats());
+    });
+}
