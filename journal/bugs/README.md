@@ -114,6 +114,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L983](L983-a-producer-met-its-batches-under-another-name.md) | Fixed | A Kafka producer's batch was taken for one that it had sent to another topic |
 | [L1320](L1320-a-topic-without-its-retention.md) | Fixed | An interrupted CreateTopics left a topic under its directory's retention |
 | [L1321](L1321-undelete-forgot-compaction.md) | Fixed | `undelete` put a compacted topic's partition under retention without asking |
+| [L1290](L1290-three-replicas-in-one-rack.md) | Fixed | All three replicas went into one rack, and `status` said healthy |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -492,6 +493,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [BH17](BH17-repair-paid-an-old-debt.md) | Fixed | Repair stood still after its limit had been lowered and raised |
 | [S2848](S2848-registrations-in-step-with-searches.md) | Fixed | Registrations never reached two of three live coordinators |
 | [S7200246](S7200246-a-bad-sector-beneath-an-extent.md) | Fixed in the checker | A bad sector that no read reaches |
+| [H1291](H1291-seals-found-no-room.md) | Fixed | A seal that found no room hid acknowledged records from readers |
+| [H1292](H1292-a-stop-during-a-removal.md) | Fixed | A stop during a removal made the next start rewrite the whole disk |
 
 | Security | State | What happened |
 |---|---|---|

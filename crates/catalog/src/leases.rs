@@ -113,6 +113,13 @@ impl Catalog {
         self.leases.of_file(file)
     }
 
+    /// The racks that chunks should be spread over: those with a disk that is neither destroyed nor being drained, up or not.
+    pub fn racks(&self) -> std::collections::BTreeSet<&str> {
+        let is_kept = |disk: &DiskNumber| !self.is_destroyed(*disk) && !*self.disk(*disk).is_draining;
+        let servers = self.servers().map(|(_, server)| server).filter(|it| it.mode != crate::Mode::Draining);
+        servers.filter(|server| server.disks.iter().any(is_kept)).map(|server| &*server.rack).collect()
+    }
+
     /// How many racks a lease is in. If that is fewer than it could be, the chunks that it finishes will need spreading.
     pub fn rack_count(&self, grant: &Grant) -> usize {
         let [a, b, c] =

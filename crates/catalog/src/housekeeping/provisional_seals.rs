@@ -82,7 +82,7 @@ impl Catalog {
 
     /// The last chunk of a provisional seal whose records are as certain as those that an open lease has reported. It was made from
     /// a live replica, no second seal may cut it, since it ends at its commit mark, and no void has changed its counts.
-    pub(crate) fn committed_end(&self, lease: LeaseId) -> Option<Row> {
+    pub fn committed_end(&self, lease: LeaseId) -> Option<Row> {
         let seal = self.provisional(lease).filter(|_| self.has(Feature::FinalSeals))?;
         let is_certain = self.uncommitted_rows(lease).next().is_none()
             && self.disk_seal(lease).is_none()

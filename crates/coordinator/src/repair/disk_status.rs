@@ -91,6 +91,8 @@ pub struct DiskStatusTable {
     pub can_spread_pieces: bool,
     /// How many racks a chunk could be in: those with a disk that accepts copies, up to three.
     pub racks: usize,
+    /// How many it should be in: those with a disk that is neither destroyed nor being drained, up to three.
+    pub wanted_racks: usize,
     /// The disks that should be filled from the others.
     pub underfilled: Vec<DiskNumber>,
     pub(super) vacancies: Vacancies,
@@ -147,6 +149,7 @@ impl DiskStatusTable {
             status_table.damaged_pieces.extend(damaged_pieces.map(|piece| (*piece, number)));
             status_table.statuses[number.index()] = status;
         }
+        status_table.wanted_racks = catalog.racks().len().min(3);
         status_table.count_accepting(catalog);
         status_table.underfilled = status_table.find_underfilled(catalog);
         status_table.vacancies = Vacancies::new(catalog, registry, &status_table.underfilled);
@@ -172,7 +175,7 @@ impl DiskStatusTable {
     /// Whether there are as many racks, and no disk has changed its server or its rack, or begun or ended a maintenance.
     pub(super) fn has_layout_of(&self, other: &Self) -> bool {
         let mut pairs = self.statuses.iter().zip(&other.statuses);
-        self.racks == other.racks
+        (self.racks, self.wanted_racks) == (other.racks, other.wanted_racks)
             && pairs.all(|(a, b)| a.location == b.location && a.in_maintenance == b.in_maintenance)
     }
 

@@ -37,6 +37,7 @@ mod piece_health;
 mod plan;
 mod priority;
 mod rebalance;
+pub(crate) mod recent_writes;
 mod reconcile;
 mod reconcile_pieces;
 mod scan;

@@ -336,6 +336,9 @@ pub async fn get_repair_info(
     })
 }
 
+const NO_OTHER_RACK: &str =
+    "they are in one rack, and no other has a server that is up, in service and has room";
+
 /// Why chunks that could be repaired aren't being, and how many each reason holds up.
 pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMap<String, u64> {
     let (repair, limits) = (&leader.repair, leader.read(Catalog::limits));
@@ -345,6 +348,9 @@ pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMa
             *stuck.entry(reason.to_string()).or_default() += 1;
         }
     });
+    if *replication.in_one_rack > 0 && repair.fresh_disk_status(leader).1.racks < 2 {
+        stuck.insert(NO_OTHER_RACK.to_owned(), *replication.in_one_rack);
+    }
     let waiting = replication.under_replicated - replication.in_grace
         + replication.to_drain
         + replication.to_spread

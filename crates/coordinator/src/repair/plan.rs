@@ -3,7 +3,7 @@
 use super::disk_status::Liveness;
 use super::priority::{ChunkHealth, Priority};
 use crate::catalog::{Catalog, DiskNumber};
-use crate::servers::ServerRegistry;
+use crate::servers::{ReserveShare, ServerRegistry};
 
 pub const NO_TARGET: &str = "no other server is up, in service and has room; add one, or free some space";
 
@@ -29,8 +29,15 @@ pub fn choose_repair_move(
     let choose = |excluded| {
         let is_eligible = |disk| status_table.status(disk).accepts_copies && Some(disk) != excluded;
         // Replacing a damaged replica in place keeps the chunk's copyset, and works with only three servers.
-        if let Some(target) =
-            holders.iter().find(|disk| status_table.is_damaged(handle, *disk) && is_eligible(*disk))
+        // It takes space only until the damaged replica has gone, so it may use the reserve.
+        let chunk_bytes = catalog.chunk_size().bytes().into();
+        let is_only_low = |disk| {
+            let status = status_table.status(disk);
+            let is_steady = status.liveness == Liveness::Up && !status.in_maintenance && !status.is_flapping;
+            is_steady && Some(disk) != excluded && registry.takes_copy(disk, chunk_bytes, ReserveShare::Copy)
+        };
+        let can_mend = |disk| is_eligible(disk) || is_only_low(disk);
+        if let Some(target) = holders.iter().find(|it| status_table.is_damaged(handle, *it) && can_mend(*it))
         {
             return Some(Move { target, replaces: None });
         }

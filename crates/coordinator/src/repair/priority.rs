@@ -87,11 +87,14 @@ impl ChunkHealth<'_> {
         holder_liveness
     }
 
+    pub fn rack_count(&self) -> usize {
+        count_racks(self.status_table, self.holders.iter())
+    }
+
     pub fn priority(&self) -> Option<Priority> {
         use Liveness::{Draining, InGrace, Lost, Unknown, Up};
         match self.holder_liveness() {
-            [Up, Up, Up] => (count_racks(self.status_table, self.holders.iter()) < self.status_table.racks)
-                .then_some(Priority::RackSpread),
+            [Up, Up, Up] => (self.rack_count() < self.status_table.racks).then_some(Priority::RackSpread),
             [Up | Draining, second, third] if second >= InGrace && third >= InGrace => {
                 Some(Priority::LastCopy)
             }
@@ -148,7 +151,7 @@ impl ChunkHealth<'_> {
     }
 
     pub fn gains_rack(&self, replaced: Option<DiskNumber>, incoming: DiskNumber) -> bool {
-        self.racks_after(replaced, incoming) > Some(count_racks(self.status_table, self.holders.iter()))
+        self.racks_after(replaced, incoming) > Some(self.rack_count())
     }
 
     /// Whether a replica found on `disk` would leave the chunk better off, in place of `replaced`.
@@ -171,8 +174,7 @@ impl ChunkHealth<'_> {
     ) -> Option<f64> {
         let gain = fullness_gain(self.status_table, source, target, bytes, held)?;
         let can_move = !self.holders.contains(target)
-            && self.racks_after(Some(source), target)
-                >= Some(count_racks(self.status_table, self.holders.iter()))
+            && self.racks_after(Some(source), target) >= Some(self.rack_count())
             && self.holder_liveness() == [Liveness::Up; 3];
         can_move.then_some(gain)
     }

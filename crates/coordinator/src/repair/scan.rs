@@ -135,6 +135,10 @@ impl ReplicationScan {
         let (priority, liveness) = (health.priority(), health.holder_liveness());
         let up = liveness.iter().filter(|liveness| liveness.is_up()).count();
         self.count(up < 3, up.checked_sub(1), liveness.contains(&Liveness::Draining), priority);
+        let racks =
+            Some(health.rack_count()).filter(|racks| up == 3 && *racks < health.status_table.wanted_racks);
+        self.replication.in_one_rack.0 += u64::from(racks == Some(1));
+        self.replication.in_two_racks.0 += u64::from(racks == Some(2));
         self.replication.to_code.0 += u64::from(wanted == Form::Pieces);
         priority.or_else(|| health.is_due_for_coding(wanted).then_some(Priority::Convert))
     }
@@ -251,7 +255,9 @@ pub async fn scan_loop(leader: Arc<Leader>) {
         };
         let pause = (began.elapsed() * SCAN_PAUSE_FACTOR).max(status_lifetime);
         // Only a scan finds the chunks that have two holders on one server.
-        let is_placed_well = scan.replication.to_spread == 0 && scan.replication.under_replicated == 0;
+        let ReplicationStats { to_spread, under_replicated, in_one_rack, in_two_racks, .. } =
+            scan.replication;
+        let is_placed_well = to_spread + under_replicated + *in_one_rack + *in_two_racks == 0;
         let is_converted = *scan.replication.to_code + *scan.replication.to_uncode == 0;
         idle_with =
             (is_fully_replicated && is_placed_well && is_converted).then(|| (status_table.clone(), vacated));
@@ -285,7 +291,7 @@ fn is_fully_replicated(catalog: &Catalog, status_table: &DiskStatusTable) -> boo
         status_table.status(disk).liveness == Liveness::Up || catalog.table().usage_of(disk).chunks == 0
     };
     catalog.table().short_of_holders().is_empty()
-        && catalog.leases().all(|grant| catalog.rack_count(grant) >= status_table.racks)
+        && catalog.leases().all(|grant| catalog.rack_count(grant) >= status_table.wanted_racks)
         && status_table.damaged.is_empty()
         && status_table.underfilled.is_empty()
         && catalog.disks().all(|(disk, _)| is_fine(disk))

@@ -24,7 +24,6 @@ pub struct Attempts {
     /// The seal's version and its lease's disks, as this attempt found them.
     seal: Option<(Version, [DiskNumber; 3])>,
     chunks: BTreeMap<ChunkIndex, ChunkMachine>,
-    known_since: Instant,
     failures: u32,
     /// Why the last attempt failed.
     pub stuck_reason: Option<Stuck>,
@@ -54,15 +53,8 @@ struct Copying {
 }
 
 impl Attempts {
-    pub fn new(known_since: Instant) -> Self {
-        Self {
-            phase: Phase::Adopting,
-            seal: None,
-            chunks: BTreeMap::new(),
-            known_since,
-            failures: 0,
-            stuck_reason: None,
-        }
+    pub fn new() -> Self {
+        Self { phase: Phase::Adopting, seal: None, chunks: BTreeMap::new(), failures: 0, stuck_reason: None }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -84,7 +76,7 @@ impl Attempts {
         let patience = Patience {
             for_others: Backoff::new(config.adopt_timeout, config.request_timeout).delay(self.failures),
             for_suspects: (self.failures == 0)
-                .then(|| self.known_since + config.finalize_delay + config.adopt_timeout),
+                .then(|| step.known_since + config.finalize_delay + config.adopt_timeout),
         };
         let mut earlier = std::mem::take(&mut self.chunks);
         for row in catalog.provisional_rows(step.lease) {

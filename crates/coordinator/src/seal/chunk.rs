@@ -342,13 +342,14 @@ impl ChunkMachine {
         let is_merge = evidence.confirmed.is_empty();
         self.adoptions.should_try_merge &= !is_merge;
         let target =
-            evidence.choose_target(is_urgent, |disk| self.adoptions.asked_disks().any(|it| it == disk), cx);
+            evidence.choose_target(is_urgent, |disk| self.adoptions.asked_disks().any(|it| it == disk), step);
         self.lacks_target = target.is_none();
         let Some(target) = target else {
             step.cancel(granted.turn);
             return Phase::Settled(Err(Stuck::NoTarget));
         };
         self.adoptions.cancel(target, step);
+        step.recent_writes.add(target, evidence.chunk.row.digest().length);
         let mut sources = evidence.candidates();
         sources.sort_by_key(|disk| (Some(*disk) != granted.source, cx.servers.read_order(*disk)));
         let plan = CopyPlan {

@@ -8,6 +8,7 @@ use super::{Context, SealedChunk, Step};
 use crate::catalog::{Catalog, DiskNumber, Row};
 use crate::repair::disk_status::{DiskStatusTable, Liveness};
 use crate::repair::{ChunkHealth, CopyError, Demand, DemandKind, Redundancy};
+use crate::servers::ReserveShare;
 
 pub struct Evidence {
     pub chunk: SealedChunk,
@@ -140,10 +141,20 @@ impl Evidence {
         &self,
         is_urgent: bool,
         is_asked: impl Fn(DiskNumber) -> bool,
-        Context { catalog, servers, .. }: Context,
+        step: &Step,
     ) -> Option<DiskNumber> {
+        let Context { catalog, servers, .. } = step.cx;
+        // A rack's death starts many copies between two reports, which together could take all of a disk's reserve.
+        let written = |disk| step.recent_writes.bytes_on(disk);
+        let has_room = |disk| servers.has_room(disk, written(disk), ReserveShare::None) != Some(false);
         let place = |is_preferred: &dyn Fn(DiskNumber) -> bool| {
-            servers.place_copy(catalog, &self.confirmed, is_preferred)
+            servers.place_copy(catalog, &self.confirmed, |disk| has_room(disk) && is_preferred(disk))
+        };
+        let place_in_reserve = |is_preferred: &dyn Fn(DiskNumber) -> bool| {
+            let (length, share) = (u64::from(self.chunk.row.digest().length), reserve_share(step));
+            let takes_copy =
+                |disk| is_preferred(disk) && servers.takes_copy(disk, written(disk) + length, share);
+            servers.place_copy_in_reserve(catalog, &self.confirmed, &self.chunk.lease_disks, takes_copy)
         };
         let is_untried = |disk| Some(disk) != self.failed_target;
         // A copy to a disk that is still verifying its own replica would only wait for that. A last copy's holder
@@ -164,6 +175,8 @@ impl Evidence {
             .or_else(|| place(&is_idle))
             .or_else(|| place(&is_untried))
             .or_else(|| place(&|_| true))
+            .or_else(|| place_in_reserve(&is_idle))
+            .or_else(|| place_in_reserve(&|_| true))
     }
 
     /// Returns whether the copy has shown that every holder has failed, and lost the chunk.
@@ -194,5 +207,20 @@ impl Evidence {
         row.holders =
             row.holders.iter().filter(|disk| self.confirmed.contains(disk)).take(2).chain([target]).collect();
         (self.confirmed.len() == 2 && !self.is_holder(target)).then_some(row)
+    }
+}
+
+/// The seals that readers can't pass get the reserve first. Any other is cut at its final mark or numbered as it is, if a reader waits.
+fn reserve_share(step: &Step) -> ReserveShare {
+    let Context { catalog, now, .. } = step.cx;
+    let has_waited = now >= step.known_since + step.cx.repair().retry_interval;
+    let is_passable = catalog.committed_end(step.lease).is_some();
+    let may_be_cut = catalog.is_commit_final(step.lease) && !(has_waited && step.is_awaited);
+    if !is_passable && !may_be_cut {
+        ReserveShare::BlockingCopy
+    } else if has_waited {
+        ReserveShare::Copy
+    } else {
+        ReserveShare::None
     }
 }

@@ -18,6 +18,7 @@ use super::start_queue::{Need, StartQueue, Ticket};
 use super::{Action, CallId, Context, Event, Outbox, Step, Stuck, UnlistedCopies};
 use crate::catalog::{Catalog, DiskNumber};
 use crate::repair::disk_status::DiskStatusTable;
+use crate::repair::recent_writes::RecentWrites;
 
 /// It is only in memory: a new leader asks the disks again.
 #[derive(Default)]
@@ -26,6 +27,7 @@ pub struct SealManager {
     timers: BTreeSet<(Instant, LeaseId)>,
     queue: StartQueue,
     unlisted_copies: UnlistedCopies,
+    recent_writes: RecentWrites,
     outbox: Outbox,
 }
 
@@ -190,7 +192,7 @@ impl SealManager {
         while let Some((lease, need)) = self.queue.pop() {
             let until = cx.now + cx.repair().tick_interval + cx.servers.lateness_allowance(cx.now);
             let seal = self.seal(lease);
-            let attempts = Box::new(Attempts::new(seal.known_since));
+            let attempts = Box::new(Attempts::new());
             seal.stage = Stage::Running(attempts, Some(Place { need, until }));
             self.step(lease, cx, Attempts::begin);
         }
@@ -198,12 +200,21 @@ impl SealManager {
 
     /// Gives a running seal an `input`, and lets it go as far as it then can.
     fn step(&mut self, lease: LeaseId, cx: Context, input: impl FnOnce(&mut Attempts, &mut Step)) {
-        let Some(Seal { stage: Stage::Running(attempts, place), need, .. }) = self.seals.get_mut(&lease)
+        let Some(Seal { stage: Stage::Running(attempts, place), need, known_since, .. }) =
+            self.seals.get_mut(&lease)
         else {
             return;
         };
-        let (unlisted_copies, outbox) = (&self.unlisted_copies, &mut self.outbox);
-        let step = &mut Step { cx, lease, is_awaited: *need != Need::Routine, unlisted_copies, outbox };
+        self.recent_writes.age(cx.repair(), cx.now);
+        let step = &mut Step {
+            cx,
+            lease,
+            is_awaited: *need != Need::Routine,
+            known_since: *known_since,
+            recent_writes: &mut self.recent_writes,
+            unlisted_copies: &self.unlisted_copies,
+            outbox: &mut self.outbox,
+        };
         input(attempts, step);
         attempts.advance(step);
         let has_ended = attempts.has_ended();

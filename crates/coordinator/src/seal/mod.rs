@@ -34,6 +34,7 @@ pub use self::start_queue::STARTING_SEALS_MAX;
 use self::unlisted_copies::UnlistedCopies;
 use crate::catalog::{AdoptReceipt, Catalog, DiskNumber, Housekeeping, Row};
 use crate::recovery::strays::Strays;
+use crate::repair::recent_writes::RecentWrites;
 use crate::repair::{Config, CopyError, Demand, Move, NO_TARGET};
 use crate::servers::ServerRegistry;
 
@@ -197,6 +198,9 @@ struct Step<'a> {
     cx: Context<'a>,
     lease: LeaseId,
     is_awaited: bool,
+    /// When this leader learned of the seal.
+    known_since: Instant,
+    recent_writes: &'a mut RecentWrites,
     unlisted_copies: &'a UnlistedCopies,
     outbox: &'a mut Outbox,
 }

@@ -17,6 +17,7 @@ mod piece_placement;
 mod placement;
 mod planner;
 mod reach;
+mod reserve;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -39,6 +40,7 @@ use self::penalties::FailureHistory;
 pub use self::placement::{Heir, Placement, PlacementRequest};
 use self::reach::Reach;
 pub use self::reach::{CHECKS_PER_TICK, REACH_TICK_INTERVAL, ReachOutcome, ReachTrouble};
+pub use self::reserve::ReserveShare;
 use crate::Config;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
 
@@ -402,8 +404,7 @@ impl ServerRegistry {
     /// Whether the disk's leases should be handed over now, before they would have to fail over.
     pub fn should_vacate(&self, disk: DiskNumber) -> bool {
         self.disk_entries.get(&disk).is_some_and(|entry| {
-            let nearly_full =
-                entry.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve_bytes(it) / 2);
+            let nearly_full = self.has_room(disk, 0, ReserveShare::Lease) == Some(false);
             let state = &self.states[&entry.server];
             let can_be_spared = state.server.mode != Mode::InService && self.in_service_count() >= 3;
             nearly_full
@@ -419,18 +420,14 @@ impl ServerRegistry {
         self.copysets.len() >= 3 && self.copysets.racks() > 1
     }
 
-    pub fn reserve_bytes(&self, report: &DiskReport) -> u64 {
-        (report.total_bytes / 20).min(self.config.reserve_bytes).max(2 * self.chunk_bytes)
-    }
-
     /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a notification soon shows that. One that is being
     /// drained has no space for anything new.
     pub fn has_space(&self, disk: DiskNumber) -> bool {
-        let is_usable =
-            |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve_bytes(it);
-        self.disk_entries
-            .get(&disk)
-            .is_some_and(|entry| !entry.is_draining && entry.report.as_ref().is_none_or(is_usable))
+        self.disk_entries.get(&disk).is_some_and(|entry| {
+            !entry.is_draining
+                && entry.report.as_ref().is_none_or(|report| report.health == DiskHealth::Healthy)
+                && self.has_room(disk, 0, ReserveShare::None) != Some(false)
+        })
     }
 
     fn is_draining(&self, disk: DiskNumber) -> bool {

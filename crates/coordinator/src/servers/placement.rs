@@ -11,7 +11,7 @@ use super::planner::Planner;
 use crate::catalog::{Catalog, DiskNumber, Mode, ServerNumber};
 
 /// About how many excluded servers are compared, when a lease has to use one.
-const SAMPLE_COUNT: usize = 32;
+pub(super) const SAMPLE_COUNT: usize = 32;
 
 /// About what a busy server takes over each new client.
 const HANDSHAKE_TIME: Duration = Duration::from_millis(1);
@@ -74,9 +74,10 @@ impl Placement {
 }
 
 impl ServerRegistry {
-    /// Fails, saying why, if there aren't three servers to put a lease on.
+    /// Fails, saying why, if there aren't three servers to put a lease on, or if only one rack of those that are up has room.
     pub fn can_place(&self) -> Result<(), Refusal> {
         match self.in_service_count() + self.maintained.len() {
+            3.. if self.has_room_in_only_one_rack() => Err(Refusal::Full),
             3.. => Ok(()),
             usable if usable + self.low_on_space.len() >= 3 => Err(Refusal::Full),
             usable => Err(Refusal::Unavailable(format!(
@@ -85,6 +86,18 @@ impl ServerRegistry {
                 self.advise_resuming().unwrap_or_default()
             ))),
         }
+    }
+
+    /// Racks that are down don't count, since writers must go on without those.
+    fn has_room_in_only_one_rack(&self) -> bool {
+        if self.low_on_space.is_empty() || self.copysets.racks() > 1 {
+            return false;
+        }
+        let rack_of = |server: &ServerNumber| &*self.states[server].server.rack;
+        let eligible = self.copysets.walk(0, 0).take(1).map(|(_, rack)| rack);
+        let mut with_room = eligible.chain(self.excluded.iter().chain(&self.maintained).map(rack_of));
+        let Some(first) = with_room.next() else { return false };
+        with_room.all(|rack| rack == first) && self.low_on_space.iter().any(|it| rack_of(it) != first)
     }
 
     /// Whether appends would stop, but for the servers under maintenance, and not for want of space.

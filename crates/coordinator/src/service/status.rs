@@ -130,6 +130,7 @@ impl Leader {
         alarms.add_quotas(catalog);
         alarms.warnings.extend(catalog.suspended().map(describe_suspended));
         alarms.add_chunks(replication);
+        alarms.add_racks(catalog, replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());
         alarms.add_failed_disks(registry);
         alarms.add_absent_disks(catalog, registry);

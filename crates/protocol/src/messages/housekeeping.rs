@@ -193,6 +193,10 @@ pub struct ReplicationStats {
     pub to_code: crate::level::Hint<1, u64>,
     /// Coded, and due to go back to replicas.
     pub to_uncode: crate::level::Hint<1, u64>,
+    /// On three disks that are all in one rack, though the cluster has several.
+    pub in_one_rack: crate::level::Hint<4, u64>,
+    /// In two racks, though the cluster has more.
+    pub in_two_racks: crate::level::Hint<4, u64>,
 }
 
 impl std::ops::AddAssign for ReplicationStats {
@@ -207,6 +211,8 @@ impl std::ops::AddAssign for ReplicationStats {
             to_spread: self.to_spread + other.to_spread,
             to_code: (*self.to_code + *other.to_code).into(),
             to_uncode: (*self.to_uncode + *other.to_uncode).into(),
+            in_one_rack: (*self.in_one_rack + *other.in_one_rack).into(),
+            in_two_racks: (*self.in_two_racks + *other.in_two_racks).into(),
         };
     }
 }

@@ -247,7 +247,10 @@ fn print(info: &RepairInfo) -> Result<()> {
             .map(show_count);
     let rebalancing = if info.rebalancing { "; rebalancing" } else { "" };
     let lines = [
-        ("state", if is_done(info) { "nothing to do" } else { "work to do" }.to_owned()),
+        (
+            "state",
+            if is_done(info) && info.stuck.is_empty() { "nothing to do" } else { "work to do" }.to_owned(),
+        ),
         ("chunks", show_count(replication.chunks)),
         (
             "under-replicated",

@@ -22,6 +22,7 @@ mod failover_time;
 mod failure_detection;
 mod failures;
 mod fronts;
+mod full_clusters;
 mod guides;
 mod hidden_losses;
 mod hung_disks;

@@ -1,5 +1,6 @@
 mod chunk;
 mod confirm;
+mod racks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use serde_json::json;
 
 use self::chunk::{Findings, check_chunk};
 use self::confirm::{CheckedChunk, FileChecks, has_unknown_end};
+use self::racks::Racks;
 use crate::Global;
 use crate::exit::Exit;
 use crate::output::{self, show};
@@ -68,6 +70,7 @@ impl Fsck {
         let mut checker = Checker {
             client: &client,
             jobs: self.jobs,
+            racks: Racks::of(&client).await?,
             report: Report::default(),
             progress: Progress::new(),
             seal_timeout: SEAL_TIMEOUT,
@@ -146,6 +149,7 @@ fn is_within(path: &FilePath, top: &FilePath) -> bool {
 struct Checker<'a> {
     client: &'a Client,
     jobs: usize,
+    racks: Racks,
     report: Report,
     progress: Progress,
     /// It is zero once a lease has outlasted it, so that an outage doesn't cost that long for every file.
@@ -266,9 +270,10 @@ impl Checker<'_> {
     }
 
     async fn check_chunks(&mut self, file: &FoundFile, chunks: Vec<Location>) -> Vec<CheckedChunk> {
-        let (client, count) = (self.client, chunks.len());
+        let (client, racks, count) = (self.client, &self.racks, chunks.len());
         let checks = chunks.into_iter().map(|chunk| async move {
-            let findings = check_chunk(client, &chunk, file.snapshot.is_some()).await;
+            let mut findings = check_chunk(client, &chunk, file.snapshot.is_some()).await;
+            findings.faults.extend(racks.fault(&chunk));
             (chunk, findings)
         });
         let (mut checks, mut checked) = (stream::iter(checks).buffered(self.jobs), Vec::new());
