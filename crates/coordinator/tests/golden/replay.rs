@@ -105,11 +105,18 @@ fn logs_of_level_1_replay_as_they_did() {
 #[test]
 fn logs_of_level_2_replay_as_they_did() {
     check("0.3.0-level-2");
+    check("0.4.0-level-2");
+}
+
+#[test]
+fn logs_of_level_3_replay_as_they_did() {
+    check("0.4.0-level-3");
 }
 
 #[test]
 fn logs_that_finalize_an_upgrade_replay_as_they_did() {
     check("0.3.0-finalizing");
+    check("0.4.0-finalizing");
 }
 
 #[test]
