@@ -309,6 +309,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [BW4](BW4-two-gateways-took-a-groups-commits.md) | Fixed | A group's old gateway could undo a commit that its new one had answered |
 | [BW11](BW11-offsets-reused-after-a-restore.md) | Fixed | A topic that was made again after a restore reused the lost one's offsets |
 | [BW12](BW12-an-unreachable-server-counted-as-up.md) | Fixed | In a large cluster, an unreachable idle server counted as up for minutes |
+| [W1293](W1293-a-snapshot-shadowed-another.md) | Fixed | A snapshot took the place of one of the same name higher in the tree |
+| [W1294](W1294-a-stop-below-the-first-number.md) | Fixed | After a restore, `--to-number` gave nothing and exited 0 |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -495,6 +497,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [S7200246](S7200246-a-bad-sector-beneath-an-extent.md) | Fixed in the checker | A bad sector that no read reaches |
 | [H1291](H1291-seals-found-no-room.md) | Fixed | A seal that found no room hid acknowledged records from readers |
 | [H1292](H1292-a-stop-during-a-removal.md) | Fixed | A stop during a removal made the next start rewrite the whole disk |
+| [H1295](H1295-a-snapshot-ended-in-a-void.md) | Fixed | A snapshot that ended within a void was read for ever |
 
 | Security | State | What happened |
 |---|---|---|

@@ -135,8 +135,7 @@ impl Client {
 
     async fn list_pins(&self, path: &str, name: &str) -> Result<Vec<Listed>, Error> {
         let pins = self.list_snapshot_files(path, name).await?;
-        let Some((first, _)) = pins.first() else { return Ok(Vec::new()) };
-        let chunk_size = self.open(first.as_str(), false).await?.chunk_size;
+        let chunk_size = self.chunk_size().await?;
         Ok(pins.into_iter().map(|(path, entry)| Listed { id: entry.id, path, chunk_size }).collect())
     }
 }

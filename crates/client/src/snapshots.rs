@@ -82,7 +82,7 @@ impl Client {
     /// A client that shares this one's connections, and sees files as they were in the snapshots with this name. It can open, read,
     /// split and `stat` them, and can change nothing. With `None`, it sees them as they are now.
     ///
-    /// For each path it uses the nearest such snapshot, of that path or of a directory above it. A snapshot's cursors are its own,
+    /// For each path it uses the one such snapshot, of that path or of a directory above it. A `name` of `PATH/NAME` says which. A snapshot's cursors are its own,
     /// but any client can read its splits.
     pub fn at_snapshot<'a>(&self, name: impl Into<Option<&'a str>>) -> Self {
         Self { snapshot: name.into().map(Into::into), ..self.clone() }

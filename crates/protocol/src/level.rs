@@ -350,6 +350,10 @@ pub enum Feature {
     #[error("renewing tokens")]
     TokenRenewals,
 
+    /// The log refuses a snapshot whose name one above or beneath it has. Until then only the leader does.
+    #[error("refusing a snapshot that would shadow another")]
+    UnshadowedSnapshots,
+
     /// The catalog keeps the configs that Kafka's clients set, besides retention.
     #[error("Kafka's configs other than retention")]
     KafkaConfigs,
@@ -383,6 +387,7 @@ impl Feature {
     /// The first level that has the feature.
     pub fn level(self) -> Level {
         match self {
+            Self::UnshadowedSnapshots => Level(4),
             Self::Packs
             | Self::ProducerEpochs
             | Self::Consumers

@@ -48,6 +48,11 @@ impl Walker {
         self.partial_header.is_some() || !self.partial.is_empty()
     }
 
+    /// The checked header of the frame that the last piece ended in.
+    pub fn partial_header(&self) -> Option<&Header> {
+        self.partial_header.as_ref()
+    }
+
     /// Takes the next frame off the front of `piece`. `None` asks for another piece. A walk can't go on after an error.
     #[inline]
     pub fn next<'a>(&mut self, piece: &mut &'a [u8]) -> Result<Option<Walked<'a>>, BadFrame> {

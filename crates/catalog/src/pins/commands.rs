@@ -53,6 +53,9 @@ impl Catalog {
         if siblings().any(|(_, it)| it.name == *name) {
             return Err(Refusal::Invalid(format!("{path} already has a snapshot named {name}")));
         }
+        if self.has(Feature::UnshadowedSnapshots) {
+            self.check_snapshot_name_is_clear(request)?;
+        }
         let (mut nodes, mut visited) = (vec![*node], 0);
         while let Some(&id) = nodes.get(visited) {
             nodes.extend(self.children(id, None).take(NODES_PER_SNAPSHOT_MAX));
@@ -71,6 +74,22 @@ impl Catalog {
             Some(full) => Err(Refusal::Invalid(format!(
                 "{} is in {SNAPSHOTS_PER_NODE_MAX} snapshots, which is the limit; remove some with `tallyfs snapshot rm`",
                 self.path_of(*full)
+            ))),
+        }
+    }
+
+    /// A read names a snapshot by any path beneath its own, so two that overlap can't share a name.
+    pub fn check_snapshot_name_is_clear(
+        &self,
+        CreateSnapshot { path, name, .. }: &CreateSnapshot,
+    ) -> Result<(), Refusal> {
+        let beneath = self.pins.snapshots_within(path, None).filter_map(|id| self.pins.snapshot(id));
+        let mut overlapping = self.pins.snapshots_over(path).map(|(_, it)| it).chain(beneath);
+        match overlapping.find(|it| it.name == *name && it.path != *path) {
+            None => Ok(()),
+            Some(other) => Err(Refusal::Invalid(format!(
+                "{} already has a snapshot named {name}, which overlaps {path}; choose another name",
+                other.path
             ))),
         }
     }

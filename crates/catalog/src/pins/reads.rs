@@ -95,15 +95,23 @@ impl Catalog {
         (cut.prefix.length > 0).then(|| Row::new(handle, version, cut.prefix, holders, finished))
     }
 
+    /// A snapshot's own name has no slash, so `PATH/NAME` chooses among several of one name, as releases before 0.5.0 could take.
     fn find_snapshot(&self, path: &FilePath, name: &str) -> Result<(FileId, &Snapshot), Refusal> {
         self.require(Feature::Snapshots)?;
-        let nearest =
-            self.pins.snapshots_over(path).filter(|(_, it)| it.name == name).last().map(|(id, _)| id);
-        nearest.and_then(|id| Some((id, self.pins.snapshot(id)?))).ok_or_else(|| {
-            Refusal::Invalid(format!(
+        let is_named = |(_, it): &(FileId, &Snapshot)| it.name == name || it.full_name() == name;
+        match Vec::from_iter(self.pins.snapshots_over(path).filter(is_named))[..] {
+            [only] => Ok(only),
+            [] => Err(Refusal::Invalid(format!(
                 "there is no snapshot named {name} of {path}, or of a directory above it; see `tallyfs snapshot list`"
-            ))
-        })
+            ))),
+            [(_, outer), .., (_, inner)] => Err(Refusal::Invalid(format!(
+                "{} and {} both have a snapshot named {name}; ask for {} or for {}",
+                outer.path,
+                inner.path,
+                outer.full_name(),
+                inner.full_name()
+            ))),
+        }
     }
 
     /// The id of the pin of the file that was at `path`.
@@ -166,5 +174,11 @@ impl Catalog {
             info.held_bytes += if is_purged { stored_bytes } else { stored_bytes.min(trimmed_since) };
         }
         Some(info)
+    }
+}
+
+impl Snapshot {
+    fn full_name(&self) -> String {
+        format!("{}/{}", self.path.as_str().trim_end_matches('/'), self.name)
     }
 }

@@ -38,6 +38,10 @@ impl FrameDecoder {
         self.walker.is_mid_frame()
     }
 
+    pub fn is_mid_void(&self) -> bool {
+        self.walker.partial_header().is_some_and(|header| header.kind == Kind::Void)
+    }
+
     /// The offsets of the voids that have been decoded since this was last called.
     pub fn take_voids(&mut self) -> Vec<Range<Offset>> {
         mem::take(&mut self.voids)

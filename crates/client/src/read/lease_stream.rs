@@ -38,6 +38,8 @@ pub struct LeaseStream {
     void_at_end: Option<Range<Offset>>,
     /// It is at one of `stops_at`, and has found no frame there.
     has_reached_loss: bool,
+    /// Where the last piece that didn't decode left it. The frame there is fetched again, and verified.
+    damaged_at: Option<Offset>,
     /// The lease that it last decoded bytes of.
     lease: Version,
 }
@@ -85,6 +87,7 @@ impl LeaseStream {
             resumes_at: options.resumes_at,
             void_at_end: None,
             has_reached_loss: false,
+            damaged_at: None,
             lease: Version(0),
         }
     }
@@ -201,6 +204,9 @@ impl LeaseStream {
             if !self.decode(&piece, &mut frames) {
                 self.chunks.handle_damage(&piece);
                 self.drop_plan();
+                if self.damaged_at.replace(self.at) == Some(self.at) && self.at == from {
+                    return Err(Error::Damaged { offset: self.at });
+                }
             }
         }
         if self.decoder.as_ref().is_none_or(|decoder| !decoder.is_mid_frame()) {
@@ -272,7 +278,15 @@ impl LeaseStream {
         self.at = decoder.offset();
         self.lease = handle.lease.version;
         let (is_padded, is_mid_frame) = (decoder.is_padded(), decoder.is_mid_frame());
-        for void in decoder.take_voids() {
+        let mut voids = decoder.take_voids();
+        // A snapshot ends where a frame did, and one void may since have replaced the frames on both sides of that.
+        let ends_in_void =
+            verified && is_whole && extent.ending != ExtentEnd::Unaligned && decoder.is_mid_void();
+        if ends_in_void {
+            voids.push(self.at..start + u64::from(extent.to));
+            self.decoder = None;
+        }
+        for void in voids {
             if void.start < self.until && self.until < void.end {
                 self.void_at_end = Some(void.clone());
             }
@@ -282,6 +296,6 @@ impl LeaseStream {
             self.chunks.handle_pad(handle);
             return true;
         }
-        verified && is_whole && (extent.ending == ExtentEnd::Unaligned || !is_mid_frame)
+        verified && is_whole && (extent.ending == ExtentEnd::Unaligned || !is_mid_frame || ends_in_void)
     }
 }

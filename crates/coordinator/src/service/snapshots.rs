@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::namespace::{Entry, Opened};
 use protocol::messages::numbers::AwaitNumbered;
 use protocol::messages::snapshots::{
@@ -27,6 +27,10 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<SnapshotInfo, Refusal> {
         let is_first_try = self.answer_to(request.nonce).is_none();
+        if is_first_try && !self.read(|catalog| catalog.has(Feature::UnshadowedSnapshots)) {
+            self.leadership.confirm().await?;
+            self.read(Catalog::clone).check_snapshot_name_is_clear(&request)?;
+        }
         let awaited = if is_first_try { Some(self.await_files(&request).await?) } else { None };
         let nonce = request.nonce;
         let command = match awaited {

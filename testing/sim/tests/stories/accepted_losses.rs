@@ -1,14 +1,14 @@
 //! After `accept-loss`, the old retention rules, trash and tokens do nothing until an operator resumes them (S19).
 
-use client::Client;
+use client::{Client, ReadOptions, Start, Stop};
 use kafka_protocol::messages::IncrementalAlterConfigsRequest;
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
-use protocol::Rights;
 use protocol::level::{Added, Level};
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::PreviewDrop;
 use protocol::messages::recovery::{Resume, Suspended};
 use protocol::messages::tokens::RevokeToken;
+use protocol::{RecordNumber, Rights};
 use runtime::sleep;
 use tallyfs_sim::{Settings, Story};
 
@@ -184,6 +184,25 @@ fn leaving_a_suspended_rule_for_an_equal_one_in_force_is_previewed_as_a_drop() {
             assert_eq!(client.call(&rename).await.unwrap().may_drop(), is_in_force, "{rename:?}");
             let undelete = PreviewDrop::Undelete { from: path("/queues/removed"), to: path(to) };
             assert_eq!(*client.call(&undelete).await.unwrap().keeps_as_much, !is_in_force, "{undelete:?}");
+        }
+    });
+}
+
+#[test]
+fn a_read_up_to_a_number_that_a_lost_history_has_withdrawn_fails() {
+    usual().tell(async |cluster, client| {
+        append_one(&client).await;
+        let read = async |from| {
+            let to = Some(Stop::Number(RecordNumber(1)));
+            let options = ReadOptions { from, to, number_order: true, ..ReadOptions::default() };
+            Ok::<_, client::Error>(client.reader(PATH, options).await?.next().await?.is_some())
+        };
+        assert_eq!(read(Start::Beginning).await, Ok(true));
+        roll_back(cluster, false, set_retention(&client, PATH, Some(300))).await;
+        accept_loss(&client).await;
+        for from in [Start::Beginning, Start::Last(1)] {
+            let outcome = read(from).await;
+            assert!(matches!(outcome, Err(client::Error::Leapt { .. })), "{outcome:?}");
         }
     });
 }

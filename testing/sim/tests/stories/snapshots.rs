@@ -5,6 +5,7 @@ use std::time::Duration;
 use client::{Client, Error, ReadOptions};
 use futures::future::join_all;
 use protocol::Rights;
+use protocol::level::Level;
 use protocol::messages::admin::Status;
 use protocol::messages::width::WidthLimits;
 use runtime::sleep;
@@ -167,4 +168,23 @@ fn a_move_just_before_a_snapshots_entry_makes_no_snapshot_that_has_to_be_removed
             assert!(read_snapshot(&client, &moved).await.ok().is_none_or(|letters| letters == "a"));
         }
     });
+}
+
+#[test]
+fn a_snapshot_takes_no_name_that_one_above_or_beneath_it_has() {
+    for level in [Level(3), Level::NEWEST] {
+        let mut settings = Settings::plain(1 << 20);
+        settings.cluster.level = level.into();
+        Story::on(settings).tell(async |_, client| {
+            for path in ["/q/team/a", "/q/other"] {
+                client.appender(path).await.unwrap();
+            }
+            client.create_snapshot("/q/team", "nightly").await.unwrap();
+            for path in ["/", "/q", "/q/team/a"] {
+                let refused = client.create_snapshot(path, "nightly").await.unwrap_err();
+                assert!(refused.to_string().contains("/q/team already has"), "{refused}");
+            }
+            client.create_snapshot("/q/other", "nightly").await.unwrap();
+        });
+    }
 }

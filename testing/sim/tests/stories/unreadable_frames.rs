@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::{Bucket, Client, ReadOptions};
 use protocol::messages::admin::Status;
 use protocol::messages::batches::{BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord};
-use protocol::messages::housekeeping::{GetRepairInfo, UnreadableFrame};
+use protocol::messages::housekeeping::{GetRepairInfo, GiveUp, UnreadableFrame};
 use protocol::{Fingerprint, Lease, Offset, Sequence, WriterId};
 use runtime::sleep;
 use sim_runtime::Volume;
@@ -364,5 +364,41 @@ fn giving_up_on_a_frame_that_has_become_readable_loses_nothing() {
         disk(&replicas[0]).clear_bad_sectors();
         give_up(&client, &frame).await.unwrap();
         assert!(!is_whole_in_quarantine(&replicas[0]));
+    });
+}
+
+#[test]
+fn a_snapshot_that_ends_within_a_void_stops_at_the_loss_or_passes_it() {
+    Story::on(Settings::plain(1 << 20)).damaging_disks().tell(async |cluster, client| {
+        append(cluster, &client, "abc").await;
+        client.create_snapshot(PATH, "nightly").await.unwrap();
+        append(cluster, &client, "def").await;
+        cluster.release(&cluster.files()[0], Offset(u64::MAX));
+        let lease = cluster.lease(cluster.files()[0].id).unwrap();
+        let servers = cluster.replicas(&lease);
+        while_down(&servers, || {
+            for (server, frame) in servers.iter().flat_map(|it| [(it, 2), (it, 3)]) {
+                replica(server, &lease).rot(frame * FRAME_BYTES + 8);
+            }
+        });
+        while let Some(frame) = awaited_frames(&client).await.first() {
+            client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        }
+        assert_eq!(read(&client).await, "ab-ef");
+
+        for (allow_gaps, number_order) in [(false, false), (true, false), (false, true), (true, true)] {
+            let reading = async {
+                let options = ReadOptions { allow_gaps, number_order, ..ReadOptions::default() };
+                let mut reader = client.at_snapshot("nightly").reader(PATH, options).await?;
+                let mut letters = String::new();
+                while let Some(record) = reader.next().await? {
+                    letters.push(record.data[0].into());
+                }
+                Ok::<_, client::Error>(letters)
+            };
+            let outcome = runtime::timeout(60 * SECOND, reading).await.expect("the read ends");
+            // A snapshot with a loss can't be read by number.
+            assert_eq!(outcome.ok(), (allow_gaps && !number_order).then(|| "ab".to_owned()));
+        }
     });
 }

@@ -154,6 +154,16 @@ impl SourceFile {
             }
             Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
         };
+        if stop_cut.is_none()
+            && to < RecordNumber(u64::MAX)
+            && matches!(options.from, Start::Beginning | Start::Last(1..))
+        {
+            // No trim took the numbers just below this stop, so they have been leapt. The read has to come to that leap.
+            let numbers = self.file_numbers().await?;
+            if numbers.trimmed_below < to && to <= numbers.first {
+                options.from = Start::Number(numbers.trimmed_below);
+            }
+        }
         options.to = Some(Stop::Number(to));
         let mut cursor = match &options.from {
             Start::Cursor(cursor) => number_of(cursor).map(|_| cursor.clone())?,

@@ -209,3 +209,15 @@ proptest! {
         prop_assert_eq!((log.table().total().chunks, log.quota_report().chunks.used), (own_chunks, own_chunks));
     }
 }
+
+#[test]
+fn overlapping_snapshots_that_an_earlier_release_gave_one_name_are_read_by_their_full_names() {
+    let level = protocol::level::Level(3).into();
+    let mut log = Log::with(tallyfs_coordinator::catalog::Settings { level, ..Default::default() }, 3, 3);
+    log.create("/file");
+    log.snapshot("/", "nightly").unwrap();
+    log.snapshot("/file", "nightly").unwrap();
+    let resolve = |name| log.resolve_in_snapshot(&path("/file"), name);
+    assert!(resolve("nightly").unwrap_err().to_string().contains("ask for /nightly or for /file/nightly"));
+    assert!(resolve("/nightly").unwrap() < resolve("/file/nightly").unwrap());
+}
