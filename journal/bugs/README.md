@@ -115,6 +115,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1320](L1320-a-topic-without-its-retention.md) | Fixed | An interrupted CreateTopics left a topic under its directory's retention |
 | [L1321](L1321-undelete-forgot-compaction.md) | Fixed | `undelete` put a compacted topic's partition under retention without asking |
 | [L1290](L1290-three-replicas-in-one-rack.md) | Fixed | All three replicas went into one rack, and `status` said healthy |
+| [L1370](L1370-the-recipe-overwrote-its-archive.md) | Fixed | The guide's recipe for exactly-once output overwrote its archive after a rotation |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -305,6 +306,7 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1343](W1343-last-with-a-stop-gave-nothing.md) | Fixed | `last` with a stop gave no records |
 | [W1020](W1020-splits-after-a-silent-loss.md) | Fixed | A job of splits repeats a record after all three disks lose it |
 | [W1100](W1100-an-offset-that-readers-pass.md) | Fixed | At level 2, a retried Kafka batch in a wide file was acknowledged at the offset of the copy that readers pass |
+| [W1371](W1371-dead-letters-followed-a-moved-file.md) | Fixed | Dead letters went to a file that had been moved aside |
 | [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |
 | [BW4](BW4-two-gateways-took-a-groups-commits.md) | Fixed | A group's old gateway could undo a commit that its new one had answered |
 | [BW11](BW11-offsets-reused-after-a-restore.md) | Fixed | A topic that was made again after a restore reused the lost one's offsets |

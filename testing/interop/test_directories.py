@@ -116,3 +116,20 @@ def test_no_record_is_blamed_for_a_stop_or_a_wrong_command(cluster, day, tmp_pat
         assert consumer.wait(TIMEOUT) == 1
     assert cluster.run("cat", dead) == b""
     assert cluster.run("consume", "c", day, "--", "cat") == b"a\nb\nc\nd\ne\n"
+
+
+def test_output_that_is_named_by_file_and_number_survives_a_rotation(cluster, path, tmp_path):
+    script = "cat > $TALLYFS_FILE_ID-$TALLYFS_FIRST_NUMBER"
+    for day in "ab":
+        cluster.run("append", path, input=day.encode())
+        assert attempt(cluster, "consume", "c", path, "--shared", "--", "sh", "-c", script, cwd=tmp_path).returncode == 0
+        cluster.run("mv", path, f"{path}.{day}")
+    assert sorted(it.read_text() for it in tmp_path.glob("*-0")) == ["a\n", "b\n"]
+
+
+def test_each_dead_letter_goes_to_the_file_that_has_the_path_then(cluster, path):
+    dead = f"{path}.dead"
+    cluster.run("append", path, input=b"a\nb\n")
+    script = f'[ "$(cat)" = b ] && {BINARY} --cluster {cluster.addrs} mv {dead} {dead}.old; exit 1'
+    cluster.run("consume", "c", path, "--batch", "1", "--max-attempts", "1", "--dead-letter", dead, "--", "sh", "-c", script)
+    assert (cluster.lines(f"{dead}.old"), cluster.lines(dead)) == ([b"a"], [b"b"])

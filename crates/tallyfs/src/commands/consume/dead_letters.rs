@@ -5,7 +5,7 @@ use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use client::{Appender, Client, NewRecord, Record};
+use client::{AppendOptions, Client, NewRecord, Record};
 use protocol::FilePath;
 use protocol::pack::KafkaFields;
 
@@ -18,7 +18,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
 
 pub struct DeadLetters {
-    appender: Appender,
+    client: Client,
+    options: AppendOptions,
     path: FilePath,
     attempts_max: u32,
 }
@@ -26,9 +27,10 @@ pub struct DeadLetters {
 impl DeadLetters {
     /// It makes the file now, so that a bad path or a missing right shows before the first bad record does.
     pub async fn open(client: &Client, path: &FilePath, attempts_max: u32, global: &Global) -> Result<Self> {
-        let appender = client.appender_with(path.as_str(), global.cluster.append_options()).await;
-        let appender = appender.with_context(|| format!("can't use {path} for dead letters"))?;
-        Ok(Self { appender, path: path.clone(), attempts_max })
+        let options = global.cluster.append_options();
+        let opened = client.appender_with(path.as_str(), options.clone()).await;
+        opened.with_context(|| format!("can't use {path} for dead letters"))?;
+        Ok(Self { client: client.clone(), options, path: path.clone(), attempts_max })
     }
 
     /// Returns once each record has been in a run that succeeded, or has been saved as a dead letter. They go in order.
@@ -66,7 +68,9 @@ impl DeadLetters {
         Ok(())
     }
 
+    /// An appender goes with its file, which an operator may have moved aside since the last record. So each opens the path.
     async fn append(&self, record: &Record) -> Result<()> {
+        let appender = self.client.appender_with(self.path.as_str(), self.options.clone()).await?;
         let headers = Vec::from_iter(
             record.headers.iter().map(|(name, value)| (name.to_owned(), value.to_vec().into())),
         );
@@ -79,11 +83,11 @@ impl DeadLetters {
             null_headers: &null_headers,
         };
         if fields == KafkaFields::default() {
-            self.appender.append_record(copy).await?;
+            appender.append_record(copy).await?;
         } else {
-            self.appender.append_copy(copy, fields).await?;
+            appender.append_copy(copy, fields).await?;
         }
-        Ok(self.appender.flush().await?)
+        Ok(appender.flush().await?)
     }
 }
 

@@ -71,9 +71,10 @@ impl Job<'_> {
         command
             .args(&self.command[1..])
             .env("TALLYFS_FIRST_NUMBER", part.first.to_string())
+            .env("TALLYFS_FILE_ID", part.batch.file().to_string())
             .stdin(input.stdin()?);
         if let Some(path) = part.path {
-            command.env("TALLYFS_PATH", path).env("TALLYFS_FILE_ID", part.batch.file().to_string());
+            command.env("TALLYFS_PATH", path);
         }
         let status =
             run_to_exit(command, self.stop.clone()).await.with_context(|| format!("can't run {program}"))?;

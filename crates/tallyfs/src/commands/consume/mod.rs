@@ -19,9 +19,10 @@ use crate::{Global, signals};
 /// Give a file's records to a command in batches, from a place that the cluster keeps
 ///
 /// The command runs once for each batch, with the records on its stdin, and the batch is committed only if it reads them all
-/// and exits with 0. Otherwise this stops, and the batch comes again. The batch's first number is in TALLYFS_FIRST_NUMBER.
+/// and exits with 0. Otherwise this stops, and the batch comes again. Its file's id is in TALLYFS_FILE_ID, and its
+/// first number in TALLYFS_FIRST_NUMBER. Only the two together name it, since each file's numbers begin at 0.
 ///
-/// For a directory, or a quoted pattern, each batch is from one file, whose path and id are in TALLYFS_PATH and TALLYFS_FILE_ID.
+/// For a directory, or a quoted pattern, each batch is from one file, whose path is in TALLYFS_PATH.
 /// With --follow it also takes up new files.
 #[derive(clap::Args)]
 pub struct Consume {
