@@ -159,6 +159,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Framing TLS records ourselves](tls-records.md): rustls makes the handshake and the keys, and no longer copies the data.
 - [TLS and tokens](tls-and-tokens.md): certificates name roles, and chunkservers check file tokens.
 - [Directories and S3](directories-and-s3.md): following a set of files, and sizing an object without reading it.
+- [One ledger for a directory](one-ledger-for-a-directory.md): what a reader or a consumer of many files owes, and when it may forget one.
 - [Certificates and the audit log](certificates-and-the-audit-log.md): a narrow `ca.pem`, a new authority in two rolls, and an abort at exit.
 - [Fair shares of a node](fair-shares.md): connections, memory and work are counted against a token, and the largest holder gives way.
 - [Sealing from the log](sealing-from-the-log.md): seals that wait together share one pass over it, and a short replica fetches only its end.

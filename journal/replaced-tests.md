@@ -3287,3 +3287,14 @@ These asserted [W1340](bugs/W1340-an-unstarted-reader-passed-a-trim.md) as right
 - `a_read_of_the_last_records_passes_a_trim_of_older_ones_but_its_cursor_passes_no_newer_one`, which is now `neither_a_read_of_the_last_records_nor_its_cursor_passes_a_trim`.
 - `a_copy_that_is_damaged_or_lost_or_trimmed_does_not_hide_its_record`. It and the first make their old assertions of a reader that is opened after the trim.
 - `a_frame_that_is_trimmed_before_its_verdict_comes_is_trimmed_like_any_other`.
+## Tests that took a directory's bugs for its rules
+
+These changed with [the ledger](one-ledger-for-a-directory.md). No seed, timing or fault changed, and they have had no independent check.
+
+| Test | What it asserted | Now |
+|---|---|---|
+| `a_cursor_gets_the_files_that_have_left_or_passed_through_and_says_which_were_removed` | A finished file's removal stops a cursor, and a moved file has no place | The removed file has an unread record. The size of a cursor has a story of its own |
+| `a_follower_gets_each_record_once_through_rotations_crashes_and_its_own_restarts` | A record that is appended to a rotated file never comes, and a finished file's removal stops it | That record comes, and an unread file's removal stops it |
+| `those_that_follow_go_on_past_an_open_file_that_was_empty_or_finished_and_name_any_other_once` | A finished file is named as a gap | Only the unread one is, once |
+| `test_a_directorys_cursor_is_the_same_in_every_interface` | A finished file's removal stops a cursor | The removed file has an unread record |
+| `test_a_stream_has_the_files_that_came_and_went_after_a_restore` | A stream passes a restore in silence if its directory is empty | It fails until it allows gaps, and then has the same later files |

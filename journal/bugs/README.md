@@ -116,6 +116,13 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L1321](L1321-undelete-forgot-compaction.md) | Fixed | `undelete` put a compacted topic's partition under retention without asking |
 | [L1290](L1290-three-replicas-in-one-rack.md) | Fixed | All three replicas went into one rack, and `status` said healthy |
 | [L1370](L1370-the-recipe-overwrote-its-archive.md) | Fixed | The guide's recipe for exactly-once output overwrote its archive after a rotation |
+| [L1372](L1372-a-consumer-passed-a-trim-in-a-new-file.md) | Fixed | A directory's consumer skipped what retention took from a new file |
+| [L1373](L1373-a-stop-forgot-a-rotated-file.md) | Fixed | A cursor with `--until` forgot the rest of a rotated file |
+| [L1374](L1374-a-follower-from-a-time-passed-a-trim.md) | Fixed | A follower with `--since` skipped what retention took from a new file |
+| [L1376](L1376-followers-missed-added-partitions.md) | Fixed | Followers of a topic with one partition never got the added ones |
+| [L1377](L1377-a-rotated-file-was-dropped-while-written.md) | Fixed | A follower dropped a rotated file that was still being written |
+| [L1379](L1379-a-new-token-skipped-rotated-files.md) | Fixed | A directory's consumer skipped a rotated file once its token had been replaced |
+| [L1380](L1380-a-cursor-passed-a-restore.md) | Fixed | A directory's cursor passed a restore if the directory had been empty |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -307,6 +314,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1020](W1020-splits-after-a-silent-loss.md) | Fixed | A job of splits repeats a record after all three disks lose it |
 | [W1100](W1100-an-offset-that-readers-pass.md) | Fixed | At level 2, a retried Kafka batch in a wide file was acknowledged at the offset of the copy that readers pass |
 | [W1371](W1371-dead-letters-followed-a-moved-file.md) | Fixed | Dead letters went to a file that had been moved aside |
+| [W1375](W1375-a-snapshots-cursor-elsewhere.md) | Fixed | A directory's cursor from a snapshot was accepted elsewhere |
+| [W1378](W1378-a-file-that-came-back-was-read-again.md) | Fixed | A file that was moved out and back was read again |
+| [W1382](W1382-a-replaced-consumer-took-its-name-back.md) | Fixed | A replaced consumer of a directory took its name back |
 | [BW2](BW2-a-full-table-forgot-producers.md) | Fixed | A full table forgot Kafka producers that could still be retrying |
 | [BW4](BW4-two-gateways-took-a-groups-commits.md) | Fixed | A group's old gateway could undo a commit that its new one had answered |
 | [BW11](BW11-offsets-reused-after-a-restore.md) | Fixed | A topic that was made again after a restore reused the lost one's offsets |
@@ -492,6 +502,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [H1030](H1030-a-paused-primary-that-holds-a-piece.md) | Fixed | A paused primary that holds a piece delays the reader of a coded chunk |
 | [H1066](H1066-no-offsets-after-a-trim.md) | Fixed | Kafka's producers get no offsets once the start of their concurrent lease is trimmed |
 | [H1200](H1200-a-writer-that-asked-for-ever.md) | Fixed | A writer that had given up asked the leader for ever |
+| [H1381](H1381-a-gateways-follower-stalled.md) | Fixed | A gateway's follower of a growing directory stalled, and starved appends |
+| [H1383](H1383-one-batch-stopped-a-pool.md) | Fixed | One slow batch stopped a directory's whole pool |
+| [H1384](H1384-a-finished-files-removal-stopped-readers.md) | Fixed | Removing or archiving a finished file stopped a directory's readers |
 | [BH3](BH3-each-election-restarted-a-leases-wait.md) | Fixed | Each election restarted the wait for a lease to run out |
 | [BH10](BH10-idle-partitions-held-up-commits.md) | Fixed | Idle partitions held up their token's commits and look-ups |
 | [BH17](BH17-repair-paid-an-old-debt.md) | Fixed | Repair stood still after its limit had been lowered and raised |

@@ -60,6 +60,7 @@ def test_a_directorys_cursor_is_the_same_in_every_interface(cluster, day, tmp_pa
     *lines, last = map(json.loads, cluster.gateway.get(f"{day}?format=json&cursors=true&cursor={text}").read().splitlines())
     assert [base64.b64decode(line["data"]) for line in lines if "data" in line] == [b"f", b"g"]
     assert cluster.gateway.get(f"{day}?cursor={last['cursor']}").read() == b""
+    cluster.run("append", f"{day}/notes", input=b"unread\n")
     cluster.run("rm", f"{day}/notes")
     ended = attempt(cluster, "cat", day, "--cursor", cursor)
     assert (ended.returncode, ended.stdout) == (1, "") and "a file has been removed" in ended.stderr

@@ -299,7 +299,9 @@ def test_a_stream_has_the_files_that_came_and_went_after_a_restore(earlier_moves
         archive([1])
         first = plan(stream(cluster, "/in"))
         operator.lose_coordinators_and_restore(backup)
-        assert plan(stream(cluster, "/in"), first)
+        with pytest.raises(tallyfs.NotFound, match="no longer knows"):
+            plan(stream(cluster, "/in"), first)
+        first = plan(stream(cluster, "/in", allow_gaps="true"), first)
         archive([2, 3])
         reader = stream(cluster, "/in")
         assert batch(reader, first, plan(reader, first)) == [2, 3]

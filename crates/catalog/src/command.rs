@@ -207,6 +207,7 @@ pub enum Command {
     /// An operator is about to set the cluster's time back by this much (K8).
     NoteTimeSetBack(Added<3>, Duration),
     AdvanceDirectoryPlace(protocol::messages::consumers::AdvanceDirectoryPlace),
+    ChangeSetConsumer(protocol::messages::set_consumers::ChangeSetConsumer),
 }
 
 impl Command {
@@ -269,6 +270,7 @@ pub enum Answer {
     Group(Added<1>, Vec<Result<(), Refusal>>),
     ProducerIds(Added<3>, std::ops::Range<u64>),
     DirectoryPlace(Added<3>, protocol::messages::consumers::DirectoryPlace),
+    SetConsumer(Added<4>, Option<protocol::messages::set_consumers::SetHandle>),
 }
 
 /// What the leader has to look at again.
@@ -421,6 +423,9 @@ impl Catalog {
             }
             Command::ConsumerSteps(_, steps) => return Ok(self.apply_consumer_steps(steps)),
             Command::AdvanceDirectoryPlace(request) => return self.advance_directory_place(&request),
+            Command::ChangeSetConsumer(request) => {
+                return self.apply_once(request.nonce, |catalog| catalog.change_set_consumer(&request));
+            }
             Command::ClaimBatch(request) => return self.claim_batch(request).map(Answer::Claim),
             Command::FinishBatch(request) => return Ok(Answer::IsSoleSender(self.finish_batch(request))),
             Command::Finalize(level) => self.finalize(level),

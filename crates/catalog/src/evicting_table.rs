@@ -53,6 +53,15 @@ impl<T: Evictable> EvictingTable<T> {
         &self.by_name
     }
 
+    /// Each owner that has an entry.
+    pub fn owners(&self) -> impl Iterator<Item = Owner> {
+        let next = |owner: &Owner| {
+            let later = Some(protocol::TokenId(owner.map_or(Some(0), |token| token.0.checked_add(1))?));
+            self.by_age.get_next(&(later, Uptime::default(), Name::default())).map(|it| it.0)
+        };
+        std::iter::successors(self.by_age.get_min().map(|it| it.0), next)
+    }
+
     /// The token with the most bytes gives up its oldest entries, so that one's flood can't push out another's few.
     pub fn insert(&mut self, name: Name, entry: Entry<T>) {
         self.remove(name);

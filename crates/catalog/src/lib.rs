@@ -163,6 +163,7 @@ pub struct Catalog {
     answers: request_dedup::Answers,
     batches: batches::Batches,
     consumers: consumers::Consumers,
+    set_consumers: consumers::SetConsumers,
     moves: departures::Moves,
     directory_places: evicting_table::EvictingTable<protocol::messages::consumers::DirectoryPlace>,
     producers: producers::Producers,

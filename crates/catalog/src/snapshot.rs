@@ -35,6 +35,7 @@ pub const REVISION: u8 = 21;
 pub const MOVE: u8 = 27;
 pub const REMOVED_NODE: u8 = 150;
 pub const DIRECTORY_PLACE: u8 = 151;
+pub const SET_CONSUMER: u8 = 190;
 pub const TRASH_ORIGIN: u8 = 25;
 pub const PRODUCER: u8 = 29;
 pub const BATCH: u8 = 30;
@@ -120,6 +121,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.trash_origins), &mut parts);
         Table::save(catalog.of(|it| &it.revisions), &mut parts);
         Table::save(catalog.of(|it| &it.moves), &mut parts);
+        Table::save(catalog.of(|it| &it.set_consumers), &mut parts);
         Table::save(catalog.of(|it| &it.directory_places), &mut parts);
         Table::save(catalog.of(|it| &it.producers), &mut parts);
         Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
@@ -189,6 +191,7 @@ impl Catalog {
             WIDTH_RULE => self.width_rules.restore(id, bytes)?,
             REVISION => self.revisions.restore(id, bytes)?,
             MOVE | REMOVED_NODE => self.moves.restore(id, bytes)?,
+            SET_CONSUMER => self.set_consumers.restore(id, bytes)?,
             DIRECTORY_PLACE => self.directory_places.restore(id, bytes)?,
             TRASH_ORIGIN => self.trash_origins.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
@@ -231,6 +234,7 @@ impl Catalog {
         self.answers.reindex();
         self.consumers
             .charges()
+            .chain(self.set_consumers.charges())
             .chain(self.kafka_configs.charges())
             .for_each(|(owner, units)| self.ledgers.names.resize(owner, 0, units));
         for (id, node) in self.namespace.nodes() {

@@ -89,6 +89,12 @@ pub enum Error {
          that it never saw, read once with gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
     )]
     ForgottenMoves,
+    /// A file has come to a directory or a pattern, and may be one that was read and then left long ago.
+    #[error(
+        "this file may have been read before, but so many have left since that its place is forgotten; to read it from its \
+         start, read once with repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+    )]
+    ForgottenPlace,
     /// The error of one file of a directory or a pattern. [`cause`](Self::cause) looks through it.
     #[error("{path}: {cause}")]
     InFile {

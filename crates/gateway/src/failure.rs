@@ -84,6 +84,7 @@ impl From<Error> for Failure {
             | Error::WindowTrimmed
             | Error::RemovedMidway
             | Error::ForgottenMoves
+            | Error::ForgottenPlace
             | Error::Leapt { .. }
             | Error::Missed { .. }
             | Error::Lost { .. } => StatusCode::GONE,

@@ -52,6 +52,12 @@ impl client::ReaderMemory for ReaderShare {
     fn reserve(&self, bytes: usize) -> Result<Box<dyn Send + Sync>, String> {
         Ok(Box::new(self.memory.claim(self.owner, bytes).map_err(|failure| failure.message)?))
     }
+
+    /// Followers of many files leave their owner an eighth of the memory, so that they can't starve its appends.
+    fn reserve_spare(&self, bytes: usize) -> Result<Box<dyn Send + Sync>, String> {
+        drop(self.reserve(bytes + self.memory.total / 8)?);
+        self.reserve(bytes)
+    }
 }
 
 impl Quota {

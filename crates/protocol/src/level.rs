@@ -381,6 +381,10 @@ pub enum Feature {
     /// Coordinators that have no leader keep leases live (S3).
     #[error("stays")]
     Stays,
+
+    /// The consumer of a directory or a pattern has one owner, one epoch and a ledger. A cursor keeps all of its own ledger.
+    #[error("managing the consumer of a directory")]
+    SetConsumers,
 }
 
 impl Feature {
@@ -460,6 +464,7 @@ impl Feature {
             | Self::TokenRenewals
             | Self::Stays
             | Self::ProducerIdBlocks => Level(3),
+            Self::SetConsumers => Level(4),
         }
     }
 }

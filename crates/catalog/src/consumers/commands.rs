@@ -67,6 +67,9 @@ impl Catalog {
 
     pub(crate) fn change_consumer(&mut self, request: &ChangeConsumer) -> Result<Answer, Refusal> {
         let &ChangeConsumer { file, ref name, seen, change, .. } = request;
+        if let ConsumerChange::OpenInSet { set, is_shared, is_new, .. } = change {
+            return self.open_in_set(request, set, is_shared, is_new);
+        }
         let before = self.consumer(file, name)?;
         let joins_pool = before.as_ref().is_some_and(|it| it.is_shared)
             && change == ConsumerChange::Open { is_shared: true };
@@ -74,6 +77,7 @@ impl Catalog {
             return Err(Superseded::Fenced.into());
         }
         match (before.map(|it| (file, it.handle.id)), change) {
+            (_, ConsumerChange::OpenInSet { .. }) => unreachable!("it has become a plain opening"),
             (None, ConsumerChange::Open { is_shared }) => {
                 self.create_consumer(file, name, is_shared)?;
                 if self.has(Feature::KafkaRosters) {

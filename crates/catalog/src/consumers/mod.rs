@@ -9,8 +9,10 @@ mod directories;
 mod groups;
 mod lag;
 mod place;
+mod sets;
 mod table;
 
 pub use commands::ConsumerStep;
 pub use place::{ConsumerPlace, RangeClaim};
+pub(crate) use sets::SetConsumers;
 pub(crate) use table::Consumers;

@@ -210,7 +210,8 @@ impl Catalog {
             cluster,
             departures: Vec::new(),
             next: None,
-            remembered: self.moves.remembered().start..self.next_move().0,
+            // The lost history may have had any moves, so a restore forgets every older mark.
+            remembered: self.moves.remembered().start.max(self.history_mark())..self.next_move().0,
             paths: Vec::new().into(),
             removed: BTreeMap::new().into(),
         };

@@ -147,13 +147,50 @@ impl Catalog {
         Some(Removal { move_number: trace.removal, end, is_final, place })
     }
 
-    /// It tells only of a file that was removed from within `scope`.
+    /// It tells only of a file that was removed from within `scope`, or moved out of that. It may pass over every move, so it
+    /// belongs on a clone.
     pub fn get_removal(&self, request: &GetRemoval, scope: &FilePath) -> Result<Option<Removal>, Refusal> {
         self.require(Feature::Renames)?;
         let is_in_scope = match self.node(request.file) {
             Some(_) => self.is_in_scope(request.file, scope),
             None => self.trace_above(request.file).is_some_and(|trace| trace.path.is_within(scope)),
         };
-        Ok(self.removal_of(request.file, request.consumer.as_ref()).filter(|_| is_in_scope))
+        let (id, consumer) = (request.file, request.consumer.as_ref());
+        let removal = self.removal_of(id, consumer);
+        if is_in_scope {
+            return Ok(removal);
+        }
+        let Some(move_number) = self.move_out_of(scope, id) else { return Ok(None) };
+        Ok(removal.or_else(|| {
+            self.live_file(id).ok()?;
+            let place = consumer.and_then(|name| self.place_of_consumer(id, name));
+            Some(Removal {
+                move_number,
+                end: self.tallies.get(id).next(),
+                is_final: self.has_final_numbers(id),
+                place,
+            })
+        }))
+    }
+
+    /// The last move that took a node from within `scope`, by itself or with a directory above it.
+    fn move_out_of(&self, scope: &FilePath, id: FileId) -> Option<u64> {
+        // The node and the directories above it, as they were just after the move in hand.
+        let mut chain = match self.node(id) {
+            Some(_) => Vec::from_iter(self.ancestors(id)),
+            None => vec![id],
+        };
+        for (number, past) in self.moves.by_number.iter().rev().take_while(|(_, past)| id <= past.newest_node)
+        {
+            for (node, from, directories) in past.leavers() {
+                let Some(nth) = chain.iter().position(|it| *it == node) else { continue };
+                if from.is_within(scope) {
+                    return Some(number.0);
+                }
+                chain.truncate(nth + 1);
+                chain.extend(directories);
+            }
+        }
+        None
     }
 }

@@ -1,16 +1,22 @@
 //! A consumer of a file, a directory or a pattern.
 
 use std::fmt;
+use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use protocol::FilePath;
-use protocol::messages::consumers::ConsumerName;
+use protocol::level::Feature;
+use protocol::messages::consumers::{ConsumerName, DirectoryPlace};
+use protocol::messages::set_consumers::{SetChange, SetState};
 
-use super::departed::left_unfinished;
-use super::manage::{NamedConsumer, parse_name};
-use super::{Batch, ConsumeOptions, Consumer};
-use crate::file_set::{FileSet, Plan, Selection, Source};
-use crate::{Client, Error, FoundFile};
+use super::departed::import;
+use super::file_consumer::{FileConsumer, Options};
+use super::home::{Home, NamedSet, ledger_of};
+use super::manage::parse_name;
+use super::{Batch, ConsumeOptions, Consumer, RETRY_DELAY, is_passing};
+use crate::file_set::{FileSet, Plan, Selection, Widening};
+use crate::{Client, Error};
 
 /// Gives batches from a file, from all the files beneath a directory, or from those that a pattern matches. Each file has its
 /// own [`Consumer`] of the one name, and each batch is from one file.
@@ -20,13 +26,15 @@ use crate::{Client, Error, FoundFile};
 pub struct FilesConsumer(Files);
 
 enum Files {
-    One(Box<Consumer>),
-    Many(Box<FileSet<FileConsumer, ()>>),
+    One(Box<One>),
+    Many(Box<FileSet<FileConsumer>>),
 }
 
-struct FileConsumer {
+struct One {
     consumer: Consumer,
-    batch: Option<Batch>,
+    widening: Option<Widening>,
+    /// It still had the file when that became one of a directory's.
+    may_take_directory: bool,
 }
 
 impl Client {
@@ -37,68 +45,108 @@ impl Client {
         path: &str,
         options: ConsumeOptions,
     ) -> Result<FilesConsumer, Error> {
+        let mark = if options.follow { Widening::mark(self, path).await? } else { None };
         let selection = match self.consumer(name, path, options.clone()).await {
-            Ok(consumer) => return Ok(FilesConsumer(Files::One(Box::new(consumer)))),
+            Ok(consumer) => {
+                let (path, file) = (consumer.named.path.clone(), consumer.named.opened.file);
+                let widening = mark.map(|mark| Widening::new(self, path, file, mark));
+                let one = One { consumer, widening, may_take_directory: false };
+                return Ok(FilesConsumer(Files::One(Box::new(one))));
+            }
             Err(error) => Selection::instead_of(path, error)?,
         };
-        let name = parse_name(name)?;
-        let plan = Plan::<FileConsumer> {
-            client: self.clone(),
-            selection,
-            follows: options.follow,
-            allows_gaps: options.allow_gaps,
-            on_gap: options.on_gap.clone(),
-            consumer: Some(name.clone()),
-            named_removals: Default::default(),
-            options: (name, options),
-        };
-        let known = left_unfinished(&plan, &plan.options.0).await?;
-        Ok(FilesConsumer(Files::Many(Box::new(FileSet::open(plan, (), known).await?))))
+        Ok(FilesConsumer(self.consume_many(parse_name(name)?, selection, options).boxed().await?))
+    }
+
+    async fn consume_many(
+        &self,
+        name: ConsumerName,
+        selection: Selection,
+        options: ConsumeOptions,
+    ) -> Result<Files, Error> {
+        self.known_level().require(Feature::Renames)?;
+        let named = NamedSet { client: self.clone(), name: name.clone(), path: selection.path.clone() };
+        let home = Arc::new(Home::open(named, options.shared).await?);
+        loop {
+            let plan = Plan {
+                client: self.clone(),
+                selection: selection.clone(),
+                follows: options.follow,
+                allows_repeats: options.allow_gaps,
+                allows_gaps: options.allow_gaps,
+                on_gap: options.on_gap.clone(),
+                consumer: Some(name.clone()),
+                listed_count: Default::default(),
+                options: Options { consume: options.clone(), home: home.clone() },
+            };
+            let set = open_set(plan, &home).await?;
+            if home.save_at_start(&set.ledger).await? {
+                return Ok(Files::Many(Box::new(set)));
+            }
+        }
     }
 }
 
-impl Source for FileConsumer {
-    type Options = (ConsumerName, ConsumeOptions);
-
-    /// A worker waits for the others at a file's end. If it held batches of later files meanwhile, two could wait for each other.
-    const READ_AT_ONCE: usize = 1;
-
-    async fn open(plan: &Plan<Self>, file: &FoundFile, _: bool) -> Result<Self, Error> {
-        let ((name, options), client) = (plan.options.clone(), plan.client.clone());
-        let named = NamedConsumer { client, name, path: file.path.parse()?, opened: file.opened.clone() };
-        let options = ConsumeOptions { follow: false, on_gap: options.on_gap.in_file(&file.path), ..options };
-        Ok(Self { consumer: Consumer::open(named, options).await?, batch: None })
+async fn open_set(plan: Plan<FileConsumer>, home: &Home) -> Result<FileSet<FileConsumer>, Error> {
+    let state = home.load().await?;
+    let place = match state.clone() {
+        Some(SetState { ledger: Some(saved), .. }) => {
+            let look = plan.look(Some(saved.mark), false).await?;
+            return FileSet::open(plan, ledger_of(saved), look, true).await;
+        }
+        Some(it) => it.inherited.unwrap_or(DirectoryPlace { began: it.handle.id.0, checked_below: 0 }),
+        None => home.named.advance_place(0).await?,
+    };
+    let imported = import(&plan, &home.named.name, place).await?;
+    // Below level 4, another worker's unfinished first look passes for an earlier run.
+    let has_begun = state.as_ref().map_or(imported.has_run, |it| {
+        it.inherited.is_some() || imported.first_partition_id.is_some_and(|id| id < it.handle.id)
+    });
+    let look = plan.look(imported.ledger.mark, !has_begun && !imported.has_run).await;
+    if let (Err(Error::NotFound(_)), Some(state)) = (&look, state) {
+        // A mistyped pattern shouldn't use up a name.
+        _ = plan.client.call(&home.named.request(Some(state.handle), SetChange::Remove)).await;
     }
+    FileSet::open(plan, imported.ledger, look?, has_begun).await
+}
 
-    fn follows(&self) -> bool {
-        self.consumer.options.follow
-    }
-
-    async fn reopen(&mut self, _: &Plan<Self>, _: &FoundFile, follows: bool) -> Result<(), Error> {
+impl One {
+    async fn take_directory(&mut self, directory: Selection) -> Result<Files, Error> {
         let consumer = &mut self.consumer;
+        if !self.may_take_directory {
+            consumer.current_state().await?;
+            self.may_take_directory = true;
+        }
         consumer.release_claim().await;
-        consumer.restart_at(consumer.from);
-        consumer.options.follow = follows;
-        consumer.end = None;
-        Ok(())
-    }
-
-    async fn wait(&mut self) -> Result<bool, Error> {
-        self.batch = self.consumer.next().await?;
-        Ok(self.batch.is_some())
+        let (named, options) = (&consumer.named, consumer.options.clone());
+        named.client.consume_many(named.name.clone(), directory, options).boxed().await
     }
 }
 
 impl FilesConsumer {
-    /// Like [`Consumer::next`]. A follower may hold a batch of each file ready.
+    /// Like [`Consumer::next`]. A follower that isn't shared may hold a batch of each file ready.
     pub async fn next(&mut self) -> Result<Option<Batch>, Error> {
-        let set = match &mut self.0 {
-            Files::One(consumer) => return consumer.next().await,
-            Files::Many(set) => set,
+        let set = loop {
+            let one = match &mut self.0 {
+                Files::One(one) => one,
+                Files::Many(set) => break set,
+            };
+            let Some(widening) = &mut one.widening else { return one.consumer.next().await };
+            let directory = tokio::select! {
+                biased;
+                (directory, _) = widening.wait() => directory,
+                batch = one.consumer.next() => return batch,
+            };
+            match one.take_directory(directory).await {
+                Err(error) if is_passing(&error) => runtime::sleep(RETRY_DELAY).await,
+                many => self.0 = many?,
+            }
         };
-        set.advance().await?;
+        if !set.advance().await? {
+            set.plan.options.home.save(&set.ledger).await?;
+        }
         let retries_without_limit = set.plan.follows;
-        let batch = set.current_mut().and_then(|entry| entry.source_mut().batch.take());
+        let batch = set.current_mut().and_then(|member| member.source_mut().batch.take());
         Ok(batch.map(|batch| Batch { retries_without_limit, ..batch }))
     }
 
@@ -106,14 +154,14 @@ impl FilesConsumer {
     pub fn path(&self) -> Option<&str> {
         match &self.0 {
             Files::One(_) => None,
-            Files::Many(set) => set.current().map(|entry| entry.file().path.as_str()),
+            Files::Many(set) => set.current().map(|member| member.path()),
         }
     }
 
     /// Whether it gives the records of a file at `path`, or would if there were one.
     pub fn takes(&self, path: &FilePath) -> bool {
         match &self.0 {
-            Files::One(consumer) => consumer.named.path == *path,
+            Files::One(one) => one.consumer.named.path == *path,
             Files::Many(set) => set.plan.selection.takes(path),
         }
     }
@@ -121,10 +169,10 @@ impl FilesConsumer {
     /// Like [`Consumer::close`]. It also gives back the batches that were being held ready.
     pub async fn close(self) {
         let sources = match self.0 {
-            Files::One(consumer) => return consumer.close().await,
+            Files::One(one) => return one.consumer.close().await,
             Files::Many(set) => set.close().await,
         };
-        let close = async |FileConsumer { consumer, batch }| {
+        let close = async |FileConsumer { consumer, batch, .. }| {
             if let Some(batch) = batch {
                 batch.release().await;
             }

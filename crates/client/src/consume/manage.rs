@@ -7,12 +7,14 @@ use protocol::messages::consumers::{
     ChangeConsumer, ConsumerChange, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
 };
 use protocol::messages::layout::Locate;
+use protocol::messages::set_consumers::SetState;
 use protocol::{FilePath, Nonce, Offset, RecordNumber, TokenId};
 
+use crate::file_set::Selection;
 use crate::{Client, Error, Moment, Opened, ReadOptions, Reader, Start};
 
 /// How often a change is tried, if somebody else opens the consumer each time between the look and the request.
-const TRIES_MAX: usize = 64;
+pub(super) const TRIES_MAX: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct NamedConsumer {
@@ -61,12 +63,14 @@ impl NamedConsumer {
             };
             let outcome = match (change, &state) {
                 // Only the catalog can say whether a token may join the pool.
-                (ConsumerChange::Open { is_shared: true }, Some(ConsumerState { is_shared: true, .. }))
-                    if self.client.token_id().is_none() =>
-                {
-                    Ok(state)
+                (
+                    ConsumerChange::Open { is_shared: true }
+                    | ConsumerChange::OpenInSet { is_shared: true, .. },
+                    Some(ConsumerState { is_shared: true, .. }),
+                ) if self.client.token_id().is_none() => Ok(state),
+                (ConsumerChange::Open { .. } | ConsumerChange::OpenInSet { .. }, _) if !is_seek => {
+                    self.client.call(&request).await
                 }
-                (ConsumerChange::Open { .. }, _) if !is_seek => self.client.call(&request).await,
                 (ConsumerChange::Open { .. } | ConsumerChange::OpenForGroup { .. }, _) | (_, Some(_)) => {
                     self.client.send_change(&request).await
                 }
@@ -178,6 +182,7 @@ impl Client {
     }
 
     /// Gives a token the consumers of this name on a file, or on the files beneath a directory, and returns those files' paths.
+    /// It also gives the consumers of directories and patterns there, and returns their paths if no file has one.
     /// Their places stay, and whoever ran them can commit nothing more. It takes `admin`, and is safe to repeat.
     /// It gives none if they belong to several tokens, not counting the caller's. One that has been given to `to` counts as its last owner's.
     pub async fn give_consumer(&self, name: &str, path: &str, to: TokenId) -> Result<Vec<String>, Error> {
@@ -185,10 +190,15 @@ impl Client {
         let request =
             ListConsumers { added: Added, path: parsed.clone(), name: Some(parse_name(name)?), from: None };
         let paths = Vec::from_iter(self.list_as_reported(request).await?.into_iter().map(|it| it.path));
-        if paths.is_empty() {
+        let sets = self.set_consumers(name, &parsed).await?;
+        if paths.is_empty() && sets.is_empty() {
             return Err(Error::NoConsumer { name: name.to_owned(), path: parsed });
         }
-        self.check_one_owner(name, &parsed, &paths, to).await?;
+        self.check_one_owner(name, &parsed, &paths, &sets, to).await?;
+        self.give_set_consumers(name, &sets, to).await?;
+        if paths.is_empty() {
+            return Ok(sets.iter().map(|set| set.path.to_string()).collect());
+        }
         for (given, path) in paths.iter().enumerate() {
             let giving = async {
                 NamedConsumer::new(self, name, path).await?.change(ConsumerChange::Give(Added, to)).await
@@ -208,6 +218,7 @@ impl Client {
         name: &str,
         root: &FilePath,
         paths: &[String],
+        sets: &[SetState],
         heir: TokenId,
     ) -> Result<(), Error> {
         let mut owners = BTreeMap::new();
@@ -228,7 +239,13 @@ impl Client {
                 None => Some(heir),
             };
             if let Some(owner) = owner.filter(|it| Some(*it) != self.token_id()) {
-                owners.entry(owner).or_insert(path);
+                owners.entry(owner).or_insert(path.as_str());
+            }
+        }
+        for set in sets.iter().filter(|set| set.owner != Some(heir) && set.owner != self.token_id()) {
+            takes_from_nobody = false;
+            if let Some(owner) = set.owner {
+                owners.entry(owner).or_insert(set.path.as_str());
             }
         }
         if takes_from_nobody || owners.len() < 2 {
@@ -242,8 +259,11 @@ impl Client {
         )))
     }
 
-    /// Removes a consumer, and forgets its place.
+    /// Removes a consumer, and forgets its place. That of a directory or a pattern is removed from its files too.
     pub async fn remove_consumer(&self, name: &str, path: &str) -> Result<(), Error> {
-        NamedConsumer::new(self, name, path).await?.change(ConsumerChange::Remove).await.map(drop)
+        match NamedConsumer::new(self, name, path).await {
+            Ok(named) => named.change(ConsumerChange::Remove).await.map(drop),
+            Err(error) => self.remove_set_consumer(name, Selection::instead_of(path, error)?).await,
+        }
     }
 }

@@ -6,11 +6,14 @@
 mod batch;
 mod claim;
 mod departed;
+mod file_consumer;
 mod files;
 mod filling;
+mod home;
 mod lag;
 mod manage;
 mod rest;
+mod sets;
 
 use std::fmt;
 use std::sync::Arc;
@@ -84,6 +87,8 @@ pub struct Consumer {
     from: RecordNumber,
     /// Where a worker that doesn't follow the file stops, once it has looked.
     end: Option<RecordNumber>,
+    /// When it last found no range to claim, every number below `end` had been committed.
+    is_finished: bool,
     reader: Option<Reader>,
     filling: Filling,
     claim: Option<Claim>,
@@ -114,7 +119,8 @@ impl Client {
     /// is that of a pool with unfinished batches and [`shared`](ConsumeOptions::shared) isn't set.
     pub async fn consumer(&self, name: &str, path: &str, options: ConsumeOptions) -> Result<Consumer, Error> {
         options.check()?;
-        Consumer::open(NamedConsumer::new(self, name, path).await?, options).await
+        let change = ConsumerChange::Open { is_shared: options.shared };
+        Consumer::open(NamedConsumer::new(self, name, path).await?, options, change).await
     }
 }
 
@@ -128,15 +134,19 @@ impl ConsumeOptions {
 }
 
 impl Consumer {
-    async fn open(named: NamedConsumer, options: ConsumeOptions) -> Result<Self, Error> {
-        let state = named.change(ConsumerChange::Open { is_shared: options.shared }).await?;
-        let state = state.ok_or(Error::Fenced)?;
+    async fn open(
+        named: NamedConsumer,
+        options: ConsumeOptions,
+        change: ConsumerChange,
+    ) -> Result<Self, Error> {
+        let state = named.change(change).await?.ok_or(Error::Fenced)?;
         Ok(Consumer {
             delivered_from: named.lowest_delivered(&state).await?,
             named,
             options,
             from: state.place,
             end: None,
+            is_finished: false,
             reader: None,
             filling: Filling::default(),
             claim: None,
@@ -356,7 +366,8 @@ impl Consumer {
                 }
                 Claimed::Nothing if wait => {}
                 Claimed::Nothing if self.end.is_none() => needs_end = true,
-                Claimed::Nothing | Claimed::Finished => {
+                claimed @ (Claimed::Nothing | Claimed::Finished) => {
+                    self.is_finished = claimed == Claimed::Finished;
                     self.claim = None;
                     return Ok(false);
                 }

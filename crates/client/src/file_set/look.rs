@@ -1,24 +1,23 @@
-//! Finding out which files a selection has gained, and opening them.
+//! Asking the cluster which files a selection has gained, and how those that have left it end.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use protocol::messages::consumers::ConsumerName;
-use protocol::messages::namespace::Removal;
-use protocol::{FileId, FilePath};
+use protocol::level::{Added, Feature};
+use protocol::messages::consumers::{ConsumerName, GetConsumer};
+use protocol::messages::layout::ListLeases;
+use protocol::messages::namespace::{GetRemoval, Removal};
+use protocol::{ChunkSize, FileId, RecordNumber};
 
+use super::ledger::{Ending, Sighting};
 use super::{Selection, Source};
-use crate::found_file::{FILES_AT_ONCE, Listed};
-use crate::{Client, Error, FoundFile, Gap, OnGap};
+use crate::found_file::Listed;
+use crate::{Client, Error, Gap, OnGap};
 
 const FILES_MAX: usize = 100_000;
 /// Each followed file has a long poll of its own.
 const FOLLOWED_FILES_MAX: usize = 4096;
-/// What a file that is waiting for its turn is charged, and one that is followed.
-const FILE_BYTES: usize = 16 << 10;
-const FOLLOWED_FILE_BYTES: usize = 1 << 20;
+const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What one read of a selection does with every file.
 pub struct Plan<S: Source> {
@@ -26,90 +25,89 @@ pub struct Plan<S: Source> {
     pub selection: Selection,
     pub options: S::Options,
     pub follows: bool,
+    pub allows_repeats: bool,
     pub allows_gaps: bool,
     pub on_gap: OnGap,
+    /// The consumer that has the read's place on each file.
     pub consumer: Option<ConsumerName>,
-    /// The removals that have been warned of, by their moves. Both a file's source and the next look may meet one.
-    pub named_removals: Mutex<BTreeSet<(u64, FileId)>>,
+    /// How many files the last look listed.
+    pub listed_count: AtomicUsize,
 }
 
-/// Files that may have left the selection, each with a path that it had there, or else with the selection's own.
-pub type OldPaths = BTreeMap<FileId, FilePath>;
-
-/// What a set knows when it looks.
-#[derive(Clone, Default)]
-pub struct Known {
-    pub open: BTreeSet<FileId>,
-    /// Those that an earlier run left to this one, which have to be read wherever they are now.
-    pub owed: OldPaths,
-    /// The first of the cluster's moves that it hasn't seen. It is `None` at the first look, and in a snapshot.
-    pub next_move: Option<u64>,
-    /// This isn't the read's first look, so any file that it finds is new.
-    pub has_looked: bool,
+pub struct Look {
+    pub sighting: Sighting,
+    /// In order of path.
+    pub listed: Vec<Listed>,
 }
 
-pub struct Look<S> {
-    /// The files that the selection has now.
-    pub present: BTreeSet<FileId>,
-    /// In order of path, after any that have left already.
-    pub opened: Vec<OpenedFile<S>>,
-    pub next_move: Option<u64>,
+/// What the cluster says of a file that may have left.
+pub struct Answer {
+    pub ending: Ending,
+    /// How far the file's consumer has got.
+    pub committed: Option<RecordNumber>,
+    /// Why the file is out of reach.
+    pub refusal: Option<Error>,
 }
 
-pub struct OpenedFile<S> {
-    pub file: FoundFile,
-    pub source: S,
-    pub _reservation: Option<Box<dyn Send + Sync>>,
+impl Client {
+    /// What the cluster knows of a file that has been removed, or moved beyond the token's path. If only its last seal can show
+    /// whether it had records from `place` on, or else from the consumer's place on, this waits for that until the client's timeout.
+    #[doc(hidden)]
+    pub async fn removal_of(
+        &self,
+        file: FileId,
+        consumer: Option<ConsumerName>,
+        place: Option<RecordNumber>,
+    ) -> Result<Option<Removal>, Error> {
+        self.removal_within(file, consumer, place, self.config().timeout).await
+    }
+
+    async fn removal_within(
+        &self,
+        file: FileId,
+        consumer: Option<ConsumerName>,
+        place: Option<RecordNumber>,
+        timeout: Duration,
+    ) -> Result<Option<Removal>, Error> {
+        if !self.known_level().has(Feature::Renames) {
+            return Ok(None);
+        }
+        let (request, began) = (GetRemoval { added: Added, file, consumer }, runtime::now());
+        loop {
+            let removal = self.call(&request).await?.map(|it| Removal { place: place.or(it.place), ..it });
+            if !removal.is_some_and(|it| it.is_undecided()) || began.elapsed() >= timeout {
+                return Ok(removal);
+            }
+            runtime::sleep(SEAL_POLL_INTERVAL).await;
+        }
+    }
 }
 
 impl<S: Source> Plan<S> {
-    pub async fn look(self: Arc<Self>, known: Known) -> Result<Look<S>, Error> {
-        let first_move = match known.next_move {
-            None => self.departures(None).await?.0,
-            some => some,
-        };
+    /// The mark of a ledger that begins now.
+    pub async fn next_move(&self) -> Result<Option<u64>, Error> {
+        if self.client.snapshot.is_some() {
+            return Ok(None);
+        }
+        Ok(Some(self.selection.departures(&self.client, None, None).await?.remembered.end))
+    }
+
+    pub async fn look(&self, mark: Option<u64>, is_first: bool) -> Result<Look, Error> {
         let listed = match self.selection.list(&self.client).await {
-            Err(Error::NotFound(_)) if known.has_looked => Vec::new(),
+            Err(Error::NotFound(_)) if !is_first && self.client.snapshot.is_none() => Vec::new(),
             // A follower may begin before the first file that its pattern matches.
             Err(Error::NotFound(path)) if self.follows && path != self.selection.root => Vec::new(),
             listed => listed?,
         };
-        // This comes after the listing, or a file that left in between would be in neither.
-        let (next_move, departed, removed) = self.departures(first_move).await?;
-        let present = BTreeSet::from_iter(listed.iter().map(|file| file.id));
-        let left = known.owed.clone().into_iter().chain(departed);
-        let mut left =
-            OldPaths::from_iter(left.filter(|(id, _)| !present.contains(id) && !known.open.contains(id)));
-        for (file, removal) in removed {
-            if let Some(path) = left.remove(&file) {
-                self.pass_removal(file, path.as_str(), removal).await?;
-            }
+        self.check_count(listed.len())?;
+        let ids = listed.iter().map(|file| file.id).collect();
+        let mut sighting = Sighting { listed: ids, departures: Vec::new(), remembered: None };
+        if mark.is_some() {
+            let page = self.selection.departures(&self.client, mark, None).await?;
+            sighting.departures = page.departures.into_iter().zip(page.paths.0).collect();
+            sighting.remembered = Some(page.remembered);
         }
-        let mut new = self.unlisted(left).await?;
-        new.extend(listed);
-        new.retain(|file| !known.open.contains(&file.id));
-        self.check_count(known.open.len() + new.len())?;
-        let (plan, known) = (self.clone(), Arc::new(known));
-        let opening = stream::iter(new).map(move |file| plan.clone().open(file, known.clone()));
-        let opened: Vec<_> = opening.buffered(FILES_AT_ONCE).try_collect().await?;
-        Ok(Look { present, opened: opened.into_iter().flatten().collect(), next_move })
-    }
-
-    /// The cluster's next move, the files that moves have taken from the selection since `first_move`, and which of those are removed.
-    async fn departures(
-        &self,
-        first_move: Option<u64>,
-    ) -> Result<(Option<u64>, OldPaths, BTreeMap<FileId, Removal>), Error> {
-        if self.client.snapshot.is_some() {
-            return Ok(Default::default());
-        }
-        self.named_removals.lock().retain(|(number, _)| first_move <= Some(*number));
-        let page = self.selection.departures(&self.client, first_move, self.consumer.clone()).await?;
-        if first_move.is_some_and(|first| !(page.remembered.start..=page.remembered.end).contains(&first)) {
-            self.pass_forgotten_moves()?;
-        }
-        let departed = page.departures.iter().map(|it| it.file).zip(page.paths.0).collect();
-        Ok((Some(page.remembered.end), departed, page.removed.0))
+        Ok(Look { sighting, listed })
     }
 
     pub fn pass_forgotten_moves(&self) -> Result<(), Error> {
@@ -120,12 +118,18 @@ impl<S: Source> Plan<S> {
         Ok(())
     }
 
-    async fn unlisted(&self, files: OldPaths) -> Result<Vec<Listed>, Error> {
-        if files.is_empty() {
-            return Ok(Vec::new());
+    pub(super) fn pass_dropped_place(&self, path: &str) -> Result<(), Error> {
+        if !self.allows_repeats {
+            return Err(Error::ForgottenPlace.in_file(path));
         }
-        let chunk_size = self.client.chunk_size().await?;
-        Ok(files.into_iter().map(|(id, path)| Listed { id, path, chunk_size }).collect())
+        tracing::warn!("{path} is read from its start, and may have been read before");
+        Ok(())
+    }
+
+    pub(super) fn reserve(&self, bytes: usize) -> Result<Option<Box<dyn Send + Sync>>, Error> {
+        let refuse =
+            |reason| Error::Unavailable(format!("there is no memory to read so many files: {reason}"));
+        self.client.config().reader_memory.as_ref().map(|it| it.reserve(bytes).map_err(refuse)).transpose()
     }
 
     fn check_count(&self, files: usize) -> Result<(), Error> {
@@ -139,28 +143,47 @@ impl<S: Source> Plan<S> {
         Ok(())
     }
 
-    async fn open(
-        self: Arc<Self>,
-        listed: Listed,
-        known: Arc<Known>,
-    ) -> Result<Option<OpenedFile<S>>, Error> {
-        let Listed { id, path, chunk_size } = listed;
-        let _reservation = self.reserve(if self.follows { FOLLOWED_FILE_BYTES } else { FILE_BYTES })?;
-        let opening = async {
-            let opened = self.client.open_for_reading(id, chunk_size).await?;
-            let file = FoundFile { path: path.to_string(), opened };
-            let source = S::open(&self, &file, known.has_looked).await?;
-            Ok(OpenedFile { file, source, _reservation })
+    /// `done` is how far the ledger has got in the file.
+    pub async fn ask(
+        &self,
+        file: FileId,
+        chunk_size: ChunkSize,
+        done: RecordNumber,
+    ) -> Result<Answer, Error> {
+        let refusal = match self.ask_of_readable(file, chunk_size).await {
+            Err(refusal @ (Error::Removed | Error::Forbidden(_))) => refusal,
+            answer => return answer,
         };
-        match opening.await {
-            Ok(opened) => Ok(Some(opened)),
-            Err(error) => self.pass_loss_of(id, path.as_str(), error).await.map(|()| None),
-        }
+        // A removed file is sealed at once, but one that has only moved may keep its lease for minutes.
+        let waits = refusal == Error::Removed || !self.follows;
+        let timeout = if waits { self.client.config().timeout } else { Duration::ZERO };
+        let place = self.consumer.is_none().then_some(done);
+        let removal = self.client.removal_within(file, self.consumer.clone(), place, timeout).await?;
+        let ending = match removal {
+            Some(it) if self.follows || !it.is_undecided() => {
+                Ending::OutOfReach { end: it.end, is_final: it.is_final }
+            }
+            _ => Ending::Unknown,
+        };
+        let committed = self.consumer.as_ref().map(|_| removal.and_then(|it| it.place).unwrap_or_default());
+        Ok(Answer { ending, committed, refusal: Some(refusal) })
     }
 
-    pub fn reserve(&self, bytes: usize) -> Result<Option<Box<dyn Send + Sync>>, Error> {
-        let refuse =
-            |reason| Error::Unavailable(format!("there is no memory to read so many files: {reason}"));
-        self.client.config().reader_memory.as_ref().map(|it| it.reserve(bytes).map_err(refuse)).transpose()
+    pub(super) async fn is_within_reach(&self, file: FileId) -> bool {
+        self.client.call(&ListLeases { file }).await.is_ok()
+    }
+
+    async fn ask_of_readable(&self, file: FileId, chunk_size: ChunkSize) -> Result<Answer, Error> {
+        let client = &self.client;
+        if !client.call(&ListLeases { file }).await?.leases.is_empty() {
+            return Ok(Answer { ending: Ending::Leased, committed: None, refusal: None });
+        }
+        let end = client.end_number_of(client.open_for_reading(file, chunk_size).await?).await?;
+        let mut committed = None;
+        if let Some(name) = self.consumer.clone() {
+            let state = client.call(&GetConsumer { added: Added, file, name }).await?;
+            committed = Some(state.map(|it| it.place).unwrap_or_default());
+        }
+        Ok(Answer { ending: Ending::Idle(end), committed, refusal: None })
     }
 }

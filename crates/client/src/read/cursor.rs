@@ -2,6 +2,7 @@
 //!
 //! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-nNUMBER…][-sSKIPPED…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
 //! The first two numbers are decimal, and the rest are hexadecimal. Only old cursors list recent writers, and those are ignored.
+//! A [`FilesCursor`](super::FilesCursor) keeps its notes on each file in that field.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -183,6 +184,21 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write(f, &[])
+    }
+}
+
+impl Cursor {
+    /// There must be several notes.
+    pub(super) fn text_with_notes(&self, notes: &[u64]) -> String {
+        fmt::from_fn(|f| self.write(f, notes)).to_string()
+    }
+
+    pub(super) fn parse_with_notes(text: &str) -> Option<(Self, Vec<u64>)> {
+        parse_cursor(text)
+    }
+
+    fn write(&self, f: &mut fmt::Formatter<'_>, notes: &[u64]) -> fmt::Result {
         write!(f, "{}-{}", self.file, self.offset)?;
         write_field(f, 'w', self.place_numbers())?;
         write_field(f, 'r', Some(self.amended.0.into()).filter(|version| *version > 0))?;
@@ -190,7 +206,10 @@ impl fmt::Display for Cursor {
         write_field(f, 'n', self.numbered_place())?;
         write_field(f, 's', self.skipped_numbers())?;
         self.origin_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
-        write!(f, "-{}", self.checksum(&[]))
+        for (nth, note) in notes.iter().enumerate() {
+            write!(f, "{}{note:x}", if nth == 0 { '-' } else { '.' })?;
+        }
+        write!(f, "-{}", self.checksum(notes))
     }
 }
 
@@ -207,7 +226,7 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         // The text isn't quoted, since the wrong file may have been read, and that may hold a secret.
-        parse_cursor(text.trim()).ok_or_else(not_a_cursor)
+        parse_cursor(text.trim()).map(|(cursor, _)| cursor).ok_or_else(not_a_cursor)
     }
 }
 
@@ -215,7 +234,7 @@ pub(super) fn not_a_cursor() -> Error {
     Error::Invalid("that is not a cursor that a reader gave".to_owned())
 }
 
-fn parse_cursor(text: &str) -> Option<Cursor> {
+fn parse_cursor(text: &str) -> Option<(Cursor, Vec<u64>)> {
     let (fields, checksum) = text.rsplit_once('-')?;
     let mut fields = fields.split('-').peekable();
     let file = FileId(fields.next()?.parse().ok()?);
@@ -252,7 +271,7 @@ fn parse_cursor(text: &str) -> Option<Cursor> {
     let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
     let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
     let cursor = candidates.into_iter().find(|cursor| cursor.checksum(&recent_writers) == checksum)?;
-    (fields.next().is_none() && cursor.position().is_valid()).then_some(cursor)
+    (fields.next().is_none() && cursor.position().is_valid()).then_some((cursor, recent_writers))
 }
 
 /// The cursor that has only the field which begins with `w`.

@@ -4,15 +4,16 @@ use std::fmt;
 
 use futures::FutureExt;
 use imbl::OrdMap;
-use parking_lot::Mutex;
+use protocol::ClusterId;
 use protocol::level::Feature;
-use protocol::{ClusterId, FileId, Offset, RecordNumber};
 
+use super::file_reader::{FileReader, Options};
 use super::files_cursor::{FilesCursor, ManyPlaces, Places, checksum_of};
 use super::seal_wait::SealWaits;
 use super::{Cursor, ReadOptions, Reader, Record, SealWatch, Start, Stop};
-use crate::file_set::{FileSet, Known, Observer, Plan, Selection, Source};
-use crate::{Client, Error, FoundFile};
+use crate::consume::is_passing;
+use crate::file_set::{Account, FileSet, Ledger, Plan, Selection, Source, Widening};
+use crate::{Client, Error};
 
 /// No cluster remembers this move.
 const UNKNOWN_MOVE: u64 = u64::MAX;
@@ -25,28 +26,25 @@ const UNKNOWN_MOVE: u64 = u64::MAX;
 pub struct FilesReader(Files);
 
 enum Files {
-    One(Box<Reader>),
+    /// A follower's file may become the first of a directory, which is then read with these options.
+    One(Box<Reader>, Option<Box<(Widening, ReadOptions)>>),
     Many(Box<Many>),
 }
 
 struct Many {
-    set: FileSet<FileReader, OrdMap<FileId, Cursor>>,
+    set: FileSet<FileReader>,
     cluster: ClusterId,
     /// Otherwise the cluster's level left no trace of them, so a read from this one's cursor can't tell what it has missed.
     knows_removals: bool,
     first_skipped: Option<Error>,
 }
 
-struct FileReader {
-    reader: Reader,
-    follows: bool,
-}
-
-struct Options {
-    read: ReadOptions,
-    /// The places of the cursor that the read began at, until their files have been opened.
-    saved: Mutex<OrdMap<FileId, Cursor>>,
-    seal_waits: SealWaits,
+/// Where a read of several files begins.
+enum Origin {
+    Options,
+    Cursor(ManyPlaces),
+    /// The path was one file's, whose reader got this far. It became a directory's at this move or later.
+    OneFile(Cursor, u64),
 }
 
 impl Client {
@@ -78,61 +76,98 @@ impl Client {
         warn: impl Fn(Error),
     ) -> Result<FilesReader, Error> {
         options.asked.get_or_insert_with(crate::Moment::now);
-        let mut saved = None;
+        let mut origin = Origin::Options;
         match cursor.map(|it| it.0) {
             Some(Places::One(cursor)) => options.from = Start::Cursor(cursor),
-            Some(Places::Many(places)) => saved = Some(places),
+            Some(Places::Many(places)) => origin = Origin::Cursor(*places),
             None => {}
         }
+        let is_endless = options.follow && options.to.is_none();
+        let mark = if is_endless { Widening::mark(self, path).await? } else { None };
         let selection = match self.reader_with_warnings(path, options.clone(), warn).await {
-            Ok(_) if saved.is_some() => return Err(is_for_another(path)),
-            Ok(reader) => return Ok(reader.into()),
+            Ok(_) if matches!(origin, Origin::Cursor(_)) => return Err(is_for_another(path)),
+            Ok(reader) => {
+                let (path, file) = (path.parse()?, reader.pipeline.source.file);
+                let widening = mark.map(|mark| Box::new((Widening::new(self, path, file, mark), options)));
+                return Ok(FilesReader(Files::One(Box::new(reader), widening)));
+            }
             Err(error) => Selection::instead_of(path, error)?,
         };
-        Ok(FilesReader(Files::Many(Box::new(Box::pin(self.read_many(selection, options, saved)).await?))))
+        if let (Origin::Options, Start::Cursor(cursor)) = (&origin, &options.from)
+            && self.is_first_partition(cursor, &selection).await
+        {
+            origin = Origin::OneFile(cursor.clone(), UNKNOWN_MOVE);
+            options.from = Start::Beginning;
+        }
+        check_bounds(&selection, &options)?;
+        let many = self.read_many(selection, options, origin, SealWaits::default()).boxed().await?;
+        Ok(FilesReader(Files::Many(Box::new(many))))
+    }
+
+    async fn is_first_partition(&self, cursor: &Cursor, directory: &Selection) -> bool {
+        let opened = self.open(&format!("{}/0", directory.path), false).await;
+        opened.is_ok_and(|it| (it.cluster, it.file) == (cursor.cluster, cursor.file))
     }
 
     async fn read_many(
         &self,
         selection: Selection,
         mut read: ReadOptions,
-        saved: Option<ManyPlaces>,
+        origin: Origin,
+        seal_waits: SealWaits,
     ) -> Result<Many, Error> {
-        check_bounds(&selection, &read)?;
-        let cluster = self.cluster_id().await?;
-        if saved
-            .as_ref()
-            .is_some_and(|it| (it.cluster, it.path_checksum) != (cluster, checksum_of(&selection.path)))
-        {
-            return Err(is_for_another(selection.path.as_str()));
-        }
+        let (cluster, path) = (self.cluster_id().await?, selection.path.clone());
+        let saved = match origin {
+            Origin::Options => None,
+            Origin::Cursor(places)
+                if (places.cluster, places.path_checksum) != (cluster, checksum_of(&path)) =>
+            {
+                return Err(is_for_another(path.as_str()));
+            }
+            Origin::Cursor(places) => Some(places.whole_ledger()),
+            Origin::OneFile(cursor, mark) => {
+                read.number_order |= cursor.number.is_some();
+                let (file, account) = (cursor.file, Account { place: Some(cursor), ..Account::default() });
+                Some(Ledger::new(Some(mark), OrdMap::unit(file, account)))
+            }
+        };
         // Opening a reader waits for the time at which it stops, so there is nothing to follow afterwards.
         let has_stop = read.to.is_some();
         read.follow &= !has_stop || read.offset_order;
+        let (follows, has_begun) = (read.follow && !has_stop, saved.is_some());
         let knows_removals = self.snapshot.is_some() || self.known_level().has(Feature::Renames);
-        if !knows_removals && (saved.is_some() || read.follow && !has_stop) {
+        if !knows_removals && (has_begun || follows) {
             self.known_level().require(Feature::Renames)?;
         }
-        if saved.is_some() {
+        if has_begun {
             // A cursor overrides the start, for the files that have come since it was saved too.
             read.from = Start::Beginning;
         }
-        let (has_looked, next_move) = (saved.is_some(), saved.as_ref().and_then(|it| it.next_move));
-        let saved = saved.map(|it| it.all_cursors()).unwrap_or_default();
-        let owed = saved.keys().map(|id| (*id, selection.path.clone())).collect();
-        let known = Known { owed, next_move, has_looked, ..Known::default() };
-        let plan = Plan {
+        let plan = Plan::<FileReader> {
             client: self.clone(),
             selection,
-            follows: read.follow && !has_stop,
+            follows,
+            allows_repeats: read.allow_repeats || read.allow_gaps,
             allows_gaps: read.allow_gaps,
             on_gap: read.on_gap.clone(),
             consumer: None,
-            named_removals: Mutex::default(),
-            options: Options { read, saved: saved.into(), seal_waits: SealWaits::default() },
+            listed_count: Default::default(),
+            options: Options { read, seal_waits, is_from_cursor: has_begun },
         };
-        let mut set = FileSet::open(plan, OrdMap::new(), known).await?;
-        set.plan.options.saved.lock().clear();
+        let ledger = match saved {
+            // Only a snapshot's cursor has no mark.
+            Some(saved) if saved.mark.is_none() != self.snapshot.is_some() => {
+                return Err(is_for_another_view());
+            }
+            Some(saved) => saved,
+            None => Ledger::new(plan.next_move().await?, OrdMap::new()),
+        };
+        let look = plan.look(ledger.mark, !has_begun).await?;
+        // A snapshot never changes, and no other has files with the same ids.
+        if has_begun && self.snapshot.is_some() && !ledger.accounts.keys().eq(&look.sighting.listed) {
+            return Err(is_for_another_view());
+        }
+        let mut set = FileSet::open(plan, ledger, look, has_begun).await?;
         if let Some(until) = set.plan.options.read.until() {
             if set.is_empty() {
                 self.await_time(None, until).await?;
@@ -142,6 +177,14 @@ impl Client {
         }
         Ok(Many { set, cluster, knows_removals, first_skipped: None })
     }
+}
+
+fn is_for_another_view() -> Error {
+    Error::Invalid(
+        "a cursor works only where it was saved, in one snapshot or in the live files, and this one was saved elsewhere; \
+         start without it"
+            .to_owned(),
+    )
 }
 
 fn is_for_another(path: &str) -> Error {
@@ -165,73 +208,9 @@ fn check_bounds(selection: &Selection, options: &ReadOptions) -> Result<(), Erro
     }
 }
 
-impl FileReader {
-    async fn at(plan: &Plan<Self>, file: &FoundFile, from: Start, follows: bool) -> Result<Self, Error> {
-        let Options { read, seal_waits, .. } = &plan.options;
-        let on_gap = read.on_gap.in_file(&file.path);
-        let options = ReadOptions {
-            from,
-            follow: follows,
-            offset_order: follows && read.offset_order,
-            on_gap,
-            ..read.clone()
-        };
-        let opening = plan.client.open_reader(file.opened.clone(), &file.path, options, seal_waits.clone());
-        Ok(Self { reader: opening.await?, follows })
-    }
-}
-
-impl Source for FileReader {
-    type Options = Options;
-
-    const READ_AT_ONCE: usize = 16;
-
-    async fn open(plan: &Plan<Self>, file: &FoundFile, is_new: bool) -> Result<Self, Error> {
-        let Options { read, saved, .. } = &plan.options;
-        let saved = saved.lock().get(&file.opened.file).cloned();
-        let from = match (saved, &read.from) {
-            (Some(cursor), _) => Start::Cursor(cursor),
-            (None, from) if !is_new || matches!(from, Start::Time(_)) => from.clone(),
-            // Unlike the beginning, these fail if the file has been trimmed before it was found.
-            (None, _) if read.number_order => Start::Number(RecordNumber(0)),
-            (None, _) => Start::Offset(Offset(0)),
-        };
-        let follows = read.follow && (read.offset_order || matches!(from, Start::End | Start::Last(_)));
-        Self::at(plan, file, from, follows).boxed().await
-    }
-
-    fn follows(&self) -> bool {
-        self.follows
-    }
-
-    async fn reopen(&mut self, plan: &Plan<Self>, file: &FoundFile, follows: bool) -> Result<(), Error> {
-        let (from, old) = (Start::Cursor(self.reader.cursor()), &file.opened);
-        let file = FoundFile {
-            opened: plan.client.open_for_reading(old.file, old.chunk_size).await?,
-            ..file.clone()
-        };
-        *self = Self::at(plan, &file, from, follows).boxed().await?;
-        Ok(())
-    }
-
-    async fn wait(&mut self) -> Result<bool, Error> {
-        Ok(self.reader.peek().await?.is_some())
-    }
-}
-
-impl Observer<FileReader> for OrdMap<FileId, Cursor> {
-    fn note(&mut self, file: FileId, source: &FileReader) {
-        self.insert(file, source.reader.cursor());
-    }
-
-    fn forget(&mut self, file: FileId) {
-        self.remove(&file);
-    }
-}
-
 impl From<Reader> for FilesReader {
     fn from(reader: Reader) -> Self {
-        Self(Files::One(Box::new(reader)))
+        Self(Files::One(Box::new(reader), None))
     }
 }
 
@@ -250,8 +229,31 @@ impl FilesReader {
 
     /// The reader that the next record is to come from. Among several, this waits until one has a record ready, or all have ended.
     async fn next_reader(&mut self) -> Result<Option<&mut Reader>, Error> {
+        while let Files::One(reader, Some(widening)) = &mut self.0
+            && !reader.has_ready()
+        {
+            let (widening, options) = &mut **widening;
+            let (directory, mark) = tokio::select! {
+                biased;
+                widened = widening.wait() => widened,
+                peeked = reader.peek() => {
+                    peeked?;
+                    break;
+                }
+            };
+            let (client, seal_waits) =
+                (&reader.pipeline.source.client, reader.pipeline.source.seal_waits.clone());
+            let origin = Origin::OneFile(reader.cursor(), mark);
+            match client.read_many(directory, options.clone(), origin, seal_waits).boxed().await {
+                Err(error) if is_passing(&error) => runtime::sleep(client.config().backoff_max).await,
+                many => {
+                    self.0 =
+                        Files::Many(Box::new(Many { first_skipped: reader.first_skipped.clone(), ..many? }))
+                }
+            }
+        }
         let many = match &mut self.0 {
-            Files::One(reader) => return Ok(Some(reader)),
+            Files::One(reader, _) => return Ok(Some(reader)),
             Files::Many(many) => many,
         };
         let is_ready = many.set.current_mut().is_some_and(|it| it.source_mut().reader.has_ready());
@@ -261,14 +263,14 @@ impl FilesReader {
             }
             return Err(error);
         }
-        Ok(many.set.current_mut().map(|entry| &mut entry.source_mut().reader))
+        Ok(many.set.current_mut().map(|member| &mut member.source_mut().reader))
     }
 
     /// Like [`Reader::next_ready`].
     #[inline]
     pub fn next_ready(&mut self) -> Option<Record> {
         match &mut self.0 {
-            Files::One(reader) => reader.next_ready(),
+            Files::One(reader, _) => reader.next_ready(),
             Files::Many(many) => many.set.current_mut()?.source_mut().reader.next_ready(),
         }
     }
@@ -278,8 +280,8 @@ impl FilesReader {
     #[inline]
     pub fn path(&self) -> Option<&str> {
         match &self.0 {
-            Files::One(_) => None,
-            Files::Many(many) => many.set.current().map(|entry| entry.file().path.as_str()),
+            Files::One(..) => None,
+            Files::Many(many) => many.set.current().map(|member| member.path()),
         }
     }
 
@@ -291,23 +293,34 @@ impl FilesReader {
     /// The position after the last record that was returned. Save it only once every record so far has been processed.
     pub fn cursor(&self) -> FilesCursor {
         let Many { set, cluster, knows_removals, .. } = match &self.0 {
-            Files::One(reader) => return FilesCursor(Places::One(reader.cursor())),
+            Files::One(reader, _) => return FilesCursor(Places::One(reader.cursor())),
             Files::Many(many) => &**many,
         };
-        FilesCursor(Places::Many(ManyPlaces {
+        let mut ledger = set.ledger.clone();
+        if !knows_removals {
+            ledger.mark = Some(UNKNOWN_MOVE);
+        }
+        let current = set.current().map(|member| {
+            let file = member.source().reader.pipeline.source.file;
+            let mut account = ledger.accounts[&file].clone();
+            member.source().note(&mut account);
+            (file, account)
+        });
+        FilesCursor(Places::Many(Box::new(ManyPlaces {
             cluster: *cluster,
             path_checksum: checksum_of(&set.plan.selection.path),
-            next_move: if *knows_removals { set.next_move } else { Some(UNKNOWN_MOVE) },
-            cursors: set.observer.clone(),
-            current: set.current().map(|entry| entry.source().reader.cursor()),
-        }))
+            ledger,
+            current,
+            is_numbered: set.plan.options.read.number_order,
+            is_for_level_3: !set.plan.client.known_level().has(Feature::SetConsumers),
+        })))
     }
 
     /// Like [`Reader::check_nothing_skipped`].
     #[doc(hidden)]
     pub fn check_nothing_skipped(&mut self) -> Result<(), Error> {
         match &mut self.0 {
-            Files::One(reader) => reader.check_nothing_skipped(),
+            Files::One(reader, _) => reader.check_nothing_skipped(),
             Files::Many(many) => {
                 many.first_skipped.take().filter(|_| !many.set.plan.allows_gaps).map_or(Ok(()), Err)
             }
@@ -317,7 +330,7 @@ impl FilesReader {
     /// Like [`Reader::seal_watch`], for whichever file has waited longest.
     pub fn seal_watch(&self) -> SealWatch {
         match &self.0 {
-            Files::One(reader) => reader.seal_watch(),
+            Files::One(reader, _) => reader.seal_watch(),
             Files::Many(many) => SealWatch::new(many.set.plan.options.seal_waits.clone()),
         }
     }

@@ -17,6 +17,7 @@ mod chunk_source;
 mod cursor;
 mod decode;
 mod fetch;
+mod file_reader;
 mod file_scan;
 mod files;
 mod files_cursor;

@@ -23,6 +23,11 @@ const UNCHARGED_PACK_BYTES: usize = 4 << 20;
 pub trait ReaderMemory: Debug + Send + Sync {
     /// Sets `bytes` aside until the result is dropped, or says why it can't. It must not wait.
     fn reserve(&self, bytes: usize) -> Result<Box<dyn Send + Sync>, String>;
+
+    /// The same for memory that a reader can do without. It may be refused so as to leave some for others.
+    fn reserve_spare(&self, bytes: usize) -> Result<Box<dyn Send + Sync>, String> {
+        self.reserve(bytes)
+    }
 }
 
 /// Some records of one frame, which a reader is to return.

@@ -90,6 +90,9 @@ impl Leader {
 
     pub async fn list_departures(self: Arc<Self>, list: ListDepartures) -> Result<DeparturePage, Refusal> {
         let cluster = self.cluster();
+        if list.from.is_none() {
+            return self.read(|catalog| catalog.list_departures(cluster, &list));
+        }
         self.query(move |catalog| catalog.list_departures(cluster, &list)).await?
     }
 
@@ -98,10 +101,11 @@ impl Leader {
         request: GetRemoval,
         token: Option<TokenId>,
     ) -> Result<Option<Removal>, Refusal> {
-        self.read(|catalog| {
+        self.query(move |catalog| {
             let scope = token.map(|token| catalog.scope_of(token, catalog.now())).transpose()?;
             catalog.get_removal(&request, &scope.unwrap_or_else(protocol::FilePath::root))
         })
+        .await?
     }
 
     pub async fn get_chunk_size(self: Arc<Self>, _: GetChunkSize) -> Result<ChunkSize, Refusal> {

@@ -182,6 +182,14 @@ pub enum ConsumerChange {
     },
     /// Makes a token its owner, which raises the epoch unless it was so already. It takes `admin`.
     Give(Added<2>, TokenId),
+    /// Like `Open`, but refused unless the caller still has the set. A missing consumer is made at number 0, trimmed or not, if the
+    /// set has a ledger or the file `is_new` to it.
+    OpenInSet {
+        added: Added<4>,
+        set: super::set_consumers::SetHandle,
+        is_shared: bool,
+        is_new: bool,
+    },
 }
 
 /// Asks for a pool's lowest lapsed range, or else for a new one.

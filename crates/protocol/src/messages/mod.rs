@@ -10,6 +10,7 @@
 //! | [`numbers`] | client | coordinator | 230… |
 //! | [`snapshots`] | client | coordinator | 234… |
 //! | [`consumers`] | client | coordinator | 250… |
+//! | [`set_consumers`] | client | coordinator | 1060… |
 //! | [`kafka_rosters`] | gateway | coordinator | 280… |
 //! | [`kafka_batches`] | gateway, and then the leader | leader, and then chunkserver | 290…, 330, 880 |
 //! | [`time_leads`] | client | coordinator | 292, 293 |
@@ -110,6 +111,7 @@ pub mod reach;
 pub mod recovery;
 pub mod relay;
 pub mod replication;
+pub mod set_consumers;
 pub mod snapshots;
 pub mod stays;
 pub mod time_leads;
@@ -151,6 +153,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     changes::visit(visitor);
     coding::visit(visitor);
     consumers::visit(visitor);
+    set_consumers::visit(visitor);
     data::visit(visitor);
     visitor.visit::<data::Read>();
     visitor.visit::<data::Tail>();

@@ -197,7 +197,8 @@ pub struct DeparturePage {
     pub removed: Hint<3, BTreeMap<FileId, Removal>>,
 }
 
-/// The answer is `None` if the file hasn't been removed, or was removed too long ago, or from a path that the caller may not read.
+/// It also answers for a file that a move has taken beyond the caller's path. The answer is `None` for any other file, or if the
+/// move was too long ago, or from a path that the caller may not read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetRemoval {
     pub added: Added<3>,

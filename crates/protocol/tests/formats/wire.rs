@@ -7,7 +7,7 @@ use tallyfs_protocol::level::Level;
 use tallyfs_protocol::messages::changes::{self, Once};
 use tallyfs_protocol::messages::{
     admin, amendments, batches, chunkserver_control, consumers, data, heartbeat, housekeeping, layout,
-    namespace, places, replication, tokens, width,
+    namespace, places, replication, set_consumers, tokens, width,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -140,6 +140,7 @@ proptest! {
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch IsSoleSender;
             consumers: CommitRange GetCommittedRecords FindConsumersHorizon AdvanceDirectoryPlace;
+            set_consumers: GetSetConsumer ListSetConsumers ChangeSetConsumer;
             places: FindTime FindFrame FindLastStamp SetTimeBack;
             width: GetWidth;
             changes: GetRevision;

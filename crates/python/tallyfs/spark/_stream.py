@@ -68,6 +68,7 @@ class _Departures:
     next_move: int
     moves: dict[str, int]
     """The first move that took each file out of the directory, by the file's id."""
+    has_gap: bool
 
 
 class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
@@ -176,7 +177,7 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
             self.final_ends |= _for_each_left([file for file in moved if file.id not in self.final_ends], _File.end)
         self.unjudged -= {file.id for file in found + moved}
         gaps = [self._pass_removal(id, offset, next_move, id in departed) for id in sorted(self.unjudged)]
-        return found + moved, after, any(gaps)
+        return found + moved, after, any(gaps) or departures.has_gap
 
     def _pass_removal(self, id: str, offset: Offset, next_move: int, has_departed: bool) -> bool:
         """Fails, or says that it has passed a gap, if a move from the offset's on and before `next_move` removed unread records."""
@@ -196,12 +197,13 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
         listed = _native.list_departures(self.fs._session, self.options.path, offset.next_move)
         cluster, first_move, next_move, departures = listed
         _check_cluster(offset, cluster)
-        if offset.next_move is not None and not first_move <= offset.next_move <= next_move and not self.options.allow_gaps:
-            raise NotFound(
-                f"the cluster no longer knows which files have left {self.options.path} since this stream last looked; "
-                "set the option allow_gaps to go on without any that it never saw"
-            )
-        return _Departures(cluster, next_move, {str(id): move for move, id in reversed(departures)})
+        has_gap = offset.next_move is not None and not first_move <= offset.next_move <= next_move
+        if has_gap:
+            gap = f"the cluster no longer knows which files have left {self.options.path} since this stream last looked"
+            if not self.options.allow_gaps:
+                raise NotFound(f"{gap}; set the option allow_gaps to go on without any that it never saw")
+            print(f"tallyfs: {gap}", file=sys.stderr)
+        return _Departures(cluster, next_move, {str(id): move for move, id in reversed(departures)}, has_gap)
 
     def _at_path(self, offset: Offset) -> list[_File]:
         files = [self._file(offset, fields) for fields in _native.find_files(self.fs._session, self.options.path)]

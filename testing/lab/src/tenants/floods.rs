@@ -42,6 +42,7 @@ use protocol::messages::numbers::{
 use protocol::messages::places::{FindFrame, FindLastStamp, FindTime, Target};
 use protocol::messages::producers::{GetUptime, RegisterProducer};
 use protocol::messages::reach::{Echo, Identify};
+use protocol::messages::set_consumers::{ChangeSetConsumer, GetSetConsumer, ListSetConsumers, SetChange};
 use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
@@ -150,6 +151,14 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         AdvanceDirectoryPlace => {
             it.call(AdvanceDirectoryPlace { added: Added, path: it.new_path(), name: "pool".parse().ok()?, checked_below: 0 }).await
+        };
+        GetSetConsumer => {
+            it.call(GetSetConsumer { added: Added, path: it.new_path(), name: "pool".parse().ok()?, wants_ledger: true }).await
+        };
+        ListSetConsumers => it.call(ListSetConsumers { added: Added, path: path(FULL_PAGE), name: "pool".parse().ok()? }).await;
+        ChangeSetConsumer => {
+            let change = SetChange::Open { is_shared: false };
+            it.call(ChangeSetConsumer { added: Added, nonce: nonce(), path: it.new_path(), name: "pool".parse().ok()?, seen: None, change }).await
         };
         ChangeConsumer => open_consumer(it, &nonce().to_string(), false).await;
         ClaimRange => claim(it).await;

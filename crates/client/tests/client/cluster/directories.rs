@@ -104,6 +104,7 @@ fn a_cursor_gets_the_files_that_have_left_or_passed_through_and_says_which_were_
             client.rename("/d/log", archived, false).await.unwrap();
         }
         put(client, "/d/log", "e").await;
+        put(client, "/d/old", "unread").await;
         client.remove("/d/old", false).await.unwrap();
         runtime::sleep(3 * SECOND).await;
         let options = ReadOptions { from: Start::Time(runtime::wall_time()), ..options };
@@ -115,11 +116,6 @@ fn a_cursor_gets_the_files_that_have_left_or_passed_through_and_says_which_were_
             assert_eq!(drain(&mut reader).await, expected);
             assert_eq!(*gaps.lock(), [removed("/d/old")]);
         }
-        assert_eq!(
-            reader.cursor().to_string().matches('~').count(),
-            2,
-            "only the file that is left has a place"
-        );
     });
 }
 
@@ -202,10 +198,14 @@ fn a_follower_gets_each_record_once_through_rotations_crashes_and_its_own_restar
         );
         assert_eq!((drain(&mut reader).await, gaps.lock().len()), (Vec::new(), 0));
 
-        put(client, "/archive/1", "gone").await;
+        put(client, "/archive/1", "late").await;
         put(client, "/d/log.6", "still").await;
-        assert_eq!((drain(&mut reader).await, gaps.lock().len()), (vec!["still".to_owned()], 0));
-        client.remove("/d/log.3", false).await.unwrap();
+        assert_eq!(
+            (sorted(drain(&mut reader).await).join(" "), gaps.lock().len()),
+            ("late still".to_owned(), 0)
+        );
+        put(client, "/d/unread", "lost").await;
+        client.remove("/d/unread", false).await.unwrap();
         let stopped = runtime::timeout(60 * SECOND, reader.next()).await.unwrap();
         assert_eq!(*stopped.unwrap_err().cause(), Error::RemovedMidway);
     });

@@ -151,7 +151,7 @@ fn a_consumer_that_has_only_ever_found_its_directory_empty_is_owed_what_passes_t
 }
 
 #[test]
-fn those_that_follow_go_on_past_an_open_file_that_was_empty_or_committed_and_name_any_other_once() {
+fn those_that_follow_go_on_past_an_open_file_that_was_empty_or_finished_and_name_any_other_once() {
     on_cluster_of_seed(0, async |cluster| {
         let (client, (options, gaps)) = (&cluster.client, noting_gaps(true));
         client.open("/d/empty", true).await.unwrap();
@@ -170,12 +170,16 @@ fn those_that_follow_go_on_past_an_open_file_that_was_empty_or_committed_and_nam
         let (texts, waited, ()) =
             tokio::join!(drain(&mut reader), runtime::timeout(10 * SECOND, consumer.next()), removing);
         assert!(waited.is_err(), "{waited:?}");
-        assert_eq!((texts, gaps.lock().clone()), (vec!["a".to_owned()], vec![removed("/d/done")]));
+        assert_eq!((texts, gaps.lock().clone()), (vec!["a".to_owned()], vec![]));
 
         put(client, "/d/uncommitted", "b").await;
         drop(consumer.next().await.unwrap().unwrap());
         client.remove("/d/uncommitted", false).await.unwrap();
         assert_eq!(consumer.next().await.unwrap_err(), stop_at("/d/uncommitted"));
+        assert_eq!(
+            (drain(&mut reader).await, gaps.lock().clone()),
+            (vec![], vec![removed("/d/uncommitted")])
+        );
     });
 }
 

@@ -4,6 +4,7 @@ mod claim_deadlines;
 mod lag;
 mod pacing;
 mod reached;
+mod sets;
 mod steps;
 
 use std::sync::Arc;
@@ -73,8 +74,11 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<DirectoryPlace, Refusal> {
         request.name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let earlier = self.read(|catalog| catalog.directory_place(&request.path, &request.name, token));
         match self.propose_change(Command::AdvanceDirectoryPlace(request).by(token)).await? {
-            Answer::DirectoryPlace(_, place) => Ok(place),
+            Answer::DirectoryPlace(_, place) => {
+                Ok(self.read(|catalog| catalog.shown_directory_place(place, earlier)))
+            }
             other => unreachable!("the command was answered with {other:?}"),
         }
     }
