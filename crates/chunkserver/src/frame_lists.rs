@@ -11,7 +11,7 @@ use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::places::SEARCH_READ_BYTES;
 use protocol::messages::verdicts::{FrameList, FramePlace, ListFrames};
 use protocol::verdict::FrameSummary;
-use protocol::{Handle, Offset, Refusal, Version};
+use protocol::{ChunkSize, Handle, Offset, Refusal, Version};
 use rpc::WeakMap;
 use store::StoreError;
 
@@ -121,9 +121,12 @@ impl Page {
     /// Takes the headers up to the first that is bad or cut off, and fails only if that leaves none.
     fn decode(request: &ListFrames, from: FramePlace, mut bytes: &[u8]) -> Result<Self, BadFrame> {
         let mut page = Self { frames: Vec::new(), voids: Vec::new(), end: from, is_padded: false };
+        // The first chunk shows no size, but its frames have no earlier chunk to name.
+        let chunk_bytes = request.chunk_start.0.checked_div(request.handle.index.0.into());
+        let chunk_size = chunk_bytes.and_then(|it| ChunkSize::try_from(u32::try_from(it).ok()?).ok());
         while !page.is_padded {
             let header = match Header::decode_at(bytes, request.handle, page.end.position) {
-                Ok(header) => header,
+                Ok(header) => chunk_size.map_or(header, |size| header.with_bound_in(size)),
                 Err(error) if page.end == from => return Err(error),
                 Err(_) => break,
             };

@@ -139,7 +139,9 @@ mod tests {
         for &(kind, ms) in frames {
             let position = digest.length;
             let header = Header { kind, ..Header::record(WriterId(1), Sequence(0), &payload) };
-            let header = header.stamped(ms * 1000, ChunkSize::DEFAULT).placed(HANDLE, position);
+            let header = header
+                .stamped(ms * 1000, ChunkSize::DEFAULT, protocol::level::Level::NEWEST)
+                .placed(HANDLE, position);
             let frame = [&header.encode()[..], &payload].concat();
             digest.add(&header);
             bytes.extend(&frame);

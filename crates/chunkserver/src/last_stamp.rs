@@ -25,7 +25,7 @@ pub(crate) async fn find_last_stamp(
     if is_padded {
         // No frame is later than its chunk's pad. A pad that a seal has made has no stamp, and says nothing.
         let pad = stamp_at(length.saturating_sub(HEADER_BYTES as u32)).await?;
-        if pad.is_some() || stamp_at(0).await?.is_none() {
+        if pad.is_some() {
             return Ok(pad);
         }
     }

@@ -8,9 +8,12 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
+use crate::level::{Feature, Level};
 use crate::pack::MAX_UNPACKED_BYTES;
 pub use crate::walker::{Walked, Walker};
-use crate::{ChunkDigest, ChunkSize, Handle, Incarnation, LeaseId, Offset, Secret, Sequence, WriterId};
+use crate::{
+    ChunkDigest, ChunkIndex, ChunkSize, Handle, Incarnation, LeaseId, Offset, Secret, Sequence, WriterId,
+};
 
 pub const HEADER_BYTES: usize = 48;
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
@@ -49,6 +52,7 @@ const PAD: u8 = 3;
 /// A void has kind 0 and the last flag, since zeros alone must never be a frame.
 const VOID: u8 = 0x80;
 const STAMPED_RESENT: u8 = 0x80 | RESENT;
+const STAMPED_RESENT_FROM_CHUNK: u8 = 0x80 | RECORD;
 const KIND_MASK: u8 = 0x83;
 const CODEC_SHIFT: u32 = 2;
 const PACK_FLAG: u8 = 0x20;
@@ -120,6 +124,9 @@ pub struct Header {
     pub sequence: Sequence,
     /// When the primary took the frame, in microseconds since 1970, or zero if it doesn't say. See [`Self::stamped`].
     pub stamp_us: u64,
+    /// Set in a stamped resend whose bound is the start of this chunk. A header doesn't know the chunk size, so its kind has
+    /// a bound of 0 until [`Self::with_bound_in`] is called.
+    pub bound_chunk: Option<ChunkIndex>,
     /// The primary's proof that a frame begins here: see [`FrameKey`]. Readers ignore it.
     pub tag: u64,
     /// Computed by the writer, and checked by everyone after it.
@@ -217,6 +224,7 @@ impl Header {
         writer: WriterId(0),
         sequence: Sequence(0),
         stamp_us: 0,
+        bound_chunk: None,
         tag: 0,
         payload_checksum: 0,
         checksum: 0,
@@ -267,20 +275,27 @@ impl Header {
     /// Gives the frame its stamp. That comes before [`placed`](Self::placed), whose checksum covers it.
     ///
     /// A resend shares the field with its bound, so its stamp is rounded down to a second, and its bound to 26 significant
-    /// bits. If that would move the bound to an earlier chunk, which may be another lease's, the frame gets no stamp.
+    /// bits. If that would move the bound to an earlier chunk, which may be another lease's, the frame names the bound's chunk
+    /// instead. Below [`Feature::ChunkBounds`] it then gets no stamp.
     #[must_use]
-    pub fn stamped(self, stamp_us: u64, chunk_size: ChunkSize) -> Self {
+    pub fn stamped(self, stamp_us: u64, chunk_size: ChunkSize, level: Level) -> Self {
         let Kind::Resent { look_back_to } = self.kind else { return Self { stamp_us, ..self } };
+        let stamp_us = (stamp_us / MICROSECONDS_PER_SECOND).min(u32::MAX.into()) * MICROSECONDS_PER_SECOND;
         let rounded = widen_bound(narrow_bound(look_back_to));
-        let seconds = (stamp_us / MICROSECONDS_PER_SECOND).min(u32::MAX.into());
-        if seconds == 0 || chunk_size.index_of(rounded) != chunk_size.index_of(look_back_to) {
-            return Self { stamp_us: 0, ..self };
-        }
-        Self {
-            kind: Kind::Resent { look_back_to: rounded },
-            stamp_us: seconds * MICROSECONDS_PER_SECOND,
-            ..self
-        }
+        let chunk = chunk_size.index_of(look_back_to);
+        let (look_back_to, bound_chunk) = match chunk_size.index_of(rounded) == chunk {
+            true if stamp_us != 0 => (rounded, None),
+            false if stamp_us != 0 && level.has(Feature::ChunkBounds) => (Offset(0), Some(chunk)),
+            _ => return Self { stamp_us: 0, bound_chunk: None, ..self },
+        };
+        Self { kind: Kind::Resent { look_back_to }, stamp_us, bound_chunk, ..self }
+    }
+
+    /// Turns a bound that names a chunk into an offset.
+    #[must_use]
+    pub fn with_bound_in(self, chunk_size: ChunkSize) -> Self {
+        let Some(chunk) = self.bound_chunk else { return self };
+        Self { kind: Kind::Resent { look_back_to: chunk_size.start_of(chunk) }, ..self }
     }
 
     /// Binds the frame to its place, so that it verifies nowhere else.
@@ -295,7 +310,11 @@ impl Header {
             Kind::Resent { look_back_to } if self.stamp_us == 0 => (RESENT, look_back_to.0),
             Kind::Resent { look_back_to } => {
                 let seconds = self.stamp_us / MICROSECONDS_PER_SECOND;
-                (STAMPED_RESENT, seconds << 32 | u64::from(narrow_bound(look_back_to)))
+                let (kind, bound) = match self.bound_chunk {
+                    Some(chunk) => (STAMPED_RESENT_FROM_CHUNK, chunk.0),
+                    None => (STAMPED_RESENT, narrow_bound(look_back_to)),
+                };
+                (kind, seconds << 32 | u64::from(bound))
             }
             Kind::Pad => (PAD, self.stamp_us),
             Kind::Void => (VOID, 0),
@@ -334,12 +353,17 @@ impl Header {
         let mut sequence = bytes.get_u64_le();
         let tag = bytes.get_u64_le();
         let stamp_or_bound = bytes.get_u64_le();
+        let mut bound_chunk = None;
         let (kind, stamp_us) = match word as u8 & KIND_MASK {
             RECORD => (Kind::Record, stamp_or_bound),
             RESENT => (Kind::Resent { look_back_to: Offset(stamp_or_bound) }, 0),
             STAMPED_RESENT => {
                 let look_back_to = widen_bound(stamp_or_bound as u32);
                 (Kind::Resent { look_back_to }, (stamp_or_bound >> 32) * MICROSECONDS_PER_SECOND)
+            }
+            STAMPED_RESENT_FROM_CHUNK => {
+                bound_chunk = Some(ChunkIndex(stamp_or_bound as u32));
+                (Kind::Resent { look_back_to: Offset(0) }, (stamp_or_bound >> 32) * MICROSECONDS_PER_SECOND)
             }
             PAD => (Kind::Pad, stamp_or_bound),
             VOID => (Kind::Void, 0),
@@ -365,6 +389,7 @@ impl Header {
             writer,
             sequence: Sequence(sequence),
             stamp_us,
+            bound_chunk,
             tag,
             payload_checksum: bytes.get_u32_le(),
             checksum: bytes.get_u32_le(),

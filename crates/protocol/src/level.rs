@@ -310,6 +310,14 @@ pub enum Feature {
     #[error("bringing back what compaction kept")]
     UndeletedCompaction,
 
+    /// A resent frame may give its bound as a chunk's index, and so has room for a stamp at any offset (T10).
+    #[error("stamps on all resent records")]
+    ChunkBounds,
+
+    /// A consumer's place is lowered whenever a lease settles short of it, and a group's commit excuses no trim (T11).
+    #[error("checking consumers' places")]
+    CheckedPlaces,
+
     /// The leader judges each resent frame once, and the catalog keeps the verdict for every reader.
     #[error("judging duplicates once")]
     Verdicts,
@@ -447,6 +455,7 @@ impl Feature {
             | Self::ClosedDrains
             | Self::RetentionAfterFinalSeals => Level(2),
             Self::TopicsWithRetention | Self::UndeletedCompaction => Level(4),
+            Self::ChunkBounds | Self::CheckedPlaces => Level(4),
             Self::Verdicts
             | Self::Objects
             | Self::Renames

@@ -45,7 +45,12 @@ impl Records {
                 return invalid("the record is too large for this cluster's chunks");
             }
             rest = &rest[header.frame_bytes()..];
-            headers.push(Header { writer: stored_writer, stamp_us: 0, ..header });
+            headers.push(Header {
+                writer: stored_writer,
+                stamp_us: 0,
+                bound_chunk: None,
+                ..header.with_bound_in(chunk_size)
+            });
         }
         Ok(Self { oldest_outstanding: request.oldest_outstanding, token: None, headers, frames })
     }

@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use protocol::frame::FrameKey;
-use protocol::level::{Added, Feature};
+use protocol::level::{Added, Level};
 use protocol::messages::data::{Appended, CommitMark};
 use protocol::messages::heartbeat::{Assignment, Cause, Close, Idling, LeaseReport, Progress, Release};
 use protocol::messages::replication::{Confirm, Replicate};
@@ -309,6 +309,10 @@ impl<A> Primary<A> {
         self.sequencer.raise_stamp(time.unwrap_or_default());
     }
 
+    pub fn set_level(&mut self, level: Level) {
+        self.sequencer.level = level;
+    }
+
     pub fn set_eager(&mut self, is_eager: bool) {
         self.sequencer.is_eager = is_eager;
     }
@@ -361,7 +365,12 @@ impl<A> Primary<A> {
             out.stats.waits.count(1, 0, now - append.arrived);
         }
         out.push(Action::Replicate {
-            request: Replicate { lease: self.lease, offset, commit, level: Feature::Packs.level().into() },
+            request: Replicate {
+                lease: self.lease,
+                offset,
+                commit,
+                level: self.sequencer.level_needed().into(),
+            },
             frames: batch.frames.clone(),
             round,
             has_small_records: batch.has_small_records(),

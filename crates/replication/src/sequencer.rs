@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::BytesMut;
 use protocol::frame::{FrameKey, HEADER_BYTES, Header, Kind};
+use protocol::level::{Feature, Level};
 use protocol::messages::heartbeat::Resends;
 use protocol::messages::kafka_batches::CHUNK_WRITERS_MAX;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, TimeOfDay, WriterId};
@@ -59,6 +60,10 @@ pub struct Sequencer {
     unsent: VecDeque<Batch>,
     /// Small records don't wait for the batch in flight.
     pub is_eager: bool,
+    /// The level of the primary's disk, which decides what a header may hold.
+    pub level: Level,
+    /// The lowest level at which a disk can store all the frames so far.
+    level_needed: Level,
 }
 
 impl Sequencer {
@@ -80,6 +85,8 @@ impl Sequencer {
             uncommitted: VecDeque::new(),
             unsent: VecDeque::new(),
             is_eager: false,
+            level: Feature::Packs.level(),
+            level_needed: Feature::Packs.level(),
         }
     }
 
@@ -98,6 +105,10 @@ impl Sequencer {
 
     pub fn stamp(&self) -> TimeOfDay {
         self.stamp
+    }
+
+    pub fn level_needed(&self) -> Level {
+        self.level_needed
     }
 
     /// The commit mark is now at the end of `committed`, in the chunk `index`. The next frames' tags will say so (S11).
@@ -235,7 +246,11 @@ impl Sequencer {
         let handle = self.lease.handle(index);
         let tag = self.frame_key.tag_with_commit(handle, position, self.uncommitted.len() as u32);
         self.uncommitted.push_back(position);
-        let header = Header { tag, ..header }.stamped(self.stamp.0, self.chunk_size).placed(handle, position);
+        let header = Header { tag, ..header }.stamped(self.stamp.0, self.chunk_size, self.level);
+        let header = header.placed(handle, position);
+        if header.bound_chunk.is_some() {
+            self.level_needed = Feature::ChunkBounds.level();
+        }
         frame[..HEADER_BYTES].copy_from_slice(&header.encode());
         self.chunk.add(&header);
         assert!(index < self.limit, "a primary writes only the chunks that its lease covers");

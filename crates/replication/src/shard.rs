@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Poll;
 use std::time::Duration;
 
+use protocol::level::Level;
 use protocol::messages::data::CommitMark;
 use protocol::messages::heartbeat::{Assignment, Cause, HeartbeatReply, LeaseReport, Phase, Progress};
 use protocol::messages::replication::{Confirm, Replicate};
@@ -43,6 +44,7 @@ pub struct Shard<A, B> {
     busy: BTreeSet<LeaseId>,
     leader_clock: LeaderClock,
     is_eager: bool,
+    level: Level,
 
     leases: FxHashMap<LeaseId, ActiveLease<A>>,
     /// The log index of the newest heartbeat reply.
@@ -96,6 +98,7 @@ impl<A, B> Shard<A, B> {
             busy: BTreeSet::new(),
             leader_clock: LeaderClock::default(),
             is_eager: false,
+            level: Level::default(),
             leases: FxHashMap::default(),
             as_of: LogIndex::default(),
             complete_as_of: None,
@@ -229,6 +232,11 @@ impl<A, B> Shard<A, B> {
         self.leases.get_mut(&lease).into_iter().for_each(|active| active.replica.give_up_syncs());
     }
 
+    /// Takes the level that the disk has reached.
+    pub fn set_level(&mut self, level: Level) {
+        self.level = level;
+    }
+
     /// Whether the small records that come from now on are sent at the next poll, though their lease has a batch in flight.
     /// Waiting for that batch saves messages, and makes an append take half as long again.
     pub fn set_eager(&mut self, is_eager: bool) {
@@ -246,9 +254,11 @@ impl<A, B> Shard<A, B> {
             return self.out.push(Action::Answer(append.call, Err(Refusal::NoLease)));
         }
         let (time, is_eager) = (self.leader_clock.at(now), self.is_eager);
+        let level = self.level;
         self.with_primary(lease, |primary, _, out| {
             primary.raise_stamp(time);
             primary.set_eager(is_eager);
+            primary.set_level(level);
             primary.handle_append(append, pool, now, out);
         });
     }

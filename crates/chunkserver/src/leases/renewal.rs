@@ -32,6 +32,8 @@ impl Leases {
             {
                 driver.with(|shard| shard.handle_time_of_day(time, renewal.asked, now()));
             }
+            let level = driver.store.level();
+            driver.with(|shard| shard.set_level(level));
             let changes = driver.with(|shard| shard.handle_renewal(renewal, now()));
             if changes != Default::default() {
                 server.note_log_position(renewal.reply.log_position);

@@ -275,6 +275,9 @@ impl LeaseStream {
             self.decoder.insert(continued.unwrap_or_else(|| FrameDecoder::new(handle, start, extent.from)));
         let is_whole = bytes.len() == (extent.to - extent.from) as usize;
         let verified = decoder.decode(bytes, frames).is_ok();
+        for frame in frames.iter_mut().filter(|it| it.header.bound_chunk.is_some()) {
+            frame.header = frame.header.with_bound_in(self.locator.source().chunk_size);
+        }
         self.at = decoder.offset();
         self.lease = handle.lease.version;
         let (is_padded, is_mid_frame) = (decoder.is_padded(), decoder.is_mid_frame());

@@ -338,6 +338,11 @@ impl SourceFile {
         Ok(TimeOfDay::of(&Header::decode(&frame).expect("the frame has been verified")))
     }
 
+    /// The first frame doesn't tell, since a resend that was stored below level 4 may have no stamp.
+    async fn has_any_stamp(&self, extent: &Extent) -> Result<bool, Error> {
+        Ok(self.search(extent, TimeOfDay(1), None).await?.stamp.is_some())
+    }
+
     async fn search(
         &self,
         extent: &Extent,
@@ -560,7 +565,7 @@ impl Walk<'_> {
         }
         Ok(match source.stamp_at(extent, extent.to.saturating_sub(HEADER_BYTES as u32)).await? {
             // A seal has made the pad afresh, and no record was lost, so the chunk's other stamps say as much.
-            None if !self.has_loss_in(extent).await? && source.stamp_at(extent, 0).await?.is_some() => {
+            None if !self.has_loss_in(extent).await? && source.has_any_stamp(extent).await? => {
                 let found = source.search(extent, self.time, self.look).await?;
                 match found.stamp {
                     Some(_) => Finding::Later(Later::At(boundary_in(extent, found))),

@@ -7,6 +7,7 @@ use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
 use tallyfs_protocol::frame::{BadFrame, Codec, Header, Kind, MAX_PACK_RECORDS, PACK_SEQUENCE_LIMIT, Pack};
+use tallyfs_protocol::level::Level;
 use tallyfs_protocol::pack::{
     BadPack, Compression, NewRecord, PackBuilder, Times, may_compress, payload_of, split_payload, unpack,
 };
@@ -61,7 +62,7 @@ fn the_layout_is_as_documented() {
     assert_eq!((pack, &payload[..]), (TWO, &hex(&format!("01 {RECORDS}"))[..]));
 
     let header = Header::of(WriterId(0x1122_3344_5566_7788), Sequence(5), Some(pack), &payload);
-    let header = header.stamped(1_800_000_000_000_000, ChunkSize::DEFAULT);
+    let header = header.stamped(1_800_000_000_000_000, ChunkSize::DEFAULT, Level::NEWEST);
     let words = "211e004003001000 8877665544332211 0500000000000000 0000000000000000 0080982817650600";
     assert_eq!(header.encode()[..40], hex(words));
 }
@@ -166,21 +167,25 @@ proptest! {
     ) {
         let pack = Pack { codec: Codec::from_number(codec).unwrap(), records, appended_bytes, is_kafka };
         let header = Header::of(WriterId(1), Sequence(sequence), Some(pack), b"x");
-        let header = Header { payload_bytes: records, ..header }.stamped(stamp_us, ChunkSize::DEFAULT);
+        let header = Header { payload_bytes: records, ..header }.stamped(stamp_us, ChunkSize::DEFAULT, Level::NEWEST);
         prop_assert_eq!(header.stamp_us, stamp_us);
         prop_assert_eq!(Header::decode(&header.encode()), Ok(header));
     }
 
     #[test]
     fn stamping_a_resend_keeps_its_bound_in_its_chunk_and_never_raises_it(
-        chunk_bytes in prop_oneof![Just(64u32 << 20), 256..1u32 << 30], index in 0..1u64 << 26, position in prop_oneof![Just(0), any::<u32>()],
+        chunk_bytes in prop_oneof![Just(64u32 << 20), 256..1u32 << 30], index in prop_oneof![0..1u64 << 26, 0..u64::from(u32::MAX)], position in prop_oneof![Just(0), any::<u32>()],
     ) {
         let size = ChunkSize::try_from(chunk_bytes).unwrap();
         let exact = Offset(index * u64::from(chunk_bytes) + u64::from(position % chunk_bytes));
         let resend = Header { kind: Kind::Resent { look_back_to: exact }, ..Header::record(WriterId(1), Sequence(0), b"x") };
-        let stored = Header::decode(&resend.stamped(1_800_000_000_999_999, size).encode()).unwrap();
-        let Kind::Resent { look_back_to } = stored.kind else { panic!("it is no longer a resend") };
-        prop_assert!(look_back_to <= exact && size.index_of(look_back_to) == size.index_of(exact));
-        prop_assert!(stored.stamp_us == 1_800_000_000_000_000 || stored == resend && !chunk_bytes.is_power_of_two());
+        for level in [Level(3), Level::NEWEST] {
+            let stored = Header::decode(&resend.stamped(1_800_000_000_999_999, size, level).encode()).unwrap();
+            let Kind::Resent { look_back_to } = stored.with_bound_in(size).kind else { panic!("it is no longer a resend") };
+            prop_assert!(look_back_to <= exact && size.index_of(look_back_to) == size.index_of(exact));
+            prop_assert!(stored.bound_chunk.is_none() || level == Level::NEWEST);
+            let may_lack_stamp = level == Level(3) && !(chunk_bytes.is_power_of_two() && index < 1 << 26);
+            prop_assert!(stored.stamp_us == 1_800_000_000_000_000 || stored == resend && may_lack_stamp);
+        }
     }
 }

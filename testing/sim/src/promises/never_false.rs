@@ -148,7 +148,7 @@ fn note_acknowledgement(cluster: &Cluster, lease: LeaseId, offset: Offset, heade
     let mut history = cluster.history.borrow_mut();
     for (offset, record) in RecordId::all_in(header, offset) {
         file.acknowledged.insert(offset, record);
-        if let Kind::Resent { look_back_to } = header.kind {
+        if let Kind::Resent { look_back_to } = header.with_bound_in(cluster.chunk_size()).kind {
             file.look_backs.insert(record, look_back_to);
         }
         // A hostile client's own files aren't in the history. Any other unknown record fails when it is read.

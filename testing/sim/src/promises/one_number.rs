@@ -158,7 +158,7 @@ pub(crate) fn header_at(cluster: &Cluster, file: FileId, offset: Offset) -> Opti
         end = end + header.frame_bytes() as u64;
         offset < end
     });
-    header.map(|(header, _)| header)
+    header.map(|(header, _)| header.with_bound_in(cluster.chunk_size()))
 }
 
 fn observe(cluster: &Cluster, member: &str, catalog: &Catalog, file: FileId) {

@@ -70,7 +70,7 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
         for (header, _) in frames(&read_replicas(cluster, chunk).map_err(|why| format!("{why}: {chunk:?}"))?)
         {
             contents.extend(RecordId::all_in(&header, offset));
-            match header.kind {
+            match header.with_bound_in(cluster.chunk_size()).kind {
                 Kind::Resent { look_back_to } => {
                     for (offset, record) in RecordId::all_in(&header, offset) {
                         cluster.wire_state.borrow_mut().file(file).note_stored_resend(

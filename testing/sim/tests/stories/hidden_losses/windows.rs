@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use client::{Client, Error, ReadOptions, Reader, Split, Start, Stop};
 use kafka_protocol::ResponseError;
 use protocol::Lease;
+use protocol::level::Level;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::numbers::LeapCause;
 use runtime::sleep;
@@ -512,8 +513,8 @@ fn read_through_a_second_seal(level: protocol::level::Level, has_successor: bool
 #[test]
 fn readers_that_wait_through_a_second_seal_neither_skip_nor_repeat_a_record() {
     for has_successor in [false, true] {
-        read_through_a_second_seal(protocol::level::Level(2), has_successor);
-        read_through_a_second_seal(protocol::level::Level::NEWEST, has_successor);
+        read_through_a_second_seal(Level(2), has_successor);
+        read_through_a_second_seal(Level::NEWEST, has_successor);
     }
 }
 
@@ -595,6 +596,67 @@ fn a_pad_that_a_seal_has_made_afresh_moves_no_time() {
             }
         });
     }
+}
+
+/// Skips the file's lease, which moves its offsets beyond 26 bits. Chunks of this size then mostly start between the offsets that
+/// a stamped header can hold. The letter is resent, with the start of such a chunk as its bound.
+async fn resend_at_a_large_offset(cluster: &Cluster, client: &Client, letter: &str) -> Lease {
+    let (_, replicas) = append(cluster, client, "a").await;
+    replicas.iter().for_each(|it| it.stop(tallyfs_sim::Stop::PowerCut));
+    sleep(30 * SECOND).await;
+    append(cluster, client, "bcde").await;
+    replicas.iter().for_each(|it| it.restart());
+    sleep(10 * SECOND).await;
+    let (lease, [primary, ..]) = append(cluster, client, "f").await;
+    assert!(cluster.chunk_size().start_of(lease.first).0 > 1 << 26);
+    sleep(10 * SECOND).await;
+    primary.machine.pause();
+    let (lease, _) = append(cluster, client, letter).await;
+    primary.machine.resume();
+    lease
+}
+
+const ODD_CHUNK_BYTES: u32 = CHUNK_BYTES + 1;
+
+#[test]
+fn a_resend_keeps_its_time_whatever_the_chunk_size_and_the_offset() {
+    for level in [Level(3), Level::NEWEST] {
+        let mut settings = Settings::plain(ODD_CHUNK_BYTES);
+        settings.cluster.level = level.into();
+        Story::on(settings).tell(async move |cluster, client| {
+            resend_at_a_large_offset(cluster, &client, "R").await;
+            let until = quiet_time().await;
+            let options = ReadOptions { from: Start::Last(1), ..ReadOptions::default() };
+            let resend = client.reader(PATH, options).await.unwrap().next().await.unwrap().unwrap();
+            assert_eq!(
+                resend.time.is_some(),
+                level == Level::NEWEST,
+                "the previous level has no room for it"
+            );
+            assert_eq!(read(&client).await, ("abcdefR".to_owned(), None));
+            if level == Level::NEWEST {
+                assert_eq!(read_window(&client, until - 5 * SECOND, until).await, "R");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_pad_that_a_seal_has_made_afresh_moves_no_time_in_a_chunk_that_begins_with_no_stamp() {
+    let mut settings = Settings::plain(ODD_CHUNK_BYTES);
+    settings.cluster.level = Level(3).into();
+    Story::on(settings).damaging_disks().tell(async |cluster, client| {
+        let since = quiet_time().await;
+        let lease = resend_at_a_large_offset(cluster, &client, "R").await;
+        append(cluster, &client, "g").await;
+        sleep(3 * SECOND).await;
+        let until = runtime::wall_time();
+        sleep(SECOND / 10).await;
+        stop_reports(cluster, &cluster.replicas(&lease)[0]);
+        append(cluster, &client, "hijk").await;
+        lose_frames(cluster, &client, &lease, 0, &[4]).await;
+        assert_eq!(read_window(&client, since, until).await, "abcdefRg");
+    });
 }
 
 /// Only the first chunk is recorded before the seal, so the search for a later time leaves it out, and begins at the damaged one.
