@@ -359,7 +359,8 @@ impl Catalog {
         })
     }
 
-    pub(super) fn check_reached(&self, file: FileId, number: RecordNumber) -> Result<(), Refusal> {
+    /// Refuses a number that is beyond all that the file's leases have reserved.
+    pub fn check_reached(&self, file: FileId, number: RecordNumber) -> Result<(), Refusal> {
         let beyond = || Refusal::Invalid(format!("number {number} is beyond the end of the file"));
         self.may_have_reached(file, number).then_some(()).ok_or_else(beyond)
     }

@@ -147,13 +147,26 @@ impl Catalog {
         Ok(())
     }
 
+    /// What the leader proposes for a group's commit of `place`. Below level 4, a place among a wide file's trimmed numbers would
+    /// excuse their trim. The number before the file's first is as far out of range, and excuses nothing.
+    pub fn place_for_group(&self, file: FileId, place: RecordNumber) -> RecordNumber {
+        let numbers = self.file_numbers(file);
+        let gaps = numbers.first..self.forced_gaps_from(file).unwrap_or(numbers.trimmed_below);
+        if self.has(Feature::CheckedPlaces) || !gaps.contains(&place) || self.has_leap_among(file, &gaps) {
+            return place;
+        }
+        RecordNumber(numbers.first.0.saturating_sub(1))
+    }
+
     /// Unlike a seek, this takes a number that has been trimmed, since a member may commit records that it fetched before the trim.
     fn move_group(&mut self, key @ (file, _): Key, place: RecordNumber) -> Result<(), Refusal> {
         let (first, known_trim) = self.beginning_of(file)?;
+        // A wide file's trimmed numbers go on above its first, and a group that commits among them has been overtaken (T6).
+        let whole_from = if self.has(Feature::CheckedPlaces) { first.max(known_trim.below) } else { first };
         let epoch = self.new_consumer_epoch();
         self.update_consumer(key, |consumer| {
             consumer.place.seek(epoch, place);
-            consumer.known_trim = if place < first { KnownTrim::default() } else { known_trim };
+            consumer.known_trim = if place < whole_from { KnownTrim::default() } else { known_trim };
             consumer.metadata = String::new();
             *consumer.committed = None;
         })

@@ -180,8 +180,9 @@ impl Catalog {
         );
         self.changes.extend(update.has_news.then_some(Change::Numbered(file)));
         for (version, end) in update.ended_bases {
-            // Only a seal from disks alone can lack a record that was committed (S10).
-            if self.disk_seal(LeaseId { file, version }).is_some() {
+            // A seal from disks alone can lack a record that was committed (S10). Any other is short only of a place that was
+            // never reached.
+            if self.has(Feature::CheckedPlaces) || self.disk_seal(LeaseId { file, version }).is_some() {
                 self.lower_places(file, end);
             }
         }

@@ -177,6 +177,22 @@ impl Catalog {
         self.tallies.get(file).lease_with_base().filter(|live| is_open(live.lease))
     }
 
+    /// The file's lease that has a base, has ended, and has yet to settle. With it comes the number after all that its seal
+    /// has, if it has one. Otherwise that is the file's next number.
+    pub fn ended_lease_with_base(&self, file: FileId) -> Option<(LiveLease, RecordNumber)> {
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        let ended = tally.lease_with_base().filter(|_| self.live_lease(file).is_none())?;
+        let chunks = view.chunks(ended.next.chunk).take_while(|chunk| chunk.lease == ended.lease);
+        let stored: u64 = chunks.map(|chunk| u64::from(chunk.records)).sum();
+        let unnumbered = stored.saturating_sub(ended.next.ordinal.into());
+        Some((ended, tally.next() + unnumbered))
+    }
+
+    pub(crate) fn has_leap_among(&self, file: FileId, numbers: &Range<RecordNumber>) -> bool {
+        let mut leaps = self.tallies.get(file).leaps().iter().map(|leap| &leap.numbers);
+        leaps.any(|leap| leap.start < numbers.end && numbers.start < leap.end)
+    }
+
     pub fn run_page(&self, cluster: ClusterId, request: &ListRuns) -> Result<RunPage, Refusal> {
         let &ListRuns { file, from, limit, .. } = request;
         let (tally, view) = self.tally_for_reader(file)?;

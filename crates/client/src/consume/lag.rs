@@ -1,6 +1,6 @@
 //! Describing consumers. The catalog lags an open lease by a heartbeat, so a lag of 0 is confirmed with the file's primaries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -49,7 +49,7 @@ impl Client {
     }
 
     async fn list_confirmed(&self, request: ListConsumers) -> Result<Vec<ConsumerInfo>, Error> {
-        let consumers = self.list_as_reported(request.clone()).await?;
+        let mut consumers = self.list_as_reported(request.clone()).await?;
         let mut lowest_places = BTreeMap::new();
         for consumer in consumers.iter().filter(|it| it.lag_records == 0) {
             let lowest = lowest_places.entry(consumer.file).or_insert(consumer.place);
@@ -59,10 +59,18 @@ impl Client {
             return Ok(consumers);
         }
         let chunk_size = self.chunk_size().await?;
-        let waits =
-            stream::iter(lowest_places).map(|(file, place)| self.await_count_beyond(file, chunk_size, place));
-        let have_more: Vec<bool> = waits.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
-        if have_more.contains(&true) { self.list_as_reported(request).await } else { Ok(consumers) }
+        let confirm = |(file, place)| async move {
+            Ok::<_, Error>(self.await_count_beyond(file, chunk_size, place).await?.then_some(file))
+        };
+        let waits = stream::iter(lowest_places).map(confirm).buffer_unordered(FILES_AT_ONCE);
+        let recounted: BTreeSet<_> = waits.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        if !recounted.is_empty() {
+            // In the second listing, any other file may show a 0 that nobody has confirmed.
+            let later = self.list_as_reported(request).await?;
+            consumers.retain(|it| !recounted.contains(&it.file));
+            consumers.extend(later.into_iter().filter(|it| recounted.contains(&it.file)));
+        }
+        Ok(consumers)
     }
 
     /// Says whether the file goes on beyond `place`, and if so waits until the catalog has counted that.

@@ -28,6 +28,13 @@ pub(super) fn parse_name(name: &str) -> Result<ConsumerName, Error> {
     name.parse().map_err(|error| Error::Invalid(format!("{error}")))
 }
 
+fn trimmed_from(number: RecordNumber, whole_from: RecordNumber) -> Error {
+    Error::Invalid(format!(
+        "number {number} has been trimmed, or later ones have; the file is whole only from number {whole_from}, so seek there \
+         or to its beginning"
+    ))
+}
+
 impl NamedConsumer {
     pub async fn new(client: &Client, name: &str, path: &str) -> Result<Self, Error> {
         let name = parse_name(name)?;
@@ -83,23 +90,29 @@ impl NamedConsumer {
         Err(Error::Fenced)
     }
 
-    async fn place_after(&self, change: ConsumerChange) -> Result<RecordNumber, Error> {
-        Ok(self.send(change, true).await?.ok_or(Error::Fenced)?.place)
+    async fn state_after(&self, change: ConsumerChange) -> Result<ConsumerState, Error> {
+        self.send(change, true).await?.ok_or(Error::Fenced)
+    }
+
+    /// On a wide file, trimmed numbers go on above the first that is left (T6).
+    async fn check_untrimmed(&self, from: Option<RecordNumber>) -> Result<(), Error> {
+        let Some(from) = from else { return Ok(()) };
+        let whole_from = self.client.catalog_numbers_of(self.opened.clone()).await?.trimmed_below;
+        if from < whole_from { Err(trimmed_from(from, whole_from)) } else { Ok(()) }
     }
 
     /// Makes the consumer at a number, or else at the file's beginning.
-    async fn create_at(&self, number: Option<RecordNumber>) -> Result<RecordNumber, Error> {
+    async fn create_at(&self, number: Option<RecordNumber>) -> Result<ConsumerState, Error> {
         let numbers = self.client.followed_numbers(self.opened.clone()).await?;
         numbers.place_of_seek(number)?;
-        let mut place = self.place_after(ConsumerChange::Open { is_shared: false }).await?;
+        let mut state = self.state_after(ConsumerChange::Open { is_shared: false }).await?;
         // It may be a Kafka group's first offset, at which the catalog must note the topic's partitions (K7).
         let for_group = ConsumerChange::OpenForGroup { place: None, has_members: false };
         for change in number.map(|it| ConsumerChange::Seek(Some(it))).into_iter().chain([for_group]) {
-            let changed = self.place_after(change).await;
-            place =
-                changed.map_err(|error| error.after(&format!("the consumer was made at number {place}")))?;
+            let made = format!("the consumer was made at number {}", state.place);
+            state = self.state_after(change).await.map_err(|error| error.after(&made))?;
         }
-        Ok(place)
+        Ok(state)
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader, Error> {
@@ -155,6 +168,8 @@ impl Client {
     ) -> Result<RecordNumber, Error> {
         let asked = Moment::now();
         let named = NamedConsumer::new(self, name, path).await?;
+        // A time means the records that are left from then on, as the beginning does.
+        let needs_all = matches!(to, Start::Number(_) | Start::End);
         let number = match to {
             Start::Beginning => None,
             Start::Time(time) => Some(self.number_at_time_of(named.opened.clone(), time).await?),
@@ -175,10 +190,18 @@ impl Client {
                 ));
             }
         };
-        if create && named.state().await?.is_none() {
-            return named.create_at(number).await;
+        let owed_from = number.filter(|_| needs_all);
+        named.check_untrimmed(owed_from).await?;
+        let moved = match create && named.state().await?.is_none() {
+            true => named.create_at(number).await?,
+            false => named.state_after(ConsumerChange::Seek(number)).await?,
+        };
+        // The catalog excuses any trim from before the move, and one may have come since the check.
+        if owed_from.is_some_and(|number| number < moved.known_trim.below) {
+            let refusal = trimmed_from(moved.place, moved.known_trim.below);
+            return Err(refusal.after(&format!("the consumer was moved to number {}", moved.place)));
         }
-        named.place_after(ConsumerChange::Seek(number)).await
+        Ok(moved.place)
     }
 
     /// Gives a token the consumers of this name on a file, or on the files beneath a directory, and returns those files' paths.

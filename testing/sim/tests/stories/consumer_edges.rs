@@ -1,13 +1,15 @@
-//! Making a consumer by a seek, and releasing the batch of a consumer that isn't shared.
+//! Making a consumer by a seek, checking its place and its lag, and releasing the batch of a consumer that isn't shared.
 
 use std::time::Duration;
 
 use client::{Error, Start, Stop};
 use protocol::RecordNumber;
-use protocol::level::Level;
+use protocol::level::{Added, Level};
+use protocol::messages::consumers::{CommitRange, GetConsumer};
 use tallyfs_sim::Story;
 
 use crate::consumers::{append, count_to_the_end, next, open, plain};
+use crate::hidden_losses::story;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -87,4 +89,67 @@ fn a_batch_that_is_committed_after_a_release_does_not_come_again() {
             assert_eq!(next(&mut consumer).await.numbers(), RecordNumber(12)..RecordNumber(16));
         });
     }
+}
+
+/// Only the primary knew how many records its lease had, so the seal has to say.
+#[test]
+fn a_commit_beyond_the_end_is_refused_during_a_failover_too() {
+    for level in [Level(3), Level::NEWEST] {
+        let mut settings = plain();
+        settings.cluster.level = level.into();
+        Story::on(settings).tell(async |cluster, client| {
+            let (_, [primary, ..]) = story::append(cluster, &client, "ab").await;
+            client.seek_consumer("c", story::PATH, Start::Beginning, true).await.unwrap();
+            let (file, name) = (cluster.files()[0].id, "c".parse().unwrap());
+            let state = client.call(&GetConsumer { added: Added, file, name }).await.unwrap().unwrap();
+            story::append(cluster, &client, "c").await;
+            primary.stop(tallyfs_sim::Stop::Crash);
+            let commit = async |end| {
+                let request = CommitRange {
+                    added: Added,
+                    consumer: state.handle,
+                    numbers: RecordNumber(0)..RecordNumber(end),
+                    claim: None,
+                    metadata: String::new(),
+                    records: None.into(),
+                };
+                client.call(&request).await
+            };
+            let (beyond, reached) = tokio::join!(commit(5), commit(3));
+            assert!(matches!(beyond, Err(Error::Invalid(_))), "{beyond:?}");
+            assert_eq!(reached, Ok(()));
+            story::append(cluster, &client, "defg").await;
+            assert_eq!(count_to_the_end(open(&client, story::PATH, false).await).await, Ok(4));
+        });
+    }
+}
+
+/// The catalog counts none of the second records while the primaries' reports are held up.
+#[test]
+fn no_listing_of_a_directory_shows_a_lag_of_0_that_it_has_not_confirmed() {
+    let settings = tallyfs_sim::Settings { disks_by_server: vec![1; 12], ..plain() };
+    Story::on(settings).tell(async |cluster, client| {
+        let mut primaries = Vec::new();
+        for path in ["/d/a", "/d/b"] {
+            append(&client, path, 1).await;
+            let lease = cluster.lease(client.open(path, false).await.unwrap().file).unwrap();
+            primaries.push(cluster.replicas(&lease)[0].clone());
+        }
+        assert_ne!(primaries[0].machine.name(), primaries[1].machine.name());
+        assert_eq!(count_to_the_end(open(&client, "/d/a", false).await).await, Ok(1));
+        let batch = next(&mut open(&client, "/d/b", false).await).await;
+        runtime::sleep(2 * SECOND).await;
+        primaries.iter().for_each(|it| story::stop_reports(cluster, it));
+        for path in ["/d/a", "/d/b"] {
+            append(&client, path, 1).await;
+        }
+        let meanwhile = async {
+            runtime::sleep(SECOND / 10).await;
+            batch.commit().await.unwrap();
+            story::heal_and_lose_heartbeats(cluster);
+            story::stop_reports(cluster, &primaries[1]);
+        };
+        let (listed, ()) = tokio::join!(client.list_consumers("/d"), meanwhile);
+        assert_eq!(Vec::from_iter(listed.unwrap().iter().map(|it| it.lag_records)), [1, 1]);
+    });
 }

@@ -117,6 +117,28 @@ fn a_group_that_the_trim_has_overtaken_is_told_whoever_has_fetched_its_offset_an
 }
 
 #[test]
+fn neither_a_seek_nor_a_commit_among_the_gaps_excuses_their_trim() {
+    for level in [Level(3), Level::NEWEST] {
+        tell_at(level, async move |cluster, client, [mut gateway, _]| {
+            fill(cluster, &client, &mut gateway).await;
+            let (first, start) = trim(cluster, &client).await;
+            let seek = |number| client.seek_consumer("c", PATH, Start::Number(RecordNumber(number)), true);
+            for number in [first, start - 1] {
+                assert!(matches!(seek(number).await, Err(client::Error::Invalid(_))));
+            }
+            assert_eq!(seek(start).await, Ok(RecordNumber(start)));
+
+            let mut member = Member::join(cluster).await;
+            assert_eq!(member.commit(first.cast_signed()).await, None);
+            let committed = member.committed().await.unwrap().cast_unsigned();
+            assert_eq!(committed, if level == Level::NEWEST { first } else { first - 1 });
+            expect_out_of_range(&mut gateway, committed).await;
+            assert!(client.consumer_info(&group(), PATH).await.unwrap().is_overtaken);
+        });
+    }
+}
+
+#[test]
 fn a_group_that_is_moved_to_the_files_beginning_is_at_the_logs_start() {
     tell(async |cluster, client, [mut gateway, _]| {
         fill(cluster, &client, &mut gateway).await;

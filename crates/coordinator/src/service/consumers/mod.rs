@@ -85,7 +85,7 @@ impl Leader {
 
     pub async fn change_consumer(
         self: Arc<Self>,
-        request: ChangeConsumer,
+        mut request: ChangeConsumer,
         token: Option<TokenId>,
     ) -> Result<Option<ConsumerState>, Refusal> {
         request.name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -93,6 +93,9 @@ impl Leader {
             request.change
         {
             self.check_reached(request.file, place).await?;
+        }
+        if let ConsumerChange::OpenForGroup { place: Some(place), .. } = &mut request.change {
+            *place = self.read(|catalog| catalog.place_for_group(request.file, *place));
         }
         match self.propose(Command::ChangeConsumer(request).by(token)).await? {
             Answer::Consumer(_, state) => Ok(state),

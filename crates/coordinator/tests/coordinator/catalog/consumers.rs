@@ -238,6 +238,16 @@ fn a_place_past_records_that_all_three_disks_lost_is_lowered() {
 }
 
 #[test]
+fn a_place_that_its_lease_never_reached_is_lowered_by_any_seal() {
+    let (mut log, file, lease) = narrow_file();
+    let ahead = log.open_consumer(file, "a", ALONE);
+    log.commit_range(ahead, 0..7, None).unwrap();
+    log.seal_at(lease, 500, SealedBy::LiveReplicas);
+    log.finalize_seal(lease);
+    assert_eq!(log.places_and_lags(), [(5, 0)]);
+}
+
+#[test]
 fn a_wide_files_lag_counts_unnumbered_records_and_a_trim_overtakes_only_those_that_were_owed_it() {
     let (mut log, file, [low, high]) = wide_file();
     log.open_consumer(file, "early", ALONE);
