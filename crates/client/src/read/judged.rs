@@ -70,6 +70,8 @@ pub struct JudgedReader<S> {
     pub earlier_losses: OffsetSet,
     /// The commit marks at which the earlier splits of its job leave leases that were open.
     pub earlier_marks: Vec<Offset>,
+    /// The offsets that the reader had passed when it was opened. Those of leases that it had yet to finish aren't among them.
+    pub passed_at_first: Option<OffsetSet>,
     /// The highest such mark, or place where it has left a lease itself, that a seal has been found to end below.
     cut_mark: Option<Offset>,
 }
@@ -95,6 +97,7 @@ impl<S: FrameSource> JudgedReader<S> {
             lowest_delivered: None,
             earlier_losses: OffsetSet::default(),
             earlier_marks: Vec::new(),
+            passed_at_first: None,
             cut_mark: None,
         }
     }
@@ -266,7 +269,10 @@ impl<S: FrameSource> JudgedReader<S> {
 
     /// Whether a copy was put back below the readers' start, so that whoever read up to there may have come too soon for it (S11).
     fn may_have_missed(&self, copy: Offset) -> bool {
-        self.order == Order::Offsets && self.source.marking.was_put_back(copy) && copy < self.began()
+        self.order == Order::Offsets
+            && self.source.marking.was_put_back(copy)
+            && copy < self.began()
+            && self.passed_at_first.as_ref().is_none_or(|passed| passed.contains(copy))
     }
 
     fn began(&self) -> Offset {

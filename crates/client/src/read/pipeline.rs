@@ -57,6 +57,8 @@ pub enum Step {
 pub struct Pipeline {
     pub source: SourceFile,
     query: Query,
+    /// Where the reader was opened.
+    first_position: Position,
     /// The reader has dealt with the amendments up to this version.
     pub amended: Version,
     /// The file's amendments, as last listed. They are listed only if a layout shows that this is out of date.
@@ -71,6 +73,7 @@ impl Pipeline {
         let mut pipeline = Self {
             source,
             query,
+            first_position: cursor.position(),
             amended: cursor.amended,
             amendments: Vec::new(),
             listing: None,
@@ -211,6 +214,7 @@ impl Pipeline {
     fn judge(&self, scan: impl FrameSource + Send + 'static, cursor: &Cursor) -> Steps {
         let mut reader = JudgedReader::new(&self.source, scan, &self.query.options, cursor.origin);
         reader.is_counting = self.query.is_counting;
+        reader.passed_at_first = Some(self.first_position.passed());
         reader.earlier_marks.clone_from(&self.query.earlier_marks);
         // Any loss since the read began may have taken a copy that it had.
         if amendments::last_version(&self.amendments) <= self.query.first_amended {

@@ -65,14 +65,20 @@ impl SourceFile {
         let limit = limit.clamp(1, self.client.config().locate_chunks);
         let layout = self.call(&Locate { file: self.file, from, limit }).await?;
         self.check_cluster(layout.cluster)?;
-        if let Some((version, outdated)) = &self.known_amendment
-            && *version != *layout.amended
-        {
-            // No scan may act on this layout. The pipeline drops them all, and starts again from the reader's cursor.
-            outdated.notify_one();
-            return std::future::pending().await;
+        if self.known_amendment.as_ref().is_some_and(|(version, _)| *version != *layout.amended) {
+            // No scan may act on this layout.
+            return Err(self.start_again().await);
         }
         Ok(layout)
+    }
+
+    /// Has the pipeline drop all its stages, and start again from the reader's cursor. It returns only if there is no pipeline.
+    pub async fn start_again(&self) -> Error {
+        let Some((_, outdated)) = &self.known_amendment else {
+            return Error::Unavailable("a seal has just cut the file's last records; try again".to_owned());
+        };
+        outdated.notify_one();
+        std::future::pending().await
     }
 
     pub async fn list_amendments(&self) -> Result<Vec<Amendment>, Error> {

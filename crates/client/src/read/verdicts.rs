@@ -68,8 +68,12 @@ impl Verdicts {
         let (began, request) = (runtime::now(), AwaitVerdict { added: Added, file: source.file, offset });
         let _wait = source.seal_waits.begin(Error::Unfinalized { offset });
         loop {
-            if let Some(verdict) = source.call(&request).await? {
-                return Ok(Some(verdict));
+            match source.call(&request).await {
+                Ok(None) => {}
+                Err(Error::Invalid(_)) if source.is_sealed_below(offset + 1).await? => {
+                    return Err(source.start_again().await);
+                }
+                judged => return judged,
             }
             if source.allows_repeats && began.elapsed() >= source.repeats_timeout() {
                 runtime::cover("a reader that allows repeats stops waiting for a verdict");

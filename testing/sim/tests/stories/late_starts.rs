@@ -239,10 +239,12 @@ fn a_follower_that_is_opened_late_starts_where_the_file_ended_when_it_was_asked_
         let expected = ["defghijkl", "defghijkl", "cdefghijkl", "cdefghijkl"];
         assert_eq!(join_all(read).await, expected.map(|it| (it.to_owned(), None)));
 
-        sleep(3 * SECOND).await;
-        let until = cluster.chunk_size().start_of(cluster.lease(cluster.files()[0].id).unwrap().unrecorded);
+        // No trim passes an open window for resends.
+        sleep(30 * SECOND).await;
+        let until = protocol::Offset(2 * u64::from(CHUNK_BYTES));
         cluster.release(&cluster.files()[0], until);
         let start = client.trim(PATH, &client::Stop::Seek(until)).await.unwrap();
+        assert_eq!(start, until);
         for late in STARTS_AT_THE_END {
             assert_eq!(open(late).await.err(), Some(Error::Trimmed { start }));
         }

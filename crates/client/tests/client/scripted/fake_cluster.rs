@@ -259,6 +259,15 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
             if offset < script.layout.start {
                 return Err(Refusal::Trimmed { start: script.layout.start });
             }
+            let has_frame = |chunk: &Chunk| {
+                let start = Offset(u64::from(chunk.handle.index.0) * CHUNK_BYTES);
+                (start..start + chunk.digest.length.into()).contains(&offset)
+            };
+            if !script.layout.chunks.iter().any(has_frame) {
+                return Err(Refusal::Invalid(format!(
+                    "the file has no frame at offset {offset}, or no longer"
+                )));
+            }
             Ok(script.verdicts.iter().find(|verdict| verdict.offsets.contains(&offset)).cloned())
         })
         .call(script, |script, _: Watch| async move {

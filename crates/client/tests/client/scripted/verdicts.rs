@@ -1,6 +1,7 @@
 //! At level 3, a reader goes by a provisional seal's commit mark and by the leader's verdicts (S16).
 
 use protocol::level::Level;
+use protocol::messages::amendments::{Amendment, AmendmentKind};
 use protocol::verdict::{Outcome, Verdict, VerdictRun};
 use tallyfs_client::Reader;
 
@@ -178,5 +179,48 @@ fn a_frame_that_is_trimmed_before_its_verdict_comes_is_trimmed_like_any_other() 
         for reader in [&mut new, &mut resumed] {
             assert_eq!(drain(reader).await, (vec![], Err(Error::Trimmed { start: offset_of(2, 0) })));
         }
+    });
+}
+
+#[test]
+fn a_reader_that_allows_repeats_goes_on_if_a_frame_is_cut_before_its_verdict_comes() {
+    at_level_3(async |cluster| {
+        cluster.add_chunk(0, (0..2).map(first));
+        cluster.add_chunk(1, [first(2), resent(3)]);
+        cluster.add_chunk(2, [first(4)]);
+        cluster.script().layout.chunks[1].provisional = true;
+        cluster.later(SECOND / 2, |script| {
+            script.layout.chunks[1].digest.length = FRAME_BYTES as u32;
+            script.layout.chunks[1].provisional = false;
+        });
+        assert_eq!(
+            drain(&mut open(&cluster, Start::Beginning, true).await).await,
+            (vec![0, 1, 2, 4], Ok(()))
+        );
+    });
+}
+
+#[test]
+fn a_reader_that_waits_for_a_verdict_is_told_of_a_restore_that_took_its_frame() {
+    at_level_3(async |cluster| {
+        add_failover(&cluster);
+        let (from, to) = (offset_of(1, 0), offset_of(5, 0));
+        cluster.later(SECOND / 2, move |script| {
+            let version = script.layout.version + 1;
+            script.layout.chunks.pop();
+            script.layout.tail = LayoutTail::End { next: ChunkIndex(5) };
+            script.layout.version = version;
+            *script.layout.amended = version;
+            let kind = AmendmentKind::LostHistory;
+            script.amendments.push(Amendment {
+                version,
+                offsets: from..to,
+                kind,
+                kafka_writers: Default::default(),
+                retried: Default::default(),
+            });
+        });
+        let mut reader = cluster.reader(Start::Beginning).await;
+        assert_eq!(drain(&mut reader).await, (vec![0, 1, 2, 3], Err(Error::Lost { from, to })));
     });
 }
