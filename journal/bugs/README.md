@@ -311,6 +311,14 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W1341](W1341-a-start-at-the-end-skipped-records.md) | Fixed | A start at the end skipped what was appended while it waited |
 | [W1342](W1342-since-passed-a-lost-history.md) | Fixed | A read with only `--since` passed a lost history |
 | [W1343](W1343-last-with-a-stop-gave-nothing.md) | Fixed | `last` with a stop gave no records |
+| [W1344](W1344-a-seek-excused-trimmed-numbers.md) | Fixed | A seek or a commit among a wide file's trimmed numbers passed them |
+| [W1345](W1345-a-commit-beyond-the-end-during-a-failover.md) | Fixed | A commit beyond the end was taken during a failover |
+| [W1346](W1346-a-false-lag-of-0.md) | Fixed | A directory's listing showed a lag of 0 that wasn't true |
+| [W1347](W1347-a-resend-had-no-time.md) | Fixed | A resent record had no time if the chunk size wasn't a power of two |
+| [W1348](W1348-a-listing-passed-a-trim.md) | Fixed | An S3 listing passed a trim of a file that it had yet to reach |
+| [W1349](W1349-no-frame-at-offset.md) | Fixed | A reader stopped with "the file has no frame at offset" |
+| [W1350](W1350-false-successes-of-tail-and-append.md) | Fixed | `tail` and `append` hid what a signal had cut short |
+| [W1351](W1351-edges-of-http-and-s3.md) | Fixed | S3 ignored conditions on time, and a follower with a stop was silent |
 | [W1020](W1020-splits-after-a-silent-loss.md) | Fixed | A job of splits repeats a record after all three disks lose it |
 | [W1100](W1100-an-offset-that-readers-pass.md) | Fixed | At level 2, a retried Kafka batch in a wide file was acknowledged at the offset of the copy that readers pass |
 | [W1371](W1371-dead-letters-followed-a-moved-file.md) | Fixed | Dead letters went to a file that had been moved aside |

@@ -39,13 +39,13 @@ def test_a_sender_whose_body_outlasts_the_timeout_is_told_so_and_keeps_its_conne
         assert connection.getresponse().status == 200
 
 
-@pytest.mark.parametrize("cursors", ["true", "false"])
-def test_a_quiet_json_tail_is_never_silent_for_long(cluster, path, cursors):
+@pytest.mark.parametrize("cursors, stop", [("true", ""), ("false", ""), ("false", "&to_number=9")])
+def test_a_quiet_json_tail_is_never_silent_for_long(cluster, path, cursors, stop):
     cluster.gateway.post(path, b"first")
     with cluster.another_gateway("--timeout", "2s") as gateway:
         # This is nginx's default limit on silence.
         connection = http.client.HTTPConnection(gateway.addr, timeout=60)
-        connection.request("GET", f"/v1/files{path}?follow=true&format=json&cursors={cursors}")
+        connection.request("GET", f"/v1/files{path}?follow=true&format=json&cursors={cursors}{stop}")
         tail = connection.getresponse()
         text = b"".join(tail.read1() for _ in range(4))
         cluster.gateway.post(path, b"second")

@@ -132,6 +132,31 @@ def test_a_listing_fails_if_a_trim_between_its_pages_would_leave_a_hole(cluster,
     assert "trimmed between two pages" in refusal(next, listing)[1]
 
 
+def test_a_listing_fails_if_a_file_is_trimmed_before_its_turn_but_not_if_that_was_before_it_began(cluster, path):
+    s3 = connect(cluster)
+    cluster.run("append", f"{path}/a", input=b"x\n")
+    cluster.run("append", f"{path}/b", input=lines(30_000))
+    eventually("three chunks are recorded", lambda: len(listed(s3, f"{path}/b.", bucket="finished")) >= 3)
+    cluster.run("trim", f"{path}/b", "--before", str(1 << 20), "--yes")
+    assert listed(s3, f"{path}/", PaginationConfig={"PageSize": 1}) == listed(s3, f"{path}/")
+    listing = iter(pages(s3, f"{path}/", PaginationConfig={"PageSize": 1}))
+    next(listing)
+    cluster.run("trim", f"{path}/b", "--before", str(2 << 20), "--yes")
+    assert "trimmed between two pages" in refusal(list, listing)[1]
+
+
+def test_conditions_on_time_hold_and_an_object_is_its_only_part(cluster, path):
+    s3 = connect(cluster)
+    cluster.run("append", path, input=b"x\n")
+    (entry,) = listed(s3, f"{path}.")
+    time, earlier = entry["LastModified"], entry["LastModified"].replace(year=2000)
+    for options in [{"IfUnmodifiedSince": time}, {"IfModifiedSince": earlier}, {"IfMatch": entry["ETag"], "IfUnmodifiedSince": earlier}, {"PartNumber": 1}]:
+        assert get(s3, entry, **options) == b"x\n", options
+    assert refusal(get, s3, entry, IfUnmodifiedSince=earlier)[0] == "PreconditionFailed"
+    assert refusal(get, s3, entry, IfModifiedSince=time)[0] == "304"
+    assert refusal(get, s3, entry, PartNumber=2)[0] == "InvalidRange"
+
+
 def test_what_is_unsupported_or_cant_be_a_line_is_refused_and_never_served_short(cluster, path):
     s3 = connect(cluster)
     cluster.run("append", path, input=lines(4000))
@@ -148,7 +173,7 @@ def test_what_is_unsupported_or_cant_be_a_line_is_refused_and_never_served_short
     for call, options in [
         (s3.put_object, {"Key": "k", "Body": b"x"}),
         (s3.delete_object, {"Key": entry["Key"]}),
-        (s3.get_object, {"Key": entry["Key"], "PartNumber": 1}),
+        (s3.get_object, {"Key": entry["Key"], "VersionId": "1"}),
         (s3.list_objects, {"Marker": "a"}),
         (s3.list_objects_v2, {"Delimiter": "-"}),
         (s3.list_object_versions, {}),

@@ -188,8 +188,7 @@ pub async fn handle(
     let (on_gap, gaps) = PassedGaps::channel(path.clone());
     let (options, cursor) = options.into_read_options(shared.config.timeout)?;
     let options = ReadOptions { on_gap, ..options };
-    // A space is harmless only before a line of JSON, so a tail that has an end doesn't get one.
-    let sends_keepalives = follow && format == Format::Json && (cursors || options.to.is_none());
+    let sends_keepalives = follow && format == Format::Json;
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
     let (target, path) = (path.clone(), path.as_str());
     let headers = format.headers();

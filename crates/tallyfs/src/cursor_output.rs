@@ -11,6 +11,9 @@ use crate::output::{Unwritable, say};
 use crate::records::{Format, Printer};
 use crate::signals;
 
+/// The failure of a read that has an end, and that a signal has cut short.
+pub const INTERRUPTED: &str = "interrupted before the end; run it again to go on from the saved cursor";
+
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long the reason for giving up may take to write.

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use client::objects::{Object, ObjectReader};
 use client::{Client, Error};
 use futures::{StreamExt, stream};
+use httpdate::HttpDate;
 use runtime::Task;
 use serde::de::IgnoredAny;
 
@@ -29,7 +30,14 @@ pub async fn handle(
     method: Method,
     asked: HeaderMap,
 ) -> Result<Response, Failure> {
-    target.allow_only(&[])?;
+    target.allow_only(&["partNumber"])?;
+    let part = target.parameters.get("partNumber");
+    if part.is_some_and(|part| part != "1") {
+        return Err(Failure::new(StatusCode::RANGE_NOT_SATISFIABLE, "the object has one part"));
+    }
+    if part.is_some() && asked.contains_key(header::RANGE) {
+        return Err(Failure::bad("a request can't name both a part and a range"));
+    }
     let key = Key::parse(&target.key).ok_or_else(no_such_key)?;
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
     let object =
@@ -39,15 +47,21 @@ pub async fn handle(
     }
     let etag = key.etag(&object);
     let text = |name| asked.get(name).map(|value| value.to_str().unwrap_or_default());
-    if text(header::IF_MATCH).is_some_and(|tags| !has_tag(tags, &etag)) {
+    // Dates have whole seconds. Each condition on the ETag overrides its twin on the time.
+    let is_newer_than = |name| Some(HttpDate::from(object.time) > text(name)?.parse().ok()?);
+    let has_etag = |name| text(name).map(|tags| has_tag(tags, &etag));
+    if has_etag(header::IF_MATCH).map(|has| !has).or(is_newer_than(header::IF_UNMODIFIED_SINCE)) == Some(true)
+    {
         return Err(Failure::new(
             StatusCode::PRECONDITION_FAILED,
-            "the object has another ETag; list it again",
+            "the object has another ETag or a later time; list it again",
         ));
     }
-    let is_unmodified = text(header::IF_NONE_MATCH).is_some_and(|tags| has_tag(tags, &etag));
+    let is_unmodified =
+        has_etag(header::IF_NONE_MATCH).unwrap_or(is_newer_than(header::IF_MODIFIED_SINCE) == Some(false));
     let is_same = text(header::IF_RANGE).is_none_or(|tag| tag == etag);
     let range = text(header::RANGE).filter(|_| is_same).and_then(|range| parse_range(range, key.size()));
+    let range = range.or(part.map(|_| 0..key.size()));
     let wanted = range.clone().unwrap_or(0..key.size());
     if wanted.is_empty() {
         return Err(Failure::new(
@@ -76,8 +90,9 @@ pub async fn handle(
     let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let range = range
         .map(|it| [(header::CONTENT_RANGE, format!("bytes {}-{}/{}", it.start, it.end - 1, key.size()))]);
+    let parts = part.map(|_| [("x-amz-mp-parts-count", "1")]);
     let length = [(header::CONTENT_LENGTH, wanted.end - wanted.start)];
-    Ok((status, Format::Lines.headers(), headers, length, range, body).into_response())
+    Ok((status, Format::Lines.headers(), headers, length, range, parts, body).into_response())
 }
 
 fn no_such_key() -> Failure {

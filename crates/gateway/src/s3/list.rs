@@ -1,5 +1,6 @@
 //! Both versions of ListObjects. A listing is complete, or it fails.
 
+use std::num::Wrapping;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -11,6 +12,7 @@ use futures::future::ready;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use protocol::messages::layout::Locate;
 use protocol::{ChunkIndex, FileId};
 use runtime::Instant;
 use serde::Serialize;
@@ -118,10 +120,9 @@ pub async fn handle(
         .map_or(Ok(KEYS_MAX), str::parse)
         .map_err(|_| Failure::bad("max-keys must be a number"))?;
     let max_keys = max_keys.min(KEYS_MAX);
-    let (seen, after) = match given("continuation-token").map(parse_token).transpose()? {
-        Some((seen, after)) => (Some(seen), after),
-        None => (None, given("start-after").unwrap_or_default().to_owned()),
-    };
+    let earlier = given("continuation-token").map(Token::parse).transpose()?;
+    let seen = earlier.as_ref().map(|token| token.seen);
+    let after = earlier.as_ref().map_or(given("start-after").unwrap_or_default(), |token| &token.after);
     let _read = shared.reads.claim(session.owner, 1)?;
     // A chunk's first listing may be slow, and a short page is better than none.
     let soon = runtime::now() + shared.config.timeout / 4;
@@ -135,10 +136,11 @@ pub async fn handle(
             "a file was moved or removed between two pages of this listing; list it again",
         ));
     }
-    let resumed = seen.and_then(|_| Key::parse(&after));
+    let resumed = seen.and_then(|_| Key::parse(after));
     let seen = seen.unwrap_or_else(|| Seen::of(&names));
-    let items = items_of(session.client.clone(), names, &after, target.is_finished_only());
-    let floor = if Key::parse(&after).is_some() { "" } else { &after };
+    let files = Vec::from_iter(names.iter().filter_map(|name| Some((name.text.clone(), name.file.clone()?))));
+    let items = items_of(session.client.clone(), names, after, target.is_finished_only());
+    let floor = if Key::parse(after).is_some() { "" } else { after };
     let items =
         items.try_filter(|item| ready(item.text().starts_with(prefix) && item.text() > floor)).boxed();
     let (items, is_truncated) =
@@ -146,13 +148,15 @@ pub async fn handle(
     if let Some(last) = resumed {
         deadline.run("looking for trims", check_untrimmed(&session.client, &last)).await?;
     }
+    let last = items.last().filter(|_| is_truncated).map(Item::text);
+    let is_version_2 = given("list-type") == Some("2");
+    let checking = starts_to_come(&session.client, files, earlier.as_ref(), last.filter(|_| is_version_2));
+    let starts = deadline.run("looking for trims", checking).await?;
 
     let encoding_type = given("encoding-type").filter(|it| *it == "url");
     let encode = |text: &str| {
         encoding_type.map_or_else(|| text.to_owned(), |_| utf8_percent_encode(text, ESCAPED).to_string())
     };
-    let (last, is_version_2) =
-        (items.last().filter(|_| is_truncated).map(Item::text), given("list-type") == Some("2"));
     let mut reply = Reply {
         namespace: NAMESPACE,
         name: &target.bucket,
@@ -162,7 +166,9 @@ pub async fn handle(
         max_keys,
         key_count: items.len(),
         is_truncated,
-        next_continuation_token: last.filter(|_| is_version_2).map(|last| token(seen, last)),
+        next_continuation_token: last
+            .filter(|_| is_version_2)
+            .map(|last| Token { seen, starts, after: last.to_owned() }.encode()),
         next_marker: last.filter(|_| !is_version_2).map(encode),
         contents: Vec::new(),
         common_prefixes: Vec::new(),
@@ -191,17 +197,68 @@ async fn check_untrimmed(client: &Client, last: &Key) -> Result<(), Failure> {
     Ok(())
 }
 
-fn token(Seen { newest, hash }: Seen, after: &str) -> String {
-    BASE64_URL_SAFE_NO_PAD.encode(format!("{} {hash} {after}", newest.0))
+/// The [`Token::starts`] for a page that ends at `last`. The first page adds up all the later files, and each other page takes
+/// away those that it has reached. So no page asks about every file again, and a trim shows as a remainder at the end.
+async fn starts_to_come(
+    client: &Client,
+    mut files: Vec<(String, Listed)>,
+    earlier: Option<&Token>,
+    last: Option<&str>,
+) -> Result<Wrapping<u64>, Failure> {
+    let place_of =
+        |text: &str| Key::parse(text).map_or_else(|| text.to_owned(), |key| stem(&key.path, key.file));
+    let last = last.map(place_of);
+    let is_to_come = |name: &String| last.as_ref().is_some_and(|last| last < name);
+    let Some(Token { starts, after, .. }) = earlier else {
+        files.retain(|(name, _)| is_to_come(name));
+        return Ok(sum_of_starts(client, files).await?);
+    };
+    let after = place_of(after);
+    files.retain(|(name, _)| after < *name && !is_to_come(name));
+    let rest = starts - sum_of_starts(client, files).await?;
+    if last.is_none() && rest != Wrapping(0) {
+        return Err(Failure::bad(
+            "a file was trimmed between two pages of this listing, before its turn; list it again",
+        ));
+    }
+    Ok(rest)
 }
 
-fn parse_token(token: &str) -> Result<(Seen, String), Failure> {
-    let parse = || {
-        let text = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(token).ok()?).ok()?;
-        let [newest, hash, after] = Vec::from_iter(text.splitn(3, ' '))[..] else { return None };
-        Some((Seen { newest: FileId(newest.parse().ok()?), hash: hash.parse().ok()? }, after.to_owned()))
+/// A file's start only rises, so no trim can make up for another.
+async fn sum_of_starts(client: &Client, files: Vec<(String, Listed)>) -> Result<Wrapping<u64>, Error> {
+    let start_of = |(_, file): (String, Listed)| async move {
+        let layout = client.call(&Locate { file: file.id, from: ChunkIndex(u32::MAX), limit: 1 }).await?;
+        Ok(Wrapping(u64::from(file.chunk_size.index_of(layout.start).0)))
     };
-    parse().ok_or_else(|| Failure::bad("that is not a continuation token of this gateway's"))
+    let starts = stream::iter(files).map(start_of).buffer_unordered(AT_ONCE);
+    starts.try_fold(Wrapping(0), |sum, start| ready(Ok(sum + start))).await
+}
+
+/// What a page tells the next.
+struct Token {
+    seen: Seen,
+    /// The sum of the first chunks, as of the first page, of the files that the listing has yet to reach.
+    starts: Wrapping<u64>,
+    /// The page's last key or common prefix.
+    after: String,
+}
+
+impl Token {
+    fn encode(&self) -> String {
+        let Self { seen: Seen { newest, hash }, starts, after } = self;
+        BASE64_URL_SAFE_NO_PAD.encode(format!("{} {hash}.{starts} {after}", newest.0))
+    }
+
+    fn parse(token: &str) -> Result<Self, Failure> {
+        let parse = || {
+            let text = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(token).ok()?).ok()?;
+            let [newest, sums, after] = Vec::from_iter(text.splitn(3, ' '))[..] else { return None };
+            let (hash, starts) = sums.split_once('.')?;
+            let seen = Seen { newest: FileId(newest.parse().ok()?), hash: hash.parse().ok()? };
+            Some(Self { seen, starts: Wrapping(starts.parse().ok()?), after: after.to_owned() })
+        };
+        parse().ok_or_else(|| Failure::bad("that is not a continuation token of this gateway's"))
+    }
 }
 
 /// Gives up to `max_keys` items, or as many as there are `soon` if that is at least one, and says whether more may follow.

@@ -6,7 +6,7 @@ use protocol::{FilePath, Offset, RecordNumber};
 
 use crate::bounds::{Seek, Window, advise, check_numbers, warn_of_order};
 use crate::cursor_file::CursorFile;
-use crate::cursor_output::print_and_save;
+use crate::cursor_output::{INTERRUPTED, print_and_save};
 use crate::output::Unwritable;
 use crate::records::{Format, Printer};
 use crate::{Global, units};
@@ -127,10 +127,7 @@ impl Cat {
         }
         if let Some(cursor_file) = cursor_file {
             let was_interrupted = print_and_save(&mut reader, format, cursor_file).await?;
-            ensure!(
-                !was_interrupted,
-                "interrupted before the end; run it again to go on from the saved cursor"
-            );
+            ensure!(!was_interrupted, INTERRUPTED);
             return Ok(());
         }
         printer.print_all(&mut reader).await

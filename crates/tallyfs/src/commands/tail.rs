@@ -6,7 +6,7 @@ use protocol::{FilePath, Offset, RecordNumber};
 
 use crate::bounds::{Seek, Window, advise, check_numbers, warn_of_order};
 use crate::cursor_file::CursorFile;
-use crate::cursor_output::print_and_save;
+use crate::cursor_output::{INTERRUPTED, print_and_save};
 use crate::output::say;
 use crate::records::{Format, Printer};
 use crate::{Global, units};
@@ -152,7 +152,10 @@ impl Tail {
         });
         let format = Format::choose(self.format, global.json);
         if let Some(cursor_file) = cursor_file {
-            return print_and_save(&mut reader, format, cursor_file).await.map(drop);
+            let was_interrupted = print_and_save(&mut reader, format, cursor_file).await?;
+            let is_endless = options.follow && options.to.is_none();
+            anyhow::ensure!(!was_interrupted || is_endless, INTERRUPTED);
+            return Ok(());
         }
         let mut printer = Printer::new(format, false);
         printer.print_all(&mut reader).await

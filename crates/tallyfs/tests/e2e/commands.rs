@@ -110,6 +110,14 @@ fn tail_gives_the_last_records_and_resumes_from_a_cursor() {
     follower.signal(Signal::TERM).ok();
     cluster.tallyfs("append /log").feed(numbered(56..60)).ok();
     assert_eq!(cluster.tallyfs(&tail).run().ok(), numbered(56..60));
+
+    let bounded = format!(
+        "tail -f --from-number 59 --to-number 99 --cursor {}/range /log",
+        cluster.dir.path().display()
+    );
+    let mut follower = cluster.tallyfs(&bounded).start();
+    follower.read_line();
+    follower.signal(Signal::TERM).fails(1, "interrupted before the end");
 }
 
 #[test]

@@ -47,6 +47,18 @@ fn a_record_that_a_stop_leaves_unfinished_is_reported_and_not_stored() {
     }
 }
 
+#[test]
+fn a_stop_within_a_line_that_is_too_long_is_reported_too() {
+    let cluster = Cluster::small();
+    let (output, mut input) = pipe().unwrap();
+    let append = cluster.tallyfs("append /long").read_from(output).start();
+    let length = 2 << 20;
+    write_and_await_reading(&mut input, &format!("whole\n{}", "x".repeat(length)));
+    append.send(Signal::INT);
+    let ended = append.finish().fails(1, &format!("the next {length} bytes were read and aren't stored"));
+    assert!(ended.stderr.contains("the first 6 bytes"), "{}", ended.stderr);
+}
+
 /// The command wakes to find both the signal and the end of its input, as it may when Ctrl-C kills a whole pipeline.
 #[test]
 fn a_line_that_the_same_stop_has_cut_short_is_never_stored() {

@@ -119,15 +119,17 @@ fn read_lines(
     let mut splitter = LineSplitter::new(line_bytes_max);
     let mut buffer = vec![0; READ_BYTES];
     let mut input = BytesMut::new();
-    let mut is_within_line = false;
+    // The splitter keeps none of a line that is too long, so `input` doesn't show this.
+    let mut unfinished_bytes = 0;
     loop {
-        let bytes = match stdin.read(&mut buffer, is_within_line).context("can't read stdin")? {
+        let bytes = match stdin.read(&mut buffer, unfinished_bytes > 0).context("can't read stdin")? {
             Piece::Bytes(bytes) => bytes,
             Piece::End => &[],
-            Piece::Stopped => return Ok(input.len()),
+            Piece::Stopped => return Ok(unfinished_bytes),
         };
         let has_ended = bytes.is_empty();
-        is_within_line = !bytes.ends_with(b"\n");
+        let after_newline = bytes.iter().rev().position(|byte| *byte == b'\n');
+        unfinished_bytes = after_newline.unwrap_or(unfinished_bytes + bytes.len());
         input.extend_from_slice(bytes);
         // The splitter would search all of a long line again for each piece of it.
         if !has_ended
