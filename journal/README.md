@@ -56,6 +56,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Producer ids that belong to a token](producer-ids-that-belong-to-a-token.md): no search of other tokens or moved files, `token renew`, and a full table that forgets nobody.
 - [Times that are ahead](times-that-are-ahead.md): writers log their lead over the cluster's clock, and searches begin that much earlier.
 - [An hour with eight real Kafka clients](real-kafka-clients.md): the fault matrix, a batch that waited at a paused gateway, and `latest` during an outage.
+- [Fencing relayed requests](fencing-relayed-requests.md): a date, a deadline and a sender keep an abandoned request from acting later, and two cases have no fix.
 - [Kafka's idempotence](kafka-idempotence.md): a gateway asks the leader what a producer has stored, and never leaves a lease with a batch in doubt.
 - [A source for Spark](spark.md): streams go by numbers, and pruning by filters gave wrong answers.
 - [Snapshots](snapshots.md): each pinned file has an id of its own, so readers need nothing new.

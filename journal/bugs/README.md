@@ -48,6 +48,8 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [L39](L39-a-short-frame-between-bad-sectors.md) | Fixed | The copy of an unsealed lease lost a short frame between two bad sectors |
 | [L40](L40-a-last-chunk-cut-between-frames.md) | Fixed | A lease's last chunk that was cut between two frames was sealed short in silence |
 | [L41](L41-restarted-numbering.md) | Fixed, with an epoch | An equal batch from a shipper that restarts its numbering is dropped |
+| [L1300](L1300-a-late-admin-request.md) | Fixed | A late admin request deleted records that were produced after its retry |
+| [L1302](L1302-numbers-without-an-epoch.md) | Fixed | A numbered batch with no epoch got 200 and wasn't stored |
 | [L45](L45-a-table-mended-wrongly.md) | Fixed | A table of the log could be mended to a shorter extent |
 | [L50](L50-a-lease-copy-lacked-a-verified-frame.md) | Fixed | The copy of an unsealed lease lacked a frame that a replica had verified |
 | [L51](L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |
@@ -204,6 +206,9 @@ W901 to W909 were first called W1 to W9, and older commits call them so. Those n
 | [W322](W322-success-without-an-undecodable-pack.md) | Fixed | Scans, Spark and `cat` succeeded without a pack that couldn't be decoded |
 | [W323](W323-silent-windows.md) | Fixed | Windows of time repeated a resend, and left out trimmed records, in silence |
 | [W324](W324-a-late-part-of-a-failed-batch.md) | Fixed | Part of a batch that got 503 could land after its shipper's later batches |
+| [W1301](W1301-a-late-batch.md) | Fixed | A batch that its sender had given up on was stored after later ones |
+| [W1303](W1303-a-stored-batch-got-404.md) | Fixed | A stored batch's retry got 404 after a `mv` |
+| [W1304](W1304-a-batch-held-before-its-gateway.md) | **Open** | A request that is held up before it reaches its gateway can act after later ones |
 | [W325](W325-a-late-request-for-an-epoch.md) | Fixed | A late request for an epoch fenced the only running shipper |
 | [W326](W326-otlp-changed-doubles.md) | Fixed | OTLP's JSON changed one double in nine |
 | [W327](W327-tombstones-and-timestamps-in-a-copy.md) | Fixed | A tombstone read as an empty value, and a copy in JSON lost timestamps |

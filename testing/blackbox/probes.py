@@ -103,7 +103,7 @@ def gateway(c, _rng):
     for rest in (b"Content-Length: 99\r\n\r\nno\n", b"Transfer-Encoding: chunked\r\n\r\n3\r\nno\n\r\n"):
         send(c.gateway, b"POST /v1/files/g HTTP/1.1\r\nHost: x\r\nContent-Type: text/plain\r\n" + rest)
     expect("refused bodies leave nothing", request(c, "GET", "/g"), (200, b'a\r\nb\nc\nd\ne\nf\n1.0\n{"a" : 2}\n'))
-    producer = {"Tallyfs_Producer": "p", "Tallyfs_Sequence": "1"}
+    producer = {"Tallyfs_Producer": "p", "Tallyfs_Sequence": "1", "Tallyfs_Sequence_Never_Restarts": "true"}
     for body in (b"one", b"one", b"two"):
         request(c, "POST", "/r", body, **producer)
     expect("only a true repeat is dropped", request(c, "GET", "/r"), (200, b"one\ntwo\n"))

@@ -113,6 +113,7 @@ class ReleasedCluster:
             "Content-Type": "text/plain",
             "Tallyfs-Producer": "till",
             "Tallyfs-Sequence": str(sequence),
+            "Tallyfs-Sequence-Never-Restarts": "true",
         }
         with contextlib.closing(http.client.HTTPSConnection(GATEWAY, context=context, timeout=TIMEOUT)) as connection:
             connection.request("POST", f"/v1/files{path}", "\n".join(lines).encode(), headers)

@@ -11,7 +11,7 @@ import resource
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -32,7 +32,7 @@ def append_memory(gateway):
 
 
 def numbered(sequence, producer="crawler-7"):
-    return {"Tallyfs-Producer": producer, "Tallyfs-Sequence": str(sequence)}
+    return {"Tallyfs-Producer": producer, "Tallyfs-Sequence": str(sequence), "Tallyfs-Sequence-Never-Restarts": "true"}
 
 
 @pytest.mark.parametrize(
@@ -319,15 +319,45 @@ def start_run(gateway, name):
     return lambda sequence: {**numbered(sequence, name), "Tallyfs-Epoch": str(epoch)}
 
 
-def test_a_shipper_that_restarts_its_numbering_loses_no_batch_unless_it_has_no_epoch(cluster, path):
+def test_a_shipper_that_restarts_its_numbering_loses_no_batch_and_is_refused_if_it_has_no_epoch(cluster, path):
     for _ in range(2):
         run = start_run(cluster.gateway, path)
         replies = [cluster.gateway.post(path, b"with an epoch", headers=run(0)) for _ in range(2)]
         assert [(reply.status, reply.getheader("Tallyfs-Repeat")) for reply in replies] == [(200, None), (200, "true")]
     # Without one, a second run sends the very bytes that a retry would.
-    replies = [cluster.gateway.post(path, b"without", headers=numbered(0, path)) for _ in range(2)]
-    assert [(reply.status, reply.getheader("Tallyfs-Repeat")) for reply in replies] == [(200, None), (200, "true")]
-    assert cluster.lines(path) == [b"with an epoch"] * 2 + [b"without"]
+    refused = cluster.gateway.post(path, b"without", headers={"Tallyfs-Producer": path, "Tallyfs-Sequence": "0"})
+    assert refused.status == 400 and "Tallyfs-Epoch" in refused.json["error"]
+    assert cluster.lines(path) == [b"with an epoch"] * 2
+
+
+@pytest.mark.parametrize("becomes_a_directory", [False, True])
+def test_a_stored_batchs_retry_is_answered_though_its_path_has_no_file(cluster, path, becomes_a_directory):
+    cluster.run("append", f"{path}/orders", input=b"earlier\n")
+    run = start_run(cluster.gateway, path)
+    post = lambda sequence: cluster.gateway.post(f"{path}/orders?create=false", b"paid", headers=run(sequence))
+    first = post(0)
+    cluster.run("mv", f"{path}/orders", f"{path}/orders.1")
+    if becomes_a_directory:
+        cluster.run("mkdir", f"{path}/orders")
+    retry = post(0)
+    assert (retry.status, retry.json) == (200, first.json)
+    assert post(1).status == (409 if becomes_a_directory else 404)
+    assert cluster.lines(f"{path}/orders.1") == [b"earlier", b"paid"]
+
+
+def test_a_batch_that_waited_at_a_paused_gateway_is_not_stored_after_its_retry_and_a_later_one(cluster, path):
+    with cluster.another_gateway() as paused, ThreadPoolExecutor(1) as pool:
+        assert paused.post(path, b"a").status == 200
+        paused.process.send_signal(signal.SIGSTOP)
+        try:
+            late = pool.submit(paused.post, path, b"b")
+            assert not wait([late], timeout=3).done
+            assert [cluster.gateway.post(path, it).status for it in [b"b", b"c"]] == [200, 200]
+        finally:
+            paused.process.send_signal(signal.SIGCONT)
+        assert late.result().status == 503
+        eventually("the gateway takes a batch", lambda: paused.post(path, b"d").status == 200)
+    assert cluster.lines(path) == [b"a", b"b", b"c", b"d"]
 
 
 def test_an_older_run_gets_its_retries_answered_and_appends_nothing_new(cluster, path):

@@ -56,7 +56,7 @@ def test_every_interface_compresses_unless_told_not_to(cluster, fs, path):
     cluster.run("append", f"{path}/command", input=TEXT)
     cluster.run("append", f"{path}/command-none", "--compression", "none", input=TEXT)
     cluster.gateway.post(f"{path}/gateway", TEXT)
-    numbered = {"Tallyfs-Producer": "p", "Tallyfs-Sequence": "1"}
+    numbered = {"Tallyfs-Producer": "p", "Tallyfs-Sequence": "1", "Tallyfs-Sequence-Never-Restarts": "true"}
     with cluster.another_gateway() as other:
         replies = [gateway.post(f"{path}/numbered", TEXT, headers=numbered).json for gateway in [cluster.gateway, other]]
     assert replies == [{"offsets": [record.offset for record in fs.read(f"{path}/numbered")]}] * 2
@@ -77,7 +77,7 @@ def test_every_interface_takes_keys_headers_and_the_largest_record(cluster, fs, 
     query = urlencode({"key": "é", "headers": '{"trace": "2"}'})
     assert cluster.gateway.post(f"{path}?{query}", large, "application/octet-stream").status == 200
     for key in ["k", "k", "another"]:
-        cluster.gateway.post(f"{path}?key={key}", b"b", headers={"Tallyfs-Producer": "p", "Tallyfs-Sequence": "1"})
+        cluster.gateway.post(f"{path}?key={key}", b"b", headers={"Tallyfs-Producer": "p", "Tallyfs-Sequence": "1", "Tallyfs-Sequence-Never-Restarts": "true"})
     assert cluster.gateway.post(path, large + b"x", "application/octet-stream").status == 413
     for bad in ["[]", '{"": "x"}']:
         assert cluster.gateway.post(f"{path}?{urlencode({'headers': bad})}", b"x").status == 400
@@ -117,7 +117,7 @@ def test_the_gateway_takes_whole_bodies_in_zstd_and_deflate(cluster, path):
 
 
 def test_a_gateway_that_doesnt_compress_takes_large_records_in_numbered_batches(cluster, path):
-    records, label = [b"a", b"x" * 300_000, b"b"], {"Tallyfs-Producer": "p", "Tallyfs-Sequence": "1"}
+    records, label = [b"a", b"x" * 300_000, b"b"], {"Tallyfs-Producer": "p", "Tallyfs-Sequence": "1", "Tallyfs-Sequence-Never-Restarts": "true"}
     with cluster.another_gateway("--compression", "none") as plain, cluster.another_gateway("--compression", "zstd") as packing:
         first, retry = (gateway.post(path, b"\n".join(records), headers=label) for gateway in [plain, packing])
     assert (first.status, retry.json, retry.headers["Tallyfs-Repeat"]) == (200, first.json, "true")

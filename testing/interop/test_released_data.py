@@ -380,6 +380,6 @@ def test_a_migrated_cluster_has_the_features_of_level_2_before_it_is_finalized(r
 
 def test_a_numbered_batch_with_an_oversized_line_is_recognised_after_its_gateways_upgrade():
     with Cluster.start(servers=3, binary=release_0_3_0()) as cluster, cluster.another_gateway() as upgraded:
-        label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": "0"}
+        label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": "0", "Tallyfs-Sequence-Never-Restarts": "true"}
         first, retry = (it.post("/f", b"paid\n" + b"z" * (2 << 20), headers=label) for it in [cluster.gateway, upgraded])
         assert (retry.json["offsets"], retry.headers["Tallyfs-Repeat"]) == (first.json["offsets"], "true")

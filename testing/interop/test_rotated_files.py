@@ -377,7 +377,7 @@ def test_a_forked_appender_follows_its_file(fs, path):
 @pytest.mark.parametrize("moved", ["/orders/current", "/orders"])
 def test_a_numbered_batchs_retry_follows_its_file(cluster, fs, path, moved):
     def post(name, sequence):
-        label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": sequence}
+        label = {"Tallyfs-Producer": "till", "Tallyfs-Sequence": sequence, "Tallyfs-Sequence-Never-Restarts": "true"}
         reply = cluster.gateway.post(f"{path}{name}?key={sequence}", (b"x" * 200_000 + b"\n") * 8, headers=label)
         return reply.json["offsets"], reply.headers["Tallyfs-Repeat"]
 

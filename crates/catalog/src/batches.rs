@@ -9,7 +9,7 @@ use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, IsSoleSender, Placement, RETRY_WINDOW, Untraceable,
 };
 use protocol::messages::producers::ProducerEpoch;
-use protocol::{Access, FileId, Fingerprint, LeaseId, LogIndex, Offset, Refusal, Rights, WriterId};
+use protocol::{Access, FileId, Fingerprint, LeaseId, LogIndex, Offset, Refusal, Rights, Version, WriterId};
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
@@ -239,22 +239,25 @@ impl Catalog {
         claim
     }
 
-    /// Sends a retry after its file, if that has been renamed and the caller may still append to it.
+    /// Sends a retry after its file, if that has been renamed.
     fn redirection(&self, alias: Fingerprint, file_at_path: FileId) -> Option<Claim> {
-        let claims = self
-            .batches
-            .by_alias
-            .range((self.caller, alias, LogIndex(0))..=(self.caller, alias, LogIndex(u64::MAX)));
+        let (file, lost_through) = self.file_of_batch(self.caller, alias)?;
+        (file != file_at_path).then_some(Claim::Elsewhere { added: Added, file, lost_through })
+    }
+
+    /// The file that a batch was first sent to, and its last loss of history, if the batch's owner may still append to it.
+    pub fn file_of_batch(&self, owner: Owner, alias: Fingerprint) -> Option<(FileId, Version)> {
+        let claims =
+            self.batches.by_alias.range((owner, alias, LogIndex(0))..=(owner, alias, LogIndex(u64::MAX)));
         let may_append = |file| {
-            self.caller.is_none_or(|token| {
+            owner.is_none_or(|token| {
                 self.authorise_id(token, Access::File(Rights::APPEND, file), self.now()).is_ok()
             })
         };
-        let (file, lost_through) = claims
+        claims
             .map(|(.., index)| &self.batches.by_claim[index])
             .filter(|batch| self.uptime() < batch.expiry && may_append(batch.id.file))
-            .find_map(|batch| Some((batch.id.file, self.live_file(batch.id.file).ok()?.lost_through)))?;
-        (file != file_at_path).then_some(Claim::Elsewhere { added: Added, file, lost_through })
+            .find_map(|batch| Some((batch.id.file, self.live_file(batch.id.file).ok()?.lost_through)))
     }
 
     pub(super) fn claim_batch(&mut self, request: ClaimBatch) -> Result<Claim, Refusal> {

@@ -74,9 +74,10 @@ impl InOrder<Append> for Server {
         if replica.primary.is_none() && records.count() > 0 {
             replica.audience.lock().add(client, &responder);
         }
+        let fence = request.fence.0;
         let call =
             AppendCall { responder, file, records: records.count(), payload_bytes, arrived, _credit: credit };
-        let append = IncomingAppend { call, records: records.sent_with(token), arrived, client };
+        let append = IncomingAppend { call, records: records.sent_with(token), arrived, client, fence };
         replica.driver.add(|inputs| inputs.appends.push((request.lease, append)));
     }
 }

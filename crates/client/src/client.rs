@@ -49,6 +49,7 @@ pub(crate) struct Shared {
     pub control: Pool,
     pub identity: Identity,
     pub senders: FileSenders,
+    pub tickets: crate::relayed::appends::Tickets,
     pub lead_permits: parking_lot::Mutex<crate::time_leads::LeadPermits>,
     pub primary_checks: WeakMap<Incarnation, PrimaryCheck>,
     pub replica_selector: ReplicaSelector,
@@ -134,7 +135,7 @@ impl Client {
             Some(file_tokens) => identity.with_authorization_source(file_tokens),
             None => identity,
         };
-        let appending = identity.patient().resetting(config.resets_append_connections);
+        let appending = identity.patient().resetting(config.relays_appends);
         let shared = Shared {
             lead_permits: Default::default(),
             config,
@@ -146,6 +147,7 @@ impl Client {
             control: Pool::new(identity.clone()),
             identity,
             senders: FileSenders::default(),
+            tickets: Default::default(),
             primary_checks: WeakMap::default(),
             replica_selector: ReplicaSelector::default(),
         };
@@ -314,7 +316,11 @@ impl Client {
 
     async fn send_change_as<R: Request>(&self, purpose: Purpose, request: &R) -> Result<R::Reply, Error> {
         self.refuse_in_snapshot("changed")?;
-        match self.shared.coordinators.call_as(purpose, request, self.config().timeout).await {
+        let outcome = match crate::relayed::current_request() {
+            Some(relayed) => Box::pin(self.send_relayed_change(purpose, request, &relayed)).await,
+            None => self.shared.coordinators.call_as(purpose, request, self.config().timeout).await,
+        };
+        match outcome {
             Err(error @ CallError::Refused(_)) if error.is_in_doubt() => {
                 Err(Error::Unknown(error.to_string()))
             }

@@ -66,9 +66,10 @@ pub struct Config {
     /// The budget that large packs and consumers' batches are charged to. A reader that the budget
     /// refuses fails with [`Error::Unavailable`](crate::Error::Unavailable). By default there is none.
     pub reader_memory: Option<Arc<dyn ReaderMemory>>,
-    /// An append that is stuck in this machine's kernel is dropped when its connection closes.
+    /// It appends for a gateway's clients. Its appends then have fences, and one that is stuck in this machine's kernel is
+    /// dropped when its connection closes or the process dies (S25).
     #[doc(hidden)]
-    pub resets_append_connections: bool,
+    pub relays_appends: bool,
     /// The most that a reader which allows repeats searches for a resent record's first copy, besides what it has read (S16).
     pub look_back_bytes_max: u64,
     /// How long after its first send a record may be stored again. A trim to a cursor keeps what was written that long
@@ -103,7 +104,7 @@ impl Default for Config {
             locate_chunks: 1024,
             finalize_timeout: Duration::from_secs(3),
             reader_memory: None,
-            resets_append_connections: false,
+            relays_appends: false,
             look_back_bytes_max: 256 << 20,
             resend_window: protocol::messages::layout::DEFAULT_RESEND_WINDOW,
         }

@@ -92,6 +92,7 @@ mod lines;
 mod locations;
 mod parse_time;
 mod read;
+mod relayed;
 mod snapshots;
 mod time_leads;
 mod trash;
@@ -120,6 +121,9 @@ pub use protocol::messages::snapshots::SnapshotInfo;
 pub use protocol::messages::width::{Bucket, WidthInfo, WidthLimits};
 pub use protocol::pack::{Compression, NewRecord};
 pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Sequence, Token, WriterId};
+// For the gateways.
+#[doc(hidden)]
+pub use relayed::{Absences, RelayedRequest};
 pub use rpc::Credentials;
 // For the Kafka port, which passes packs on as they are stored.
 #[doc(hidden)]

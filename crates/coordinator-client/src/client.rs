@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use protocol::level::{Added, OUTDATED_CLUSTER};
 use protocol::messages::consumers::{ChangeConsumer, ClaimRange, CommitRange};
+use protocol::messages::fences::LeaderTime;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::FindLeader;
 use protocol::messages::relay::{Hop, RELAYED_METHOD_BASE, Relayed, can_be_relayed};
@@ -123,8 +124,19 @@ impl CoordinatorClient {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
+        self.call_expiring(purpose, request, None, timeout).await
+    }
+
+    /// Like [`call_as`](Self::call_as), and the leader refuses every attempt that reaches it after `expiry` (S25).
+    pub async fn call_expiring<R: Request>(
+        &self,
+        purpose: Purpose,
+        request: &R,
+        expiry: Option<LeaderTime>,
+        timeout: Duration,
+    ) -> Result<R::Reply, CallError> {
         if request.access() == Access::Chunkserver {
-            return self.caller.call(purpose, request, timeout).await;
+            return self.caller.call(purpose, request, expiry, timeout).await;
         }
         if self.caller.is_client {
             self.keep_checking_front();
@@ -133,7 +145,7 @@ impl CoordinatorClient {
         // its own, since its future may be put aside unpolled, as a reader's is between two records, and would then keep the
         // other calls out.
         let (caller, request) = (self.caller.clone(), request.clone());
-        Task::spawn(async move { caller.call(purpose, &request, timeout).await }).await
+        Task::spawn(async move { caller.call(purpose, &request, expiry, timeout).await }).await
     }
 
     fn keep_checking_front(&self) {
@@ -147,7 +159,7 @@ impl CoordinatorClient {
     /// Hears from the leader, if there is one within `timeout`, so that the caller's identity has the cluster's level.
     pub async fn learn_level(&self, timeout: Duration) {
         let from = self.caller.members.lock().turn();
-        match self.caller.call(Purpose::Query, &FindLeader, timeout).await {
+        match self.caller.call(Purpose::Query, &FindLeader, None, timeout).await {
             Ok(_) => self.caller.members.lock().handle_search_succeeded(),
             Err(_) => self.caller.members.lock().handle_search_failed(from),
         }
@@ -186,6 +198,7 @@ impl Caller {
         &self,
         purpose: Purpose,
         request: &R,
+        expiry: Option<LeaderTime>,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
         let began = runtime::now();
@@ -230,7 +243,7 @@ impl Caller {
             let limit = attempt_timeout.max(needed).min(deadline - sent).max(at_least);
             let connection = self.pool.get(&addr);
             let is_new = !connection.is_established();
-            let outcome = self.attempt(purpose, &connection, &route, request, limit).await;
+            let outcome = self.attempt(purpose, &connection, &route, request, expiry, limit).await;
             let delay = sent.elapsed().saturating_sub(R::MAX_WAIT);
 
             let failure = outcome.as_ref().err();
@@ -384,6 +397,7 @@ impl Caller {
         connection: &Connection,
         route: &Route,
         request: &R,
+        expiry: Option<LeaderTime>,
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
         let discovery = async {
@@ -409,12 +423,13 @@ impl Caller {
                     answer => drop(answer?),
                 }
             }
-            let Route::Front { relay_to: Some(leader), .. } = route else {
-                return connection.call(request, limit).await;
+            let hop = match route {
+                // The follower aborts this call by itself if its leader changes.
+                Route::Front { relay_to: Some(leader), .. } => Hop::ToFollower { leader: leader.clone() },
+                _ if expiry.is_some() => Hop::Direct(Added),
+                _ => return connection.call(request, limit).await,
             };
-            // The follower aborts this call by itself if its leader changes.
-            let relayed =
-                Relayed { hop: Hop::ToFollower { leader: leader.clone() }, request: request.clone() };
+            let relayed = Relayed { hop, request: request.clone(), expiry: expiry.into() };
             Box::pin(connection.call(&relayed, limit)).await
         };
         tokio::select! {

@@ -21,6 +21,7 @@ use serde_json::Value;
 
 use crate::Shared;
 use crate::failure::Failure;
+use crate::fence::Date;
 use crate::passed_gaps::PassedGaps;
 use crate::quota::Claim;
 use crate::read::Format;
@@ -56,6 +57,7 @@ pub enum Action {
 pub async fn next_batch(
     State(shared): State<Arc<Shared>>,
     Target(path): Target,
+    date: Date,
     Admitted { session, deadline, request_claim }: Admitted,
     Parameters(options): Parameters<Options>,
 ) -> Result<Response, Failure> {
@@ -71,7 +73,9 @@ pub async fn next_batch(
         ..ConsumeOptions::default()
     };
     let opening = session.client.consumer(&options.name, path.as_str(), consume_options);
-    let mut consumer = deadline.run("opening the consumer", opening).await?;
+    let mut consumer = deadline
+        .run("opening the consumer", date.request(&shared, None, deadline).0.carry_out(opening))
+        .await?;
     let wait = Duration::from_secs(options.wait.into()).min(shared.config.timeout / 2);
     let batch = deadline.run("reading the batch", consumer.poll(wait)).await;
     consumer.close().await;

@@ -7,6 +7,8 @@ use protocol::{Fingerprint, Version};
 
 use crate::failure::Failure;
 
+const NEVER_RESTARTS: &str = "Tallyfs-Sequence-Never-Restarts";
+
 /// The name that a shipper gives itself, and the number that it gives a batch. The name alone keeps its batches in order.
 /// Only a batch with both can be a repeat.
 pub struct Label {
@@ -22,10 +24,16 @@ impl Label {
         if epoch.is_some() && sequence.is_none() {
             return Err(Failure::bad("Tallyfs-Epoch needs Tallyfs-Sequence"));
         }
+        let never_restarts = headers.get(NEVER_RESTARTS).is_some_and(|it| it == "true");
         match (headers.get("tallyfs-producer"), sequence) {
             (None, None) => Ok(None),
             (None, Some(_)) => Err(Failure::bad("Tallyfs-Sequence needs Tallyfs-Producer")),
             (Some(producer), _) if producer.is_empty() => Err(Failure::bad("Tallyfs-Producer is empty")),
+            // After a restart, an equal batch under a number that has been used would be taken for a retry, and dropped.
+            (Some(_), Some(_)) if epoch.is_none() && !never_restarts => Err(Failure::bad(format_args!(
+                "Tallyfs-Sequence needs a Tallyfs-Epoch, from POST /v1/producers/NAME, or else \"{NEVER_RESTARTS}: true\" \
+                 if this producer never uses a number again"
+            ))),
             (Some(producer), sequence) => {
                 Ok(Some(Self { producer: producer.as_bytes().to_vec(), sequence, epoch }))
             }

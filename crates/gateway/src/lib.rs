@@ -8,6 +8,7 @@ mod append;
 mod batch;
 mod consumers;
 mod failure;
+mod fence;
 mod json;
 mod label;
 mod list;
@@ -103,6 +104,7 @@ struct Shared {
     config: Config,
     certificate: Option<Certificate>,
     sessions: Sessions,
+    absences: Arc<client::Absences>,
     allowed_hosts: AllowedHosts,
     /// A request holds its connection until its reply has been taken.
     requests: Arc<Quota>,
@@ -118,6 +120,7 @@ impl Shared {
         let memory = Quota::new(config.memory_bytes, "bytes for appends and reads under way (--memory)");
         Self {
             sessions: Sessions::new(coordinators, certificate.clone(), &config, &memory),
+            absences: client::Absences::watch(),
             certificate,
             allowed_hosts,
             requests: Quota::new(config.connections.clients, "requests at once (--max-connections)"),

@@ -24,6 +24,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::failure::Failure;
+use crate::fence::Dating;
 use crate::upload::Upload;
 use crate::{Shared, StartOptions};
 
@@ -133,6 +134,7 @@ async fn accept(
 }
 
 async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, shared: Arc<Shared>) {
+    let mut dating = Dating::new(&shared.absences);
     _ = socket.set_nodelay(true);
     _ = notice_silence(&socket, shared.config.stall_timeout);
     let (reader, writer) = socket.into_split();
@@ -141,6 +143,7 @@ async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, 
         let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, certificate.credentials.transport.accept(stream));
         let Ok(Ok((private, role))) = handshake.await else { return };
         stream = private;
+        dating.handle_handshake();
         if let Some(role) = role {
             routes = routes.layer(Extension(role));
         }
@@ -150,6 +153,7 @@ async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, 
     let idle_timeout = shared.config.header_timeout;
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(permit.clone());
+        request.extensions_mut().insert(dating.next_request());
         routes.call(Upload::wrap(request, idle_timeout))
     });
     let mut http = http1::Builder::new();

@@ -48,7 +48,7 @@ pub struct Sessions {
 pub struct Session {
     pub client: Client,
     pub owner: Owner,
-    token: Option<TokenId>,
+    pub token: Option<TokenId>,
     /// When the cluster was last asked about the token, and found it good.
     checked: Mutex<Option<Instant>>,
     /// A token's share of [`Config::unpackers`].
@@ -189,6 +189,7 @@ impl Session {
             client::Config {
                 timeout: config.timeout,
                 reader_memory: Some(share),
+                relays_appends: true,
                 ..client::Config::default()
             },
             token.map(tls::for_token),

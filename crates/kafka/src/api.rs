@@ -71,8 +71,6 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         {
             Err(Hangup::because("this gateway is cut off from the cluster"))
         }
-        // It may name the high watermark, and so take records that were produced after its retry.
-        ApiKey::DeleteRecords if call.context.may_have_been_overtaken => Err(Hangup::overtaken()),
         // Producing.
         ApiKey::Produce => crate::produce::produce(call).await,
         ApiKey::InitProducerId => call.answer(crate::produce::init_producer_id),
@@ -81,13 +79,13 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         ApiKey::Fetch => fetch::handle(call),
         ApiKey::ListOffsets => call.answer(fetch::offsets::handle),
         ApiKey::DescribeCluster => call.answer(metadata::describe_cluster),
-        ApiKey::CreateTopics => call.answer(admin::topics::create),
-        ApiKey::DeleteTopics => call.answer(admin::topics::delete),
-        ApiKey::CreatePartitions => call.answer(admin::topics::create_partitions),
-        ApiKey::DeleteRecords => call.answer(admin::records::delete),
+        ApiKey::CreateTopics => call.answer_change(admin::topics::create),
+        ApiKey::DeleteTopics => call.answer_change(admin::topics::delete),
+        ApiKey::CreatePartitions => call.answer_change(admin::topics::create_partitions),
+        ApiKey::DeleteRecords => call.answer_change(admin::records::delete),
         ApiKey::DescribeConfigs => call.answer(admin::configs::describe),
-        ApiKey::AlterConfigs => call.answer(admin::configs::replace),
-        ApiKey::IncrementalAlterConfigs => call.answer(admin::configs::alter),
+        ApiKey::AlterConfigs => call.answer_change(admin::configs::replace),
+        ApiKey::IncrementalAlterConfigs => call.answer_change(admin::configs::alter),
         ApiKey::DescribeLogDirs => call.answer(admin::log_dirs::describe),
         ApiKey::DescribeAcls => call.answer(admin::describe_acls),
         // Groups.
@@ -197,6 +195,21 @@ impl Call {
     {
         let response = handler(self.context.clone(), self.decode()?);
         Ok(self.reply(response))
+    }
+
+    /// Like [`answer`](Self::answer), for a request that changes the cluster. Whatever `handler` changes is fenced (S25).
+    fn answer_change<R, F>(self, handler: impl FnOnce(Context, R) -> F) -> Result<Reply, Hangup>
+    where
+        R: Request,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        if self.context.is_stale {
+            return Err(Hangup::overtaken());
+        }
+        self.answer(|context, request| {
+            let work = handler(context.clone(), request);
+            async move { context.make_changes(work).await }
+        })
     }
 
     pub fn reply<R: Encodable + HeaderVersion>(

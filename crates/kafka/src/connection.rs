@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use client::RelayedRequest;
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::StrBytes;
-use protocol::messages::topics::RegisterGateway;
 use rpc::{ConnectionPermit, HANDSHAKE_TIMEOUT, MemoryBudget, Reservation, StallTimer};
 use runtime::Instant;
 use runtime::net::{ReadHalf, Stream, WriteHalf};
@@ -34,19 +34,20 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 type Owed = (Reply, OwnedSemaphorePermit);
 
 pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, broker: Arc<Broker>) {
+    let mut last_heard = broker.registry.absences.earliest_connect();
     if let Some(certificate) = &broker.certificate {
         match within(HANDSHAKE_TIMEOUT, certificate.credentials.transport.accept(stream)).await {
             Ok((private, _)) => stream = private,
             Err(error) => return tracing::debug!(%peer, %error, "a Kafka client failed to begin TLS"),
         }
+        last_heard = runtime::now();
     }
     let session = broker.sessions.anonymous();
     let requests = Requests {
         reader: BufReader::new(stream.reader),
         login: Login::new(broker.certificate.is_some(), permit),
         in_flight: Arc::new(Semaphore::new(IN_FLIGHT_MAX as usize)),
-        last_read: runtime::now(),
-        last_read_in_tenure: broker.registry.latest_tenure(),
+        last_heard,
         context: Context {
             connected_in_tenure: broker.registry.latest_tenure(),
             broker: broker.clone(),
@@ -58,7 +59,9 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             feeds: Arc::default(),
             failures: Arc::default(),
             has_timed_out_in_lapse: Arc::default(),
-            may_have_been_overtaken: false,
+            date: last_heard,
+            is_stale: false,
+            changes_deadline: Arc::new(Instant::BOOT.into()),
             has_excused_heartbeat: Arc::default(),
         },
     };
@@ -73,8 +76,8 @@ struct Requests {
     reader: BufReader<ReadHalf>,
     login: Login,
     in_flight: Arc<Semaphore>,
-    last_read: Instant,
-    last_read_in_tenure: u64,
+    /// When the client was last known to be using this connection.
+    last_heard: Instant,
     context: Context,
 }
 
@@ -97,14 +100,13 @@ impl Requests {
         Ok(())
     }
 
-    /// K3: a gateway can't tell its own lapse from the coordinators' outage, but in the latter a busy client's requests keep coming.
+    /// S25: nothing tells the last of the requests that have waited from the first new one, so those after a stale one are stale too.
     fn note_read(&mut self) {
-        let registry = &self.context.broker.registry;
-        let was_silent = self.last_read.elapsed() >= RegisterGateway::TIMEOUT;
-        let has_lapsed = registry.names_only_others() || registry.latest_tenure() != self.last_read_in_tenure;
-        self.context.may_have_been_overtaken |= was_silent && has_lapsed;
-        self.last_read = runtime::now();
-        self.last_read_in_tenure = registry.latest_tenure();
+        self.context.date = self.context.broker.registry.absences.earliest_send(self.last_heard);
+        self.context.is_stale = self.context.date.elapsed() >= RelayedRequest::PATIENCE;
+        if !self.context.is_stale {
+            self.last_heard = runtime::now();
+        }
     }
 
     async fn read_frame(&mut self) -> Result<(Bytes, Reservation), Hangup> {
@@ -135,7 +137,11 @@ impl Requests {
         }
         let call = Call::new(frame, memory, self.context.clone())?;
         match call.key {
-            ApiKey::ApiVersions => api::versions(call),
+            ApiKey::ApiVersions => {
+                // A client that has given up sends nothing after the answer.
+                self.last_heard = runtime::now();
+                api::versions(call)
+            }
             ApiKey::SaslHandshake => self.login.handshake(call),
             ApiKey::SaslAuthenticate => self.login.authenticate(call, &mut self.context).await,
             _ => {

@@ -25,7 +25,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use client::RelayedRequest;
 use kafka_protocol::protocol::StrBytes;
+use protocol::messages::fences::SenderId;
 use protocol::{Addr, FilePath};
 use rpc::{Account, MemoryBudget, Scheduler};
 use tls::Certificate;
@@ -128,13 +130,43 @@ pub struct Context {
     failures: Arc<produce::Failures>,
     /// A batch on its connection has timed out while the gateway was out of touch with the leader.
     has_timed_out_in_lapse: Arc<AtomicBool>,
-    /// Nothing was read from its connection for a while around a lapse, so its client may have gone on through another gateway.
-    may_have_been_overtaken: bool,
+    /// When the request may have been sent, which is before it was read if this gateway has been away (S25).
+    date: runtime::Instant,
+    /// It may have waited for so long that its client has gone on through another gateway.
+    is_stale: bool,
+    /// Until when the changes that its connection has had answered keep the next one alive.
+    changes_deadline: Arc<parking_lot::Mutex<runtime::Instant>>,
     /// Its connection's last heartbeat during a lapse was accepted.
     has_excused_heartbeat: Arc<AtomicBool>,
 }
 
+/// A client waits for about this long by default.
+const CHANGES_TIME_MAX: Duration = Duration::from_secs(30);
+
 impl Context {
+    /// Runs `work` with its changes fenced (S25). A client may give up on one without closing its connection, so it expires soon
+    /// after its date, or after the change ahead of it.
+    async fn make_changes<T>(&self, work: impl Future<Output = T>) -> T {
+        let limit = self.date + CHANGES_TIME_MAX;
+        let deadline = limit.min(*self.changes_deadline.lock()).max(self.date + RelayedRequest::PATIENCE);
+        let request = RelayedRequest::new(&self.broker.registry.absences, None, self.date, deadline)
+            .extendable_to(limit);
+        let output = request.carry_out(work).await;
+        let changes_deadline = &mut *self.changes_deadline.lock();
+        *changes_deadline = request.deadline().max(*changes_deadline);
+        output
+    }
+
+    /// The client, as well as any gateway can tell it from others.
+    fn sender(&self) -> SenderId {
+        let token = self.session.token.map_or(0, |it| it.0).to_le_bytes();
+        let address = match self.peer {
+            IpAddr::V4(address) => address.to_ipv6_mapped(),
+            IpAddr::V6(address) => address,
+        };
+        SenderId::of([&token, &address.octets(), self.client_id.as_bytes()])
+    }
+
     /// Whom the request's memory is charged to.
     pub fn account(&self) -> Account {
         Account { principal: self.session.principal(self.peer), file: None }

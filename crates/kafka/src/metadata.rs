@@ -43,6 +43,12 @@ async fn respond(context: Context, request: MetadataRequest) -> Result<MetadataR
     let may_create = request.allow_auto_topic_creation && !wants_all;
     let described = futures::stream::iter(names).map(|name| describe(&context, &gateways, name, may_create));
     let mut topics: Vec<_> = described.buffered(LOOK_UPS_MAX).collect().await;
+    // No topic can be made for this connection, and the client's next one will do better.
+    let is_unavailable =
+        |it: &MetadataResponseTopic| it.error_code == ResponseError::LeaderNotAvailable.code();
+    if context.is_stale && context.broker.registry.tenure().is_some() && topics.iter().any(is_unavailable) {
+        return Err(Hangup::overtaken());
+    }
     topics.retain(|topic| !wants_all || topic.error_code != ResponseError::UnknownTopicOrPartition.code());
     let broker = |Gateway { id, host, port }| {
         MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port)
@@ -82,7 +88,8 @@ async fn find(context: &Context, name: &str, may_create: bool) -> Result<Arc<Top
     let topics = &context.session.topics;
     match topics.refreshed(name).await {
         Err(ResponseError::UnknownTopicOrPartition) if may_create => {
-            match topics.create(&topics.path_of(name)?, 1, &Default::default(), None).await {
+            let path = topics.path_of(name)?;
+            match context.make_changes(topics.create(&path, 1, &Default::default(), None)).await {
                 Ok(()) | Err(Error::Exists(_)) => topics.fresh(name).await,
                 // A consumer that may only read waits for a producer to make the topic.
                 Err(Error::Forbidden(_)) => Err(ResponseError::UnknownTopicOrPartition),

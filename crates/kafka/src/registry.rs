@@ -4,7 +4,7 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use client::Client;
+use client::{Absences, Client};
 use kafka_protocol::messages::BrokerId;
 use kafka_protocol::protocol::StrBytes;
 use parking_lot::Mutex;
@@ -39,6 +39,7 @@ pub struct Registry {
     view: watch::Sender<View>,
     /// It has the gateway's own credentials.
     pub client: Client,
+    pub absences: Arc<Absences>,
     request: RegisterGateway,
     renewing: Mutex<Option<Task>>,
 }
@@ -67,8 +68,15 @@ impl Registry {
         let root = options.config.root.clone();
         let request = RegisterGateway { added: Added, addr: advertised.clone(), root, is_leaving: false };
         let view = watch::Sender::default();
-        let renewing = Task::spawn(keep_registered(client.clone(), request.clone(), view.clone(), reach));
-        Ok(Self { own, view, client, request, renewing: Mutex::new(Some(renewing)) })
+        let absences = Absences::watch();
+        let renewing = Task::spawn(keep_registered(
+            client.clone(),
+            request.clone(),
+            view.clone(),
+            reach,
+            absences.clone(),
+        ));
+        Ok(Self { own, view, client, absences, request, renewing: Mutex::new(Some(renewing)) })
     }
 
     /// A gateway that has lost touch with the leader sends its clients to the others, if it knows any.
@@ -169,6 +177,7 @@ async fn keep_registered(
     mut request: RegisterGateway,
     view: watch::Sender<View>,
     reach: Arc<Reach>,
+    absences: Arc<Absences>,
 ) {
     let mut last_error = None;
     loop {
@@ -184,6 +193,9 @@ async fn keep_registered(
                     );
                 }
                 view.send_modify(|view| view.handle_list(list, sent, should_withdraw || request.is_leaving));
+                if !request.is_leaving {
+                    absences.handle_registered(sent);
+                }
                 request.is_leaving = should_withdraw;
                 last_error = None;
             }

@@ -137,8 +137,7 @@ fn unpackers_per_token() -> usize {
 fn client_for(token: Option<&Token>, options: &StartOptions) -> Client {
     Client::with_credentials(
         options.coordinators.clone(),
-        // K3: a batch that has timed out mustn't reach its primary after its retry and later batches have.
-        client::Config { resets_append_connections: true, ..options.config.client.clone() },
+        client::Config { relays_appends: true, ..options.config.client.clone() },
         token.map(options.config.credentials_for),
     )
 }

@@ -57,7 +57,7 @@ impl Observer {
     ) -> Result<R::Reply, CallError> {
         match token.map(Principal::Token) {
             Some(principal) => {
-                self.ask(Relayed { hop: Hop::ToLeader { principal, retired: None.into() }, request }).await
+                self.ask(Relayed::new(Hop::ToLeader { principal, retired: None.into() }, request)).await
             }
             None => self.ask(request).await,
         }

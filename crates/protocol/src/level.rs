@@ -393,6 +393,14 @@ pub enum Feature {
     /// The consumer of a directory or a pattern has one owner, one epoch and a ledger. A cursor keeps all of its own ledger.
     #[error("managing the consumer of a directory")]
     SetConsumers,
+
+    /// Primaries and the leader refuse a gateway's request whose sender may have given up on it (S25).
+    #[error("fencing relayed requests")]
+    Fences,
+
+    /// A numbered batch's retry finds its file though its path has none (S23).
+    #[error("retries to a path that has no file")]
+    BatchFiles,
 }
 
 impl Feature {
@@ -473,7 +481,8 @@ impl Feature {
             | Self::TokenRenewals
             | Self::Stays
             | Self::ProducerIdBlocks => Level(3),
-            Self::SetConsumers => Level(4),
+
+            Self::SetConsumers | Self::Fences | Self::BatchFiles => Level(4),
         }
     }
 }

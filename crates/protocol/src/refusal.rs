@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::level::Added;
 use crate::messages::consumers::Superseded;
+use crate::messages::fences::{LeaseTime, SenderId};
 use crate::messages::layout::LeaseOffer;
 use crate::{Addr, FileId, FilePath, LogIndex, Offset};
 
@@ -88,6 +89,14 @@ pub enum Refusal {
     /// Like `NoLease`, with the answer that an `AwaitLease` for that lease would get.
     #[error("the lease has ended")]
     Moved(Added<3>, Vec<LeaseOffer>),
+    /// A request that a gateway relayed has come after its expiry (S25).
+    #[error(
+        "the request was held up until its sender may have given up on it, so it wasn't carried out; try again"
+    )]
+    Expired(Added<4>),
+    /// Another gateway has brought records of this sender since the append's date (S25).
+    #[error("a batch was overtaken by a later one of its sender")]
+    Overtaken { added: Added<4>, sender: SenderId, now: LeaseTime },
 }
 
 impl From<Superseded> for Refusal {

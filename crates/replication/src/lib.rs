@@ -10,6 +10,7 @@
 mod config;
 pub mod delays;
 pub mod demand;
+mod fences;
 pub mod frames;
 pub mod inflights;
 mod leader_clock;

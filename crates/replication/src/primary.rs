@@ -7,12 +7,14 @@ use std::time::Duration;
 use protocol::frame::FrameKey;
 use protocol::level::{Added, Level};
 use protocol::messages::data::{Appended, CommitMark};
+use protocol::messages::fences::AppendFence;
 use protocol::messages::heartbeat::{Assignment, Cause, Close, Idling, LeaseReport, Progress, Release};
 use protocol::messages::replication::{Confirm, Replicate};
 use protocol::{ChunkIndex, ChunkSize, Incarnation, LeaseId, Offset, Refusal, TimeOfDay};
 
 use crate::delays::DelayMeter;
 use crate::demand::{Demand, DemandMeter, Queue};
+use crate::fences::Fences;
 use crate::frames::{Batch, Records};
 use crate::inflights::Inflights;
 use crate::output::Outputs;
@@ -42,6 +44,8 @@ pub struct IncomingAppend<A> {
     pub arrived: Instant,
     /// The same for all appends on one connection.
     pub client: u64,
+    /// A gateway's terms (S25).
+    pub fence: Option<Box<AppendFence>>,
 }
 
 /// A request for the commit mark, for as long as it is waiting.
@@ -63,6 +67,9 @@ pub(crate) struct Primary<A> {
     idling: Idling,
     /// The longest time between two appends.
     longest_pause: Duration,
+    began: Instant,
+    /// `None` until a gateway has used the lease.
+    fences: Option<Box<Fences>>,
     sequencer: Sequencer,
     inflights: Inflights,
     barrier: ReadBarrier,
@@ -119,6 +126,8 @@ impl<A> Primary<A> {
             last_append: now,
             idling: *assignment.idling,
             longest_pause: Duration::ZERO,
+            began: now,
+            fences: None,
             sequencer: Sequencer::new(lease, chunk_size, frame_key, config).storing(*assignment.resends),
             inflights: Inflights::new(chunk_size, lease.first),
             barrier: ReadBarrier::default(),
@@ -142,7 +151,7 @@ impl<A> Primary<A> {
 
     pub fn handle_append(
         &mut self,
-        IncomingAppend { call, records, arrived, client }: IncomingAppend<A>,
+        IncomingAppend { call, records, arrived, client, fence }: IncomingAppend<A>,
         pool: impl EntryPool,
         now: Instant,
         out: &mut Outputs<A>,
@@ -154,8 +163,13 @@ impl<A> Primary<A> {
             self.longest_pause = self.longest_pause.max(now - self.last_append);
         }
         self.last_append = now;
+        if let Some(fence) = fence
+            && let Err(refusal) = self.fences.get_or_insert_default().admit(&fence, (now - self.began).into())
+        {
+            return out.push(Action::Answer(call, Err(refusal)));
+        }
         let Some(writer) = records.headers.first().map(|header| header.writer) else {
-            return out.push(Action::Answer(call, Ok(self.appended())));
+            return out.push(Action::Answer(call, Ok(self.appended(now))));
         };
         let bytes = records.frames.len();
         match self.sequencer.place(records, pool) {
@@ -177,7 +191,7 @@ impl<A> Primary<A> {
                 self.unanswered_bytes += bytes;
                 if repeats > 0 {
                     out.push(Action::Cover("a primary recognises a repeat"));
-                    self.acknowledge(out);
+                    self.acknowledge(now, out);
                 }
             }
             Err(Rejection::Refused(refusal)) => out.push(Action::Answer(call, Err(refusal))),
@@ -243,14 +257,14 @@ impl<A> Primary<A> {
         if let Some(newest) = self.inflights.handle_synced(round, slot) {
             self.barrier.handle_confirmed(newest);
             self.sequencer.handle_commit(self.inflights.committed_chunk());
-            self.acknowledge(out);
+            self.acknowledge(now, out);
             out.push(Action::WakeReads(self.lease));
             self.check_for_surge(now, out);
         }
     }
 
     /// S5: answers every append that is at or below the commit mark, and no other.
-    fn acknowledge(&mut self, out: &mut Outputs<A>) {
+    fn acknowledge(&mut self, now: Instant, out: &mut Outputs<A>) {
         let (commit, mut blank) = (self.inflights.commit(), None);
         while let Some(append) = self.unanswered.pop_front_if(|append| append.end <= commit) {
             assert!(
@@ -258,20 +272,21 @@ impl<A> Primary<A> {
                 "an acknowledged record is committed"
             );
             self.unanswered_bytes -= append.bytes;
-            let blank = blank.get_or_insert_with(|| self.appended()).clone();
+            let blank = blank.get_or_insert_with(|| self.appended(now)).clone();
             let appended = Appended { offsets: append.offsets, ordinals: append.ordinals.into(), ..blank };
             out.push(Action::Answer(append.call, Ok(appended)));
         }
     }
 
     /// An answer with no records, which only gives the commit mark.
-    fn appended(&self) -> Appended {
+    fn appended(&self, now: Instant) -> Appended {
         let commit = self.inflights.commit();
         Appended {
             offsets: Vec::new(),
             commit,
             commit_tag: self.frame_key.commit_tag(self.lease, self.replicas[OWN], commit),
             ordinals: Vec::new().into(),
+            clock: self.fences.is_some().then(|| (now - self.began).into()).into(),
         }
     }
 

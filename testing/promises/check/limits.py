@@ -251,8 +251,8 @@ def epochs(p):
     def count(path):
         return len(c.must("cat", f"/{path}").split())
     statuses = [post("bare", None).status for _ in range(2)]
-    what = f"two runs of a shipper with no epoch send equal first batches, and get {statuses}. The file has {count('bare')}"
-    p.limit(55, count("bare") == 2, what)
+    what = f"two runs of a shipper with no epoch send equal first batches, and get {statuses}."
+    p.expect(55, statuses == [400, 400], what)
     given = []
     for fault in (lambda: None, c.gateway.stop, lambda: c.leader().stop(), lambda: c.kill([*c.nodes, other])):
         reply = c.http("POST", "/v1/producers/f", b"")

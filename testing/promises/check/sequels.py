@@ -66,7 +66,7 @@ def retried_batches(p):
         for n in itertools.takewhile(lambda _: not stop, itertools.count()):
             count, size = (25, 100_000) if rng.random() < 0.02 else (rng.randint(1, 5), 30)  # The larger takes several requests to a primary.
             body = b"\n".join((b"%d.%d.%d " % (name, n, i) + payload("wt"[name >= 4], 100 * n + i, size))[:size] for i in range(count))
-            headers = {"Tallyfs-Producer": f"p{name}", "Tallyfs-Sequence": str(n)}
+            headers = {"Tallyfs-Producer": f"p{name}", "Tallyfs-Sequence": str(n), "Tallyfs-Sequence-Never-Restarts": "true"}
             post = lambda node, body=body, headers=headers: c.http("POST", f"/v1/files{path}", body, headers, node=node, timeout=3).status == 200
             twin = rng.random() < 0.2 and spawn(post, rng.choice(gateways))
             assert until(lambda: post(rng.choice(gateways)) or retries.append(n), 90, 0.05), "a batch got no 200 in 90 s"

@@ -47,8 +47,8 @@ impl Exchange {
     /// The same for an `R` that the leader has answered, whether or not a follower relayed it.
     pub fn granted_by_leader<R: Request>(&self) -> Option<(R, R::Reply)> {
         self.granted::<R>().or_else(|| {
-            let (Relayed { hop, request }, reply) = self.granted::<Relayed<R>>()?;
-            matches!(hop, Hop::ToLeader { .. }).then_some((request, reply))
+            let (Relayed { hop, request, .. }, reply) = self.granted::<Relayed<R>>()?;
+            matches!(hop, Hop::ToLeader { .. } | Hop::Direct(_)).then_some((request, reply))
         })
     }
 

@@ -32,7 +32,8 @@ impl Appender {
         frames: &[Frame],
         terms: PartTerms<'_>,
     ) -> Result<PartOutcome, Error> {
-        let searching = runtime::timeout_at(terms.deadline, self.find_survivors(first, &damage, frames));
+        let searching =
+            runtime::timeout_at(terms.request.deadline(), self.find_survivors(first, &damage, frames));
         let survivors = searching.await.map_err(|_| super::late::still_searching())??;
         let of_records = |(frame, found): (&Frame, Option<Offset>)| {
             let offsets = record_offsets(std::slice::from_ref(frame), &[found.unwrap_or_default()]);

@@ -29,7 +29,7 @@ use super::offers::OfferPicker;
 use super::queue::WriterEntry;
 use super::route::{NO_LEASE, Route, StallChecks, Successors};
 use super::supervisor::supervise;
-use super::writer::{Deadlines, SharedClaim, Writer};
+use super::writer::{Deadline, SharedClaim, Writer};
 use crate::{AppendError, Bucket, Client, Error};
 
 /// A client's senders, by file and bucket. Each is here for as long as it has a writer.
@@ -211,13 +211,13 @@ impl FileSender {
         self: &Arc<Self>,
         claim: SharedClaim,
         frames: &[Frame],
-        deadlines: Deadlines,
+        deadline: &Deadline,
     ) -> Result<(Attached<'_>, Vec<oneshot::Receiver<FrameOutcome>>), Error> {
         let mut writer = Writer::for_claim(claim, self.chunk_size);
         let push = |frame: &Frame| {
             let (sender, outcome) = oneshot::channel();
             let ack = AckSender { outcome: sender, room: 0 };
-            writer.push(frame.clone(), deadlines, ack);
+            writer.push(frame.clone(), deadline.clone(), ack);
             outcome
         };
         let acks = frames.iter().map(push).collect();

@@ -7,7 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use protocol::level::Feature;
 use protocol::messages::data::{Append, Appended};
+use protocol::messages::fences::{AppendFence, LeaseTime};
 use protocol::messages::layout::{LeaseOffer, TaggedCommit};
 use protocol::{Lease, Refusal, WriterId};
 use rpc::{CallError, Connection, Payload};
@@ -21,7 +23,8 @@ use super::late::still_searching;
 use super::offers::OfferPicker;
 use super::queue::{SendQueue, WriterEntry};
 use super::route::{Failure, Route};
-use super::writer::{Batch, Reply, RequestId};
+use super::writer::{Batch, KnownCommitMark, Reply, RequestId};
+use crate::relayed::clock::Reading;
 use crate::{Client, Config, Error};
 
 /// A request of this size fits in one packet on any path, and one of [`FULL_PACKET_BYTES`] fills one on most.
@@ -41,6 +44,8 @@ pub struct LeaseSender {
     pub offered_by: Option<Connection>,
     /// The same for its successors.
     pub successors_offered_by: Option<Connection>,
+    /// The latest reading of the primary's clock, which only a gateway asks for (S25).
+    clock: Option<Reading>,
     /// A request that filled a packet has been answered since the last failure.
     has_carried_full_packets: bool,
     /// `connection` is from the pool for busy leases, and not the usual one.
@@ -66,6 +71,12 @@ pub struct SentRequest {
     receipt: Receipt,
 }
 
+/// Why a batch didn't leave.
+enum Unsent {
+    Failed(SentRequest, CallError),
+    Fenced(SentRequest, Error),
+}
+
 impl LeaseSender {
     pub fn new(route: Route, flood: Flood) -> Self {
         Self {
@@ -76,6 +87,7 @@ impl LeaseSender {
             connection: None,
             offered_by: None,
             successors_offered_by: None,
+            clock: None,
             has_carried_full_packets: false,
             set_apart: false,
             wake_supervisor: Arc::default(),
@@ -122,21 +134,11 @@ impl LeaseSender {
         while self.queue.wire_bytes() < config.wire_bytes
             && let Some((lease, mark)) = self.route.poll_lease(now, config)
         {
+            // An empty request, whose fence never expires, brings back the first reading.
+            let needs_clock =
+                config.relays_appends && self.clock.is_none() && client.known_level().has(Feature::Fences);
+            let mark = KnownCommitMark { is_fresh: mark.is_fresh && !needs_clock, ..mark };
             let send = |writer, batch: Batch<'_, AckSender>| {
-                self.connection.take_if(|connection| connection.is_closed());
-                let connection =
-                    self.connection.get_or_insert_with(|| connect(client, lease, self.set_apart));
-                let request = Append {
-                    lease: lease.id,
-                    writer: batch.writer(),
-                    oldest_outstanding: batch.oldest_outstanding,
-                };
-                let write = |out: &mut Payload| {
-                    for (header, payload) in batch.frames() {
-                        out.copy(&header.encode());
-                        out.share(payload);
-                    }
-                };
                 let receipt =
                     Receipt { lease: lease.id.version, lease_start: lease.first, ..Receipt::default() };
                 let sent = SentRequest {
@@ -146,15 +148,59 @@ impl LeaseSender {
                     bytes: batch.bytes,
                     receipt,
                 };
+                let fence = match config.relays_appends.then(|| client.shared.tickets.take()) {
+                    None => None,
+                    Some(ticket) if needs_clock => {
+                        Some(AppendFence { ticket, expiry: LeaseTime::NEVER, senders: Vec::new() })
+                    }
+                    Some(ticket) => {
+                        batch.fence(ticket, self.clock, now).map_err(|cause| Unsent::Fenced(sent, cause))?
+                    }
+                };
+                self.connection.take_if(|connection| connection.is_closed());
+                let connection =
+                    self.connection.get_or_insert_with(|| connect(client, lease, self.set_apart));
+                let request = Append {
+                    lease: lease.id,
+                    writer: batch.writer(),
+                    oldest_outstanding: batch.oldest_outstanding,
+                    fence: fence.map(Box::new).into(),
+                };
+                let write = |out: &mut Payload| {
+                    for (header, payload) in batch.frames() {
+                        out.copy(&header.encode());
+                        out.share(payload);
+                    }
+                };
                 connection
                     .send_then(&request, batch.bytes, write, on_reply(sent))
-                    .map_err(|error| (sent, error))
+                    .map_err(|error| Unsent::Failed(sent, error))
             };
             match self.queue.send_next(mark, config, send) {
                 Some(Ok(())) => self.route.handle_sent(now),
-                Some(Err((sent, error))) => self.handle_reply(sent, Err(error), now, config),
+                Some(Err(Unsent::Failed(sent, error))) => self.handle_reply(sent, Err(error), now, config),
+                Some(Err(Unsent::Fenced(sent, cause))) => self.handle_fenced(sent, &cause, config),
                 None => return,
             }
+        }
+    }
+
+    /// Fails a writer whose next batch mustn't be sent, once its earlier ones have had their replies.
+    fn handle_fenced(&mut self, unsent: SentRequest, cause: &Error, config: &Config) {
+        self.queue.update(unsent.writer, config, |entry| {
+            let WriterEntry { writer, acks, .. } = entry;
+            writer.handle_reply(unsent.request_id, Reply::Refused, |ack, outcome| {
+                acks.complete(ack, outcome, None)
+            });
+            if !writer.has_failed_request() {
+                entry.fail(cause);
+            }
+        });
+    }
+
+    fn handle_clock(&mut self, time: Option<LeaseTime>, received: Instant) {
+        if let Some(LeaseTime(micros)) = time {
+            self.clock = Some(Reading { time: Duration::from_micros(micros), received });
         }
     }
 
@@ -169,7 +215,8 @@ impl LeaseSender {
             return;
         }
         let reply = match reply {
-            Ok(Appended { offsets, commit, commit_tag, ordinals }) => {
+            Ok(Appended { offsets, commit, commit_tag, ordinals, clock }) => {
+                self.handle_clock(*clock, now);
                 self.route.handle_commit_mark(TaggedCommit { mark: commit, tag: commit_tag }, now, config);
                 self.route.handle_reply_time(now - sent.at, config);
                 self.offered_by = None;
@@ -183,6 +230,20 @@ impl LeaseSender {
                 let receipt =
                     |(nth, offset)| Receipt { offset, ordinal: ordinals.get(nth).copied(), ..sent.receipt };
                 Reply::Stored(offsets.into_iter().enumerate().map(receipt).collect())
+            }
+            Err(CallError::Refused(Refusal::Overtaken { sender, now: time, .. })) => {
+                self.handle_clock(Some(time), now);
+                self.queue.update(sent.writer, config, |it| {
+                    it.writer.handle_overtaken(sent.request_id, sender, now)
+                });
+                Reply::Refused
+            }
+            // It only followed a request that was refused.
+            Err(CallError::Refused(Refusal::OutOfOrder))
+                if config.relays_appends
+                    && self.queue.writer(sent.writer).is_some_and(|it| it.has_failed_request()) =>
+            {
+                Reply::Refused
             }
             // Another gateway has sent this writer's records, so the same request would be refused for ever (K3).
             Err(CallError::Refused(refusal @ (Refusal::OutOfOrder | Refusal::Invalid(_))))

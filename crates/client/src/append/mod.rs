@@ -54,7 +54,7 @@ use self::packer::{Admitted, Packer};
 pub use self::pinned::{PinnedLease, PinnedWriter};
 pub(crate) use self::primary_check::PrimaryCheck;
 pub use self::receipts::Receipt;
-use crate::{AppendError, Bucket, Client, Error};
+use crate::{AppendError, Bucket, Client, Error, RelayedRequest};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
 /// of tiny records is bounded too.
@@ -293,17 +293,16 @@ impl Appender {
     }
 
     /// The second half, which queues the record that was reserved for. Giving its value as `shared_value` too may save a
-    /// copy. A `deadline` replaces `give_up_after` for this record and its pack. Outcomes come in order, so it counts only
-    /// once the earlier records are acknowledged.
+    /// copy. The deadline of a gateway's `request` replaces `give_up_after` for this record and its pack.
     #[doc(hidden)]
     pub fn submit(
         &self,
         reservation: Reservation,
         record: NewRecord<'_>,
         shared_value: Option<&Bytes>,
-        deadline: Option<runtime::Instant>,
+        request: Option<&RelayedRequest>,
     ) -> Result<Ack, Error> {
-        self.submit_with(reservation, record, KafkaFields::default(), shared_value, deadline)
+        self.submit_with(reservation, record, KafkaFields::default(), shared_value, request)
     }
 
     fn submit_with(
@@ -312,7 +311,7 @@ impl Appender {
         record: NewRecord<'_>,
         fields: KafkaFields<'_>,
         shared_value: Option<&Bytes>,
-        deadline: Option<runtime::Instant>,
+        request: Option<&RelayedRequest>,
     ) -> Result<Ack, Error> {
         assert!(Arc::ptr_eq(permit.semaphore(), &self.packer.room), "the reservation is another appender's");
         let ack = self.packer.push(Admitted {
@@ -320,7 +319,7 @@ impl Appender {
             fields,
             shared_value,
             room: permit.num_permits() as u32,
-            deadline,
+            request,
         })?;
         permit.forget();
         Ok(ack)
@@ -332,10 +331,10 @@ impl Appender {
     pub fn fill_pack<'a>(
         &self,
         records: impl Iterator<Item = NewRecord<'a>>,
-        deadline: Option<runtime::Instant>,
+        request: Option<&RelayedRequest>,
     ) -> Option<(usize, Ack)> {
         let valid = records.take_while(|record| check_record(record, self.chunk_size()).is_ok());
-        self.packer.fill(valid.map(|it| (it, it.appended_bytes() + PACKED_RECORD_OVERHEAD_BYTES)), deadline)
+        self.packer.fill(valid.map(|it| (it, it.appended_bytes() + PACKED_RECORD_OVERHEAD_BYTES)), request)
     }
 
     /// Sends every record queued so far, and waits for their outcomes.

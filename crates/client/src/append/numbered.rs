@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use protocol::frame::HEADER_BYTES;
 use protocol::level::{Added, Level};
 use protocol::messages::batches::{
-    BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
+    BatchId, Claim, ClaimBatch, FindBatchFile, FinishBatch, FirstRecord, Placement,
 };
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::messages::producers::{GetUptime, ProducerEpoch, RegisterProducer};
@@ -24,9 +24,9 @@ use tokio::sync::oneshot;
 use super::acks::{self, FrameOutcome};
 use super::damaged::Damage;
 use super::framing::{Frame, Framing};
-use super::writer::{self, Deadlines, SharedClaim};
+use super::writer::{self, Deadline, SharedClaim};
 use super::{Appender, check_record};
-use crate::{AppendError, Bucket, Client, Error, Opened};
+use crate::{AppendError, Bucket, Client, Error, Opened, RelayedRequest};
 
 /// Every sender of a part must make the same packs, so this is no setting.
 const PACK_BYTES: usize = 256 << 10;
@@ -89,7 +89,7 @@ pub(super) struct PartTerms<'a> {
     epoch: Option<ProducerEpoch>,
     /// Only the first part needs its producer's newest epoch, so that a batch that has begun can be finished.
     producer: Option<Fingerprint>,
-    pub deadline: Instant,
+    pub request: &'a RelayedRequest,
 }
 
 pub(super) struct PartOutcome {
@@ -130,15 +130,28 @@ impl Numbering {
 /// Requests for an epoch that are made this close together may take effect in either order.
 const RACING_TIME: std::time::Duration = std::time::Duration::from_millis(250);
 
+fn under_epoch(hash: Fingerprint, epoch: Option<ProducerEpoch>) -> Fingerprint {
+    epoch.map_or(hash, |epoch| Fingerprint::of_parts([hash.as_bytes(), &epoch.0.to_le_bytes()[..]]))
+}
+
 impl Client {
+    /// The file that a batch with this alias was sent to within the last ten minutes, if there was one.
+    #[doc(hidden)]
+    pub async fn file_of_batch(
+        &self,
+        alias: Fingerprint,
+        epoch: Option<ProducerEpoch>,
+    ) -> Result<Option<Opened>, Error> {
+        self.call(&FindBatchFile(Added, under_epoch(alias, epoch))).await
+    }
+
     /// Begins a new run of a producer of numbered batches, and fences its earlier runs.
     ///
-    /// The shipper may have given up on a call that was held up, and got its epoch elsewhere. So the request is dated from the
-    /// start of the call, and fences no later run. A gateway that was paused before that sees the shipper hang up during the
-    /// first round trip, which changes nothing.
+    /// The shipper may have given up on a call that was held up, and got its epoch elsewhere. So the registration has the date
+    /// of the shipper's request (S25), and fences no later run.
     #[doc(hidden)]
     pub async fn register_producer(&self, name: &[u8]) -> Result<ProducerEpoch, Error> {
-        let began = runtime::now();
+        let began = crate::relayed::current_request().map_or_else(runtime::now, |it| it.date());
         let uptime = self.call(&GetUptime(Added)).await?;
         let asked = Some((uptime + RACING_TIME).saturating_sub(began.elapsed()));
         let (nonce, name) = (Nonce(runtime::random()), Fingerprint::of(name));
@@ -158,8 +171,7 @@ impl Appender {
     ///
     /// With an `epoch`, only a batch under the same one is a repeat, and a new batch fails unless the epoch is the newest.
     ///
-    /// Nothing is first sent after `deadline`. A part that is in doubt then is settled before this returns, and the
-    /// producer's next batch waits for that, so as not to overtake it.
+    /// Nothing is sent after `deadline`.
     ///
     /// # Panics
     ///
@@ -179,7 +191,7 @@ impl Appender {
             epoch,
             BatchName { digest, alias: None },
             records,
-            deadline,
+            &RelayedRequest::until(deadline),
         )
         .await
     }
@@ -193,20 +205,17 @@ impl Appender {
         epoch: Option<ProducerEpoch>,
         BatchName { mut digest, mut alias }: BatchName,
         records: &[Bytes],
-        deadline: Instant,
+        request: &RelayedRequest,
     ) -> Result<NumberedOutcome, Error> {
         let record_bytes_max = self.chunk_size().max_record_bytes();
         records.iter().try_for_each(|value| check_record(&NewRecord { value, ..like }, self.chunk_size()))?;
         let name = Fingerprint::of(producer);
-        if let Some(epoch) = epoch {
-            let with_epoch =
-                |hash: Fingerprint| Fingerprint::of_parts([hash.as_bytes(), &epoch.0.to_le_bytes()[..]]);
-            alias = alias.map(with_epoch);
-            digest = with_epoch(digest);
-        }
-        let mut terms = PartTerms { like, epoch, producer: Some(name), deadline };
+        alias = alias.map(|alias| under_epoch(alias, epoch));
+        digest = under_epoch(digest, epoch);
+        let mut terms = PartTerms { like, epoch, producer: Some(name), request };
         let turn = self.sender.numbering.turn_of(name);
-        let _turn = runtime::timeout_at(deadline, turn.lock()).await.map_err(|_| self.timeout_cause())?;
+        let _turn =
+            runtime::timeout_at(request.deadline(), turn.lock()).await.map_err(|_| self.timeout_cause())?;
         let mut outcome = NumberedOutcome {
             offsets: Vec::with_capacity(records.len()),
             record_bytes_max,
@@ -260,8 +269,9 @@ impl Appender {
         batch: BatchId,
         alias: Option<Fingerprint>,
         proposed: FirstRecord,
-        PartTerms { epoch, producer, deadline, .. }: PartTerms<'_>,
+        PartTerms { epoch, producer, request, .. }: PartTerms<'_>,
     ) -> Result<Result<Claimed, Opened>, Error> {
+        let deadline = request.deadline();
         let (client, bucket) = (&self.sender.client, self.bucket_of_batches());
         let producer = producer.zip(epoch).into();
         let request =
@@ -290,7 +300,7 @@ impl Appender {
         &self,
         claimed: Claimed,
         records: &[Bytes],
-        terms @ PartTerms { like, deadline, .. }: PartTerms<'_>,
+        terms @ PartTerms { like, request, .. }: PartTerms<'_>,
     ) -> Result<PartOutcome, Error> {
         let Claimed { batch, proposed, first, state } = claimed;
         let client = &self.sender.client;
@@ -315,7 +325,7 @@ impl Appender {
             tracing::warn!(file = %batch.file, "took a batch for a retry of one whose outcome is unknown");
         }
 
-        let deadlines = Deadlines { unsent: deadline, in_doubt: deadline + RETRY_WINDOW };
+        let deadline = Deadline::Of(vec![request.clone()]);
         let finish = async |placement| {
             client
                 .call_within(&FinishBatch { batch, first, placement }, FINISH_TIMEOUT)
@@ -328,7 +338,7 @@ impl Appender {
             look_back_to,
             first_claim_of: (first == proposed).then_some(batch),
         };
-        let (_writer, acks) = self.sender.append_claimed(claim, &frames, deadlines)?;
+        let (_writer, acks) = self.sender.append_claimed(claim, &frames, &deadline)?;
         match offsets_of(acks).await {
             Ok(offsets) => {
                 if finish(Some(placement_of(&offsets, self.chunk_size()))).await && first == proposed {

@@ -22,8 +22,9 @@ use super::closed_pack::ClosedPack;
 use super::file_sender::FileSender;
 use super::framing::{Frame, Framing, OpenFrame};
 use super::queue::WriterEntry;
-use super::writer::{Deadlines, Writer};
-use crate::{AppendError, Error};
+use super::writer::{Deadline, Writer};
+use crate::relayed::appends::REQUESTS_MAX;
+use crate::{AppendError, Error, RelayedRequest};
 
 /// A program that has awaited this many records one by one will probably await the next. So that is sent at once, which spares
 /// it a pack and a timer.
@@ -70,15 +71,30 @@ struct OpenPack {
     frame: OpenFrame,
     first: Sequence,
     close_at: Instant,
-    /// The earliest that any of its records was given.
-    deadline: Option<Instant>,
+    /// Those that a gateway took its records from.
+    requests: Vec<RelayedRequest>,
     ack: AckSender,
     outcome: SharedOutcome,
 }
 
+impl OpenPack {
+    #[inline]
+    fn add_request(&mut self, request: Option<&RelayedRequest>) {
+        let is_new =
+            |request: &&RelayedRequest| !self.requests.last().is_some_and(|it| it.is_same_as(request));
+        if let Some(request) = request.filter(is_new) {
+            self.requests.push(request.clone());
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.frame.is_full() || self.requests.len() >= REQUESTS_MAX
+    }
+}
+
 struct UnsentPack {
     pack: Arc<ClosedPack>,
-    deadline: Option<Instant>,
+    requests: Vec<RelayedRequest>,
     ack: AckSender,
 }
 
@@ -88,7 +104,7 @@ pub struct Admitted<'a> {
     pub fields: KafkaFields<'a>,
     pub shared_value: Option<&'a Bytes>,
     pub room: u32,
-    pub deadline: Option<Instant>,
+    pub request: Option<&'a RelayedRequest>,
 }
 
 impl Packer {
@@ -125,9 +141,9 @@ impl Packer {
             && open.frame.try_push_with(&admitted.record, admitted.fields)
         {
             open.ack.room += admitted.room;
-            open.deadline = open.deadline.into_iter().chain(admitted.deadline).min();
+            open.add_request(admitted.request);
             let ack = Ack::in_pack(sequence, open.first, open.outcome.clone());
-            if open.frame.is_full() {
+            if open.is_full() {
                 self.close_full(state);
             }
             ack
@@ -149,7 +165,7 @@ impl Packer {
             return Err(self.sender.closing_cause(self.writer));
         }
         let (outcome, receiver) = oneshot::channel();
-        self.send_alone(state, frame, None, AckSender { outcome, room })?;
+        self.send_alone(state, frame, Vec::new(), AckSender { outcome, room })?;
         let sequence = Sequence(state.next_sequence);
         state.next_sequence += 1;
         Ok(Ack::alone(sequence, receiver))
@@ -159,7 +175,7 @@ impl Packer {
     pub fn fill<'a>(
         self: &Arc<Self>,
         records: impl Iterator<Item = (NewRecord<'a>, usize)>,
-        deadline: Option<Instant>,
+        request: Option<&RelayedRequest>,
     ) -> Option<(usize, Ack)> {
         let state = &mut *self.state.lock();
         let open = state.open.as_mut()?;
@@ -178,10 +194,10 @@ impl Packer {
         }
         permit.split(used).expect("no more was used than was offered").forget();
         open.ack.room += used as u32;
-        open.deadline = open.deadline.into_iter().chain(deadline).min();
+        open.add_request(request);
         let ack = Ack::in_pack(Sequence(state.next_sequence), open.first, open.outcome.clone());
         state.next_sequence += count as u64;
-        if open.frame.is_full() {
+        if open.is_full() {
             self.close_full(state);
         }
         Some((count, ack))
@@ -193,12 +209,13 @@ impl Packer {
         first: Sequence,
         admitted: Admitted<'_>,
     ) -> Result<Ack, Error> {
-        let Admitted { record, fields, shared_value, room, deadline } = admitted;
+        let Admitted { record, fields, shared_value, room, request } = admitted;
+        let requests = Vec::from_iter(request.cloned());
         let frame = OpenFrame::new(self.framing(), &record, fields, shared_value);
         let (sender, receiver) = oneshot::channel();
         let ack = AckSender { outcome: sender, room };
         if frame.is_full() {
-            self.send_alone(state, frame.finish(), deadline, ack)?;
+            self.send_alone(state, frame.finish(), requests, ack)?;
             return Ok(Ack::alone(first, receiver));
         }
         let was_awaited = first.0 > 0 && self.progress.after_last_awaited.load(Relaxed) == first.0;
@@ -206,7 +223,7 @@ impl Packer {
         if state.awaited_streak >= AWAITED_STREAK_MIN
             && self.may_send(state.closed_frames, self.progress.completed_frames())
         {
-            self.send_alone(state, frame.finish(), deadline, ack)?;
+            self.send_alone(state, frame.finish(), requests, ack)?;
             return Ok(Ack::alone(first, receiver).reporting_to(self.progress.clone()));
         }
         if self.sender.has_fatal_error() {
@@ -214,7 +231,7 @@ impl Packer {
         }
         let outcome = outcome_of(Arc::downgrade(self), state.closed_frames, receiver).boxed().shared();
         let close_at = runtime::now() + self.linger.unwrap_or(AppendOptions::DEFAULT_LINGER);
-        state.open = Some(OpenPack { frame, first, close_at, deadline, ack, outcome: outcome.clone() });
+        state.open = Some(OpenPack { frame, first, close_at, requests, ack, outcome: outcome.clone() });
         if state.timer.strong_count() == 0 {
             let running = Arc::new(());
             state.timer = Arc::downgrade(&running);
@@ -254,21 +271,21 @@ impl Packer {
     /// Sends the open pack, and all before it.
     fn close(&self, state: &mut State) {
         self.send_all_but(state, 0);
-        if let Some(OpenPack { frame, deadline, ack, .. }) = state.open.take() {
+        if let Some(OpenPack { frame, requests, ack, .. }) = state.open.take() {
             state.closed_frames += 1;
-            self.send_pack(state, frame.finish(), deadline, ack);
+            self.send_pack(state, frame.finish(), requests, ack);
         }
     }
 
     /// Leaves the open pack to another task. If those are behind, this thread compresses it.
     fn close_full(self: &Arc<Self>, state: &mut State) {
-        let Some(OpenPack { frame, deadline, ack, .. }) = state.open.take_if(|it| it.frame.may_compress())
+        let Some(OpenPack { frame, requests, ack, .. }) = state.open.take_if(|it| it.frame.may_compress())
         else {
             return self.close(state);
         };
         let (pack, packer) = (Arc::new(ClosedPack::new(frame)), self.clone());
         state.closed_frames += 1;
-        state.unsent.push_back(UnsentPack { pack: pack.clone(), deadline, ack });
+        state.unsent.push_back(UnsentPack { pack: pack.clone(), requests, ack });
         if state.unsent.len() > DELEGATED_PACKS_MAX {
             pack.finish();
         } else {
@@ -283,8 +300,8 @@ impl Packer {
     /// Sends the oldest packs until only `count` are left, and then any that need no more compressing.
     fn send_all_but(&self, state: &mut State, count: usize) {
         while state.unsent.len() > count || state.unsent.front().is_some_and(|it| it.pack.is_finished()) {
-            let UnsentPack { pack, deadline, ack } = state.unsent.pop_front().expect("there is one");
-            self.send_pack(state, pack.take_frame(), deadline, ack);
+            let UnsentPack { pack, requests, ack } = state.unsent.pop_front().expect("there is one");
+            self.send_pack(state, pack.take_frame(), requests, ack);
         }
     }
 
@@ -292,19 +309,19 @@ impl Packer {
         &self,
         state: &mut State,
         frame: Frame,
-        deadline: Option<Instant>,
+        requests: Vec<RelayedRequest>,
         ack: AckSender,
     ) -> Result<(), Error> {
         self.send_all_but(state, 0);
-        self.send(state, frame, deadline, &mut Some(ack))?;
+        self.send(state, frame, requests, &mut Some(ack))?;
         state.closed_frames += 1;
         Ok(())
     }
 
     /// A pack's records have been taken already, so a refusal goes to their acks.
-    fn send_pack(&self, state: &mut State, frame: Frame, deadline: Option<Instant>, ack: AckSender) {
+    fn send_pack(&self, state: &mut State, frame: Frame, requests: Vec<RelayedRequest>, ack: AckSender) {
         let mut ack = Some(ack);
-        let Err(cause) = self.send(state, frame, deadline, &mut ack) else { return };
+        let Err(cause) = self.send(state, frame, requests, &mut ack) else { return };
         self.room.close();
         let cause = if let Error::AppenderFailed(earlier) = cause { *earlier } else { cause };
         let refusal = state.late_refusal.insert(AppendError::Refused(cause));
@@ -315,17 +332,21 @@ impl Packer {
         &self,
         state: &State,
         frame: Frame,
-        deadline: Option<Instant>,
+        requests: Vec<RelayedRequest>,
         ack: &mut Option<AckSender>,
     ) -> Result<(), Error> {
-        let deadlines = Deadlines::at(deadline.unwrap_or_else(|| runtime::now() + self.give_up_after));
+        let deadline = if requests.is_empty() {
+            Deadline::At(runtime::now() + self.give_up_after)
+        } else {
+            Deadline::Of(requests)
+        };
         let (id, first) = state.inherited.unwrap_or((self.writer, Sequence(0)));
         let new_entry = || {
             let acks = PendingAcks::new(self.room.clone(), self.progress.clone());
             WriterEntry::new(Writer::starting_at(id, first, self.sender.chunk_size), acks)
         };
         self.sender.append(self.writer, new_entry, |writer| {
-            writer.push(frame, deadlines, ack.take().expect("a frame is sent once"));
+            writer.push(frame, deadline, ack.take().expect("a frame is sent once"));
         })
     }
 

@@ -11,7 +11,6 @@ use protocol::frame::Pack;
 use protocol::messages::layout::{AwaitBucketLease, LeaseOffer};
 use protocol::messages::namespace::Opened;
 use protocol::{Addr, LeaseId, RecordNumber, Sequence, WriterId};
-use runtime::Instant;
 use tokio::sync::{Mutex, oneshot};
 
 use super::acks::{AckSender, or_stopped};
@@ -19,8 +18,8 @@ use super::file_sender::FileSender;
 use super::framing::Frame;
 use super::receipts::KnownNumbers;
 use super::route::NO_LEASE;
-use super::writer::{Deadlines, Writer};
-use crate::{Bucket, Client, Error};
+use super::writer::{Deadline, Writer};
+use crate::{Bucket, Client, Error, RelayedRequest};
 
 /// The lease that had a bucket when the leader was asked.
 pub struct PinnedLease {
@@ -51,7 +50,7 @@ impl Client {
         }))
     }
 
-    /// A pack that has timed out may be stuck behind a cut, and would be stored when that heals, however late.
+    /// A pack that has timed out may be stuck behind a cut, and below level 4 would be stored when that heals.
     fn hang_up_if_silent(&self, primary: &Addr) {
         for pool in [&self.shared.appends, &self.shared.floods] {
             if pool.has(primary) && pool.get(primary).is_overdue() {
@@ -84,19 +83,20 @@ impl PinnedWriter {
         pack: Pack,
         payload: Bytes,
         payload_checksum: u32,
-        deadline: Instant,
+        request: &RelayedRequest,
     ) -> impl Future<Output = Result<Option<RecordNumber>, Error>> + use<> {
         let frame = Frame { pack: Some(pack), payload, payload_checksum };
         let (outcome, stored) = oneshot::channel();
         let ack = AckSender { outcome, room: 0 };
-        let queued =
-            self.sender.append_pinned(self.key, |writer| writer.push(frame, Deadlines::at(deadline), ack));
+        let request = request.clone();
+        let deadline = Deadline::Of(vec![request.clone()]);
+        let queued = self.sender.append_pinned(self.key, |writer| writer.push(frame, deadline, ack));
         let (sender, known_numbers) = (self.sender.clone(), self.known_numbers.clone());
         let primary = self.primary.clone();
         async move {
             queued?;
             let stored = or_stopped(stored.await);
-            if stored.is_err() && deadline <= runtime::now() {
+            if stored.is_err() && request.has_ended() {
                 sender.client.hang_up_if_silent(&primary);
             }
             match sender.number_of(stored?, &known_numbers).await {

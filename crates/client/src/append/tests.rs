@@ -15,7 +15,7 @@ use runtime::Instant;
 use super::framing::Frame;
 use super::offers::OfferPicker;
 use super::route::{Failure, Route};
-use super::writer::{Deadlines, KnownCommitMark, Outcome, Reply, RequestId, Writer};
+use super::writer::{Deadline, KnownCommitMark, Outcome, Reply, RequestId, Writer};
 use crate::Config;
 
 fn at(milliseconds: u64) -> Instant {
@@ -52,7 +52,7 @@ impl Harness {
             let sequence = self.writer.outstanding().end;
             self.writer.push(
                 Frame::new(None, Bytes::from_static(b"data")),
-                Deadlines::at(at(sequence)),
+                Deadline::At(at(sequence)),
                 sequence,
             );
         }

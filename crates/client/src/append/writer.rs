@@ -8,6 +8,7 @@ use bytes::Bytes;
 use protocol::frame::{Header, Kind};
 use protocol::messages::batches::{BatchId, FirstRecord};
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
+use protocol::messages::fences::{AppendFence, SenderId, Ticket};
 use protocol::messages::verdicts::{FindRecords, SoughtFrame};
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 
@@ -16,7 +17,9 @@ use runtime::Instant;
 
 use super::framing::Frame;
 use super::late::Question;
-use crate::Config;
+use crate::relayed::appends::{ParallelSenders, REQUESTS_MAX};
+use crate::relayed::clock::Reading;
+use crate::{Config, Error, RelayedRequest};
 
 /// How many records an idle writer keeps room for.
 const IDLE_QUEUE_RECORDS: usize = 16;
@@ -56,6 +59,7 @@ pub struct Writer<T> {
     /// The primary of its present lease may have stored some of its outstanding records.
     has_doubt_here: bool,
     wire_bytes: usize,
+    parallel_senders: ParallelSenders,
 }
 
 /// What all the senders of a numbered batch's part were told.
@@ -77,25 +81,32 @@ enum Lateness {
 }
 
 /// When a writer gives up on a record.
-#[derive(Clone, Copy, Debug)]
-pub struct Deadlines {
-    /// If none of the writer's outstanding records may have been stored.
-    pub unsent: Instant,
-    /// If some may have been. Only this writer can send those again so that readers know them for duplicates (S9).
-    pub in_doubt: Instant,
+#[derive(Clone)]
+pub enum Deadline {
+    At(Instant),
+    /// When the first of the requests ends that a gateway took its records from (S25).
+    Of(Vec<RelayedRequest>),
 }
 
-impl Deadlines {
-    /// The same time for both.
-    pub fn at(deadline: Instant) -> Self {
-        Self { unsent: deadline, in_doubt: deadline }
+impl Deadline {
+    fn time(&self) -> Instant {
+        match self {
+            Self::At(time) => *time,
+            Self::Of(requests) => {
+                requests.iter().map(RelayedRequest::deadline).min().expect("it has a request")
+            }
+        }
+    }
+
+    fn requests(&self) -> &[RelayedRequest] {
+        if let Self::Of(requests) = self { requests } else { &[] }
     }
 }
 
 struct OutstandingRecord<T> {
     frame: Frame,
     sequence: Sequence,
-    deadlines: Deadlines,
+    deadline: Deadline,
     /// The commit mark of the lease that it was first sent to, as known then. No copy of it can be before that
     /// (S9, W6). A send that was refused doesn't count.
     look_back_to: Option<Offset>,
@@ -171,6 +182,17 @@ impl<T> Batch<'_, T> {
         self.writer.id
     }
 
+    /// See [`ParallelSenders::fence`].
+    pub fn fence(
+        &self,
+        ticket: Ticket,
+        clock: Option<Reading>,
+        now: Instant,
+    ) -> Result<Option<AppendFence>, Error> {
+        let requests = requests_in(&self.writer.records, self.writer.oldest, &self.places);
+        self.writer.parallel_senders.fence(requests, ticket, clock, now)
+    }
+
     pub fn frames(&self) -> impl Iterator<Item = (Header, &Bytes)> {
         self.places.clone().map(|place| {
             let record = &self.writer.records[(place - self.writer.oldest) as usize];
@@ -196,6 +218,16 @@ impl<T> Batch<'_, T> {
     }
 }
 
+/// The relayed requests of those records at `places` that are still outstanding.
+fn requests_in<'a, T>(
+    records: &'a VecDeque<OutstandingRecord<T>>,
+    oldest: u64,
+    places: &Range<u64>,
+) -> impl Iterator<Item = &'a RelayedRequest> + use<'a, T> {
+    let index = |place: u64| place.saturating_sub(oldest) as usize;
+    records.range(index(places.start)..index(places.end)).flat_map(|record| record.deadline.requests())
+}
+
 impl<T> Writer<T> {
     pub fn new(id: WriterId, chunk_size: ChunkSize) -> Self {
         Self {
@@ -215,6 +247,7 @@ impl<T> Writer<T> {
             lateness: Lateness::InTime,
             has_doubt_here: false,
             wire_bytes: 0,
+            parallel_senders: ParallelSenders::default(),
         }
     }
 
@@ -251,12 +284,12 @@ impl<T> Writer<T> {
         self.oldest < self.next_to_send
     }
 
-    pub fn push(&mut self, frame: Frame, deadlines: Deadlines, ack: T) {
+    pub fn push(&mut self, frame: Frame, deadline: Deadline, ack: T) {
         assert!(!self.has_given_up, "no record may follow one that its writer gave up on (S8)");
         let sequence = self.next_sequence;
         self.next_sequence = sequence + u64::from(frame.records());
         let record =
-            OutstandingRecord { frame, sequence, deadlines, look_back_to: None, may_be_stored: false, ack };
+            OutstandingRecord { frame, sequence, deadline, look_back_to: None, may_be_stored: false, ack };
         self.unsent_bytes += record.frame_bytes();
         self.records.push_back(record);
     }
@@ -276,12 +309,18 @@ impl<T> Writer<T> {
         }
         let first = self.next_to_send;
         let (mut bytes, mut first_new) = (0, first);
+        let mut requests = 0;
         let sendable = if mark.is_fresh { MAX_OUTSTANDING_RECORDS - (first - self.oldest) } else { 0 };
         let batch_bytes = if self.claim.is_some() { usize::MAX } else { config.batch_bytes };
         for record in self.records.range_mut((first - self.oldest) as usize..).take(sendable as usize) {
             if bytes > 0 && bytes + record.frame_bytes() > batch_bytes.min(self.request_bytes_max) {
                 break;
             }
+            // A claim's frames are all of one request.
+            if requests >= REQUESTS_MAX && self.claim.is_none() {
+                break;
+            }
+            requests += record.deadline.requests().len();
             bytes += record.frame_bytes();
             self.next_to_send += 1;
             match record.look_back_to {
@@ -302,6 +341,23 @@ impl<T> Writer<T> {
     /// it.
     pub fn awaits(&self, request_id: RequestId) -> bool {
         request_id.0 >= self.first_request_id
+    }
+
+    /// The primary has refused a request, since `sender` has reached it by another way (S25). Its reply follows.
+    pub fn handle_overtaken(&mut self, request_id: RequestId, sender: SenderId, now: Instant) {
+        // What follows a refused request is sent again with it, and would be refused for the same cause.
+        let Some(index) =
+            request_id.0.checked_sub(self.first_request_id).filter(|_| !self.has_failed_request)
+        else {
+            return;
+        };
+        let places = self.inflight[index as usize].places.start..self.outstanding().end;
+        self.parallel_senders.handle_overtaken(requests_in(&self.records, self.oldest, &places), sender, now);
+    }
+
+    /// Whether it will resend from its oldest record, once its requests have their replies.
+    pub fn has_failed_request(&self) -> bool {
+        self.has_failed_request
     }
 
     /// Records a reply. Replies take effect in the order of their requests, so that a writer's offsets only ever
@@ -434,11 +490,7 @@ impl<T> Writer<T> {
     /// Gives up on every outstanding record, if the oldest one's deadline satisfies `is_due`. The file then has a prefix of
     /// the writer's records, with no gap (S8).
     pub fn give_up(&mut self, is_due: impl Fn(Instant) -> bool, mut complete: impl FnMut(T, Outcome)) {
-        let Some(oldest) = self.records.front().filter(|record| is_due(record.deadlines.unsent)) else {
-            return;
-        };
-        let has_doubt = self.awaits_replies() || self.records.iter().any(|record| record.may_be_stored);
-        if has_doubt && !is_due(oldest.deadlines.in_doubt) {
+        if !self.records.front().is_some_and(|record| is_due(record.deadline.time())) {
             return;
         }
         self.has_given_up = true;

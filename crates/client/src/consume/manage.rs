@@ -75,7 +75,9 @@ impl NamedConsumer {
                     | ConsumerChange::OpenInSet { is_shared: true, .. },
                     Some(ConsumerState { is_shared: true, .. }),
                 ) if self.client.token_id().is_none() => Ok(state),
-                (ConsumerChange::Open { .. } | ConsumerChange::OpenInSet { .. }, _) if !is_seek => {
+                (ConsumerChange::Open { .. } | ConsumerChange::OpenInSet { .. }, _)
+                    if !is_seek && crate::relayed::current_request().is_none() =>
+                {
                     self.client.call(&request).await
                 }
                 (ConsumerChange::Open { .. } | ConsumerChange::OpenForGroup { .. }, _) | (_, Some(_)) => {

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch, IsSoleSender, RETRY_WINDOW};
+use protocol::messages::batches::{
+    Claim, ClaimBatch, FindBatchFile, FinishBatch, IsSoleSender, RETRY_WINDOW,
+};
+use protocol::messages::namespace::Opened;
 use protocol::messages::producers::{GetUptime, ProducerEpoch, RegisterProducer};
 use protocol::{Principal, Refusal, TokenId};
 use rpc::FairQueue;
@@ -78,6 +81,14 @@ impl Leader {
             Answer::Claim(claim) => Ok(claim),
             other => unreachable!("a claim was answered with {other:?}"),
         }
+    }
+
+    pub async fn find_batch_file(
+        self: Arc<Self>,
+        FindBatchFile(_, alias): FindBatchFile,
+        token: Option<TokenId>,
+    ) -> Result<Option<Opened>, Refusal> {
+        Ok(self.read(|catalog| catalog.file_of_batch(token, alias)).map(|(file, _)| self.opened(file)))
     }
 
     pub async fn is_sole_sender(

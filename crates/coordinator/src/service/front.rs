@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::level::{Feature, Level};
+use protocol::messages::fences::LeaderTime;
 use protocol::messages::held::Held;
 use protocol::messages::layout::Watch;
 use protocol::messages::namespace::Open;
@@ -78,9 +79,11 @@ impl Front {
         request: R,
         principal: Principal,
         retired: Option<u32>,
+        expiry: Option<LeaderTime>,
     ) -> Result<R::Reply, Refusal> {
         let is_shared = is_prompt_read(&request);
-        let relayed = Relayed { hop: Hop::ToLeader { principal, retired: retired.into() }, request };
+        let hop = Hop::ToLeader { principal, retired: retired.into() };
+        let relayed = Relayed { hop, request, expiry: expiry.into() };
         // The client may have heard of a new level before this member has.
         let Ok(encoded) = encode_at(self.identity.level(), &relayed) else {
             return Err((self.not_leader)());
@@ -114,14 +117,14 @@ impl Front {
     ) -> Result<Bytes, Refusal> {
         let leader = question.0.clone();
         let ordinary = async {
-            let relayed = Relayed { hop: hop.clone(), request: request.clone() };
+            let relayed = Relayed::new(hop.clone(), request.clone());
             Ok(encode(&self.send(&leader, relayed, principal).await?))
         };
         if !self.identity.level().has(Feature::Guides) {
             return ordinary.await;
         }
         let hold = |last: &Bytes| {
-            let relayed = Relayed { hop: hop.clone(), request: Held::new(request.clone(), &decode(last)) };
+            let relayed = Relayed::new(hop.clone(), Held::new(request.clone(), &decode(last)));
             let (front, leader) = (self.clone(), leader.clone());
             async move { Ok(encode(&front.send(&leader, relayed, principal).await?)) }
         };

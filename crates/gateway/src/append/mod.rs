@@ -13,7 +13,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use client::{Ack, Appender, Error, NewRecord, Offset, Opened};
+use client::{Ack, Appender, Error, NewRecord, Offset, Opened, RelayedRequest};
 use protocol::{FilePath, Fingerprint};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,7 @@ use self::numbered::NumberedBatch;
 use crate::Shared;
 use crate::batch::{self, Batch, Framing};
 use crate::failure::Failure;
+use crate::fence::Date;
 use crate::label::Label;
 use crate::quota::Claim;
 use crate::request::{Deadline, Parameters, Target};
@@ -110,7 +111,8 @@ impl FromRequestParts<Arc<Shared>> for Destination {
 
 pub async fn handle<D: Into<Destination>>(
     State(shared): State<Arc<Shared>>,
-    destination: D,
+    // The date is taken first, since checking a token may take long.
+    (date, destination): (Date, D),
     Admitted { session, deadline, request_claim }: Admitted,
     Extension(connection): Extension<ConnectionPermit>,
     Parameters(options): Parameters<Options>,
@@ -121,15 +123,34 @@ pub async fn handle<D: Into<Destination>>(
     batch::check_length_is_known(&headers)?;
     let label = Label::of(&headers)?;
     let attributes = Attributes::of(&options)?;
+    let sender = shipper::id(label.as_ref(), connection.peer, session.token);
+    let awaited = date.request(&shared, Some(sender), deadline);
     let mut batch = receive(&shared, &session, &headers, framing, body, deadline).await?;
+    let request = awaited.0.clone();
+    request.handle_more_read();
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
     let bucket = shipper::bucket(label.as_ref(), connection.peer);
     let writers = Writers { shared: shared.clone(), session, bucket };
     let opening = async {
-        let opened = open(&writers.session, &path, &options, &attributes, &batch.records).await?;
+        let numbered = label.as_ref().filter(|label| label.sequence.is_some());
+        let opened =
+            match (open(&writers.session, &path, &options, &attributes, &batch.records).await, numbered) {
+                (Err(refusal), Some(label)) if is_about_the_path(&refusal) => {
+                    let numbered = NumberedBatch {
+                        path: &path,
+                        label,
+                        attributes: &attributes,
+                        deadline,
+                        request: &request,
+                    };
+                    numbered.earlier_file(&writers.session.client, &batch.records, refusal).await?
+                }
+                (opened, _) => opened?,
+            };
         Ok::<_, Failure>((writers.of(&opened).await?, opened.lost_through))
     };
-    let (appender, lost_through) = deadline.run("asking the coordinators for the file", opening).await?;
+    let (appender, lost_through) =
+        deadline.run("asking the coordinators for the file", request.carry_out(opening)).await?;
     let limit = appender.max_record_bytes();
     if let Some(longest) = check_sizes(&batch.records, limit, options.oversized)? {
         appender.check(attributes.on(longest))?;
@@ -142,11 +163,16 @@ pub async fn handle<D: Into<Destination>>(
         let Batch { records, blank_lines, undecodable, claim } = batch;
         let appended = match label.as_ref().filter(|label| label.sequence.is_some()) {
             Some(label) => {
-                let batch =
-                    NumberedBatch { path: &path, lost_through, label, attributes: &attributes, deadline };
-                batch.append(&appender, &writers, records).await
+                let batch = NumberedBatch {
+                    path: &path,
+                    label,
+                    attributes: &attributes,
+                    deadline,
+                    request: &request,
+                };
+                batch.append(&appender, lost_through, &writers, records).await
             }
-            None => append_all(&appender, records, &attributes, deadline)
+            None => append_all(&appender, records, &attributes, deadline, &request)
                 .await
                 .map(|offsets| (offsets, false))
                 .map_err(partly_appended),
@@ -207,6 +233,11 @@ async fn open(
     Ok(session.client.open(path.as_str(), true).await?)
 }
 
+/// Whether the path has no file and can't get one, as when it is missing, is a directory, or would pass a quota on names.
+fn is_about_the_path(refusal: &Failure) -> bool {
+    [StatusCode::NOT_FOUND, StatusCode::CONFLICT, StatusCode::BAD_REQUEST].contains(&refusal.status)
+}
+
 async fn receive(
     shared: &Shared,
     session: &Session,
@@ -241,6 +272,7 @@ async fn append_all(
     records: Vec<Bytes>,
     attributes: &Attributes,
     deadline: Deadline,
+    request: &RelayedRequest,
 ) -> Result<Offsets, Failure> {
     let mut window = Window { offsets: vec![None; records.len()], runs: VecDeque::new(), failure: None };
     let limit = appender.max_record_bytes();
@@ -250,7 +282,7 @@ async fn append_all(
             next += 1;
             continue;
         }
-        match queue(appender, &records[next..], attributes, deadline).await {
+        match queue(appender, &records[next..], attributes, deadline, request).await {
             Ok((count, ack)) => {
                 window.push(next..next + count, ack, deadline).await;
                 next += count;
@@ -313,12 +345,13 @@ async fn queue(
     values: &[Bytes],
     attributes: &Attributes,
     deadline: Deadline,
+    request: &RelayedRequest,
 ) -> Result<(usize, Ack), Failure> {
     let last_chance = deadline.nearly_due();
     if runtime::now() >= last_chance {
         return Err(overdue(appender, deadline));
     }
-    if let Some(packed) = appender.fill_pack(values.iter().map(|it| attributes.on(it)), Some(deadline.at)) {
+    if let Some(packed) = appender.fill_pack(values.iter().map(|it| attributes.on(it)), Some(request)) {
         return Ok(packed);
     }
     let value = &values[0];
@@ -330,15 +363,16 @@ async fn queue(
             .map_err(|_| overdue(appender, deadline))?,
     };
     let queued =
-        reserved.and_then(|reservation| appender.submit(reservation, record, Some(value), Some(deadline.at)));
+        reserved.and_then(|reservation| appender.submit(reservation, record, Some(value), Some(request)));
     queued.map(|ack| (1, ack)).map_err(|cause| explain(cause, deadline))
 }
 
-/// But for a quota, an appender gives up for a transient cause only when a record times out.
+/// But for a quota, an appender gives up for a transient cause only when a record times out, or is fenced.
 fn explain(cause: Error, deadline: Deadline) -> Failure {
     match cause {
         Error::AppenderFailed(cause) => explain(*cause, deadline),
         Error::OverQuota(_) => cause.into(),
+        _ if cause == RelayedRequest::held_up() && runtime::now() < deadline.at => cause.into(),
         _ if cause.is_transient() => {
             deadline.missed(format_args!("appending this batch or one ahead of it: {cause}"))
         }

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::Opened;
+use client::{Opened, RelayedRequest};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{
@@ -129,6 +129,7 @@ impl Producers {
                     file,
                     key.binding,
                     id,
+                    context.sender(),
                 ),
             )?),
         };
@@ -176,6 +177,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
     let mut files = BTreeSet::new();
     let wants_response = request.acks != 0;
     let mut has_stale_batch = false;
+    let mut awaited = Awaited::default();
     for topic in &request.topic_data {
         // The name is copied, since a slice of the request would keep all its records in memory a second time.
         let name = TopicName(topic.name.to_string().into());
@@ -203,16 +205,22 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
                     partition.records.clone().unwrap_or_default(),
                 )
                 .await?;
-                // K3: nothing would show that such a batch had been retried elsewhere, and followed by later ones.
-                if context.may_have_been_overtaken && batch.producer.is_none() && wants_response {
+                // S25: a client that awaits answers loses nothing by connecting again, which dates its batches afresh.
+                if context.is_stale && batch.producer.is_none() && wants_response {
                     has_stale_batch = true;
                     return Err(ResponseError::NotLeaderOrFollower.into());
                 }
                 let records = batch.pack.records;
+                let sender = batch.producer.is_none().then(|| context.sender());
+                let request =
+                    RelayedRequest::new(&context.broker.registry.absences, sender, context.date, deadline);
+                if sender.is_some() && wants_response {
+                    awaited.0.push(request.clone());
+                }
                 let (answer, outcome) = oneshot::channel();
                 let submission = Submission {
                     batch,
-                    deadline,
+                    request,
                     answer,
                     failures: context.failures.clone(),
                     arrived_after: context.failures.mark(),
@@ -230,7 +238,7 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         topics.push((name, outcomes));
     }
     Ok(call.reply_if_any(async move {
-        let _memory = memory;
+        let _held = (memory, awaited);
         let response = respond(&context, topics).await;
         if has_stale_batch {
             return Err(Hangup::overtaken());
@@ -241,6 +249,16 @@ pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
         }
         Ok(wants_response.then_some(response))
     }))
+}
+
+/// Batches that end with their connection. Their client will send them again, and nothing would show those to be retries (S25).
+#[derive(Default)]
+struct Awaited(Vec<RelayedRequest>);
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.0.iter().for_each(RelayedRequest::end);
+    }
 }
 
 /// Nothing is decompressed for a token that may not append.

@@ -9,13 +9,14 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter, ReadOptions, Start};
+use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter, ReadOptions, RelayedRequest, Start};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
 use protocol::level::Added;
+use protocol::messages::fences::SenderId;
 use protocol::messages::kafka_batches::{FindBatches, KafkaProducer, LATEST_BATCHES, NumberedBatch};
 use protocol::{RecordNumber, Sequence, WriterId};
-use runtime::{Backoff, Instant};
+use runtime::Backoff;
 use tokio::sync::{mpsc, oneshot};
 
 use super::batch::{Batch, Claim, ProducerId};
@@ -34,7 +35,7 @@ const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// A batch that has yet to be answered.
 pub struct Submission {
     pub batch: Batch,
-    pub deadline: Instant,
+    pub request: RelayedRequest,
     pub answer: oneshot::Sender<Outcome>,
     /// Those of its connection.
     pub failures: Arc<Failures>,
@@ -80,6 +81,7 @@ pub struct Producer {
     file: Opened,
     binding: Binding,
     id: Option<ProducerId>,
+    sender: SenderId,
     writer: WriterId,
     /// For a client that isn't idempotent, the gateway is the producer, and this is its next batch's claim.
     own_claim: Option<Claim>,
@@ -99,10 +101,12 @@ impl Producer {
         file: Opened,
         binding: Binding,
         id: Option<ProducerId>,
+        sender: SenderId,
     ) -> Self {
         Self {
             id,
-            writer: id.map_or_else(|| WriterId(runtime::random()), |id| id.as_writer_in(binding.range)),
+            sender,
+            writer: id.map_or_else(|| new_writer_for(sender), |id| id.as_writer_in(binding.range)),
             client,
             topics,
             file,
@@ -164,7 +168,7 @@ impl Producer {
         while let Some(session) = &mut self.session
             && let Some(next) = self.unanswered.get(session.in_flight.len())
         {
-            let Submission { batch, deadline, answer, .. } = &next.submission;
+            let Submission { batch, request, answer, .. } = &next.submission;
             let sequence = self.sequences.extend(next.claim);
             let is_abandoned = self.own_claim.is_none() && answer.is_closed();
             let lease = session.lease.id();
@@ -213,8 +217,7 @@ impl Producer {
             }
             self.sequences.handle_sent(sequence, batch.pack.records);
             let writer = session.writer.get_or_insert_with(|| session.lease.writer(self.writer, sequence));
-            let appending =
-                writer.append(batch.pack, batch.payload.clone(), batch.payload_checksum, *deadline);
+            let appending = writer.append(batch.pack, batch.payload.clone(), batch.payload_checksum, request);
             session.in_flight.push_back((sequence, Box::pin(appending)));
             self.unanswered[session.in_flight.len() - 1].was_sent = true;
         }
@@ -232,7 +235,7 @@ impl Producer {
 
     /// Tries until the oldest batch's deadline, and then gives up on them all.
     async fn begin_session(&mut self) {
-        let deadline = self.unanswered[0].submission.deadline;
+        let deadline = self.unanswered[0].submission.request.deadline();
         let mut cause = "the partition's lease didn't settle, or its primary didn't answer".to_owned();
         while runtime::now() < deadline {
             match runtime::timeout_at(deadline, self.try_session()).await {
@@ -267,7 +270,7 @@ impl Producer {
             runtime::sleep(Backoff::new(BACKOFF_MIN, BACKOFF_MAX).delay(failures)).await;
         }
         self.attempts = self.attempts.saturating_add(1);
-        let bucket = Bucket::of(&self.writer.0.to_le_bytes());
+        let bucket = bucket_of(self.writer.0);
         let Some(lease) = self.client.pin_lease(&self.file, bucket).await? else { return Ok(None) };
         let from = self.unanswered.iter().map(|it| self.sequences.extend(it.claim)).min().unwrap_or_default();
         let producer =
@@ -394,9 +397,20 @@ impl Producer {
                 self.file.clone(),
                 self.binding.clone(),
                 None,
+                self.sender,
             );
         }
     }
+}
+
+fn bucket_of(id: u64) -> Bucket {
+    Bucket::of(&id.to_le_bytes())
+}
+
+/// A client's batches keep to one lease of a wide file through every connection, so that its primary sees any overtaking (S25).
+fn new_writer_for(sender: SenderId) -> WriterId {
+    let mut ids = std::iter::successors(Some(runtime::random()), |id| Some(id.wrapping_add(1)));
+    WriterId(ids.find(|id| bucket_of(*id) == bucket_of(sender.0)).expect("the ids don't end"))
 }
 
 impl Session {

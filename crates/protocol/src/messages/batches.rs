@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::namespace::Opened;
 use super::producers::{BadEpoch, ProducerEpoch};
 use super::width::Bucket;
 use crate::level::{Added, Hint, Since};
@@ -13,6 +14,7 @@ use crate::{FileId, Fingerprint, Offset, Rights, Sequence, Version, WriterId};
 requests! {
     221: ClaimBatch => Claim, |it| File(Rights::APPEND, it.batch.file), repeatable "a copy has the same first record, and changes nothing", cancellable true;
     222: FinishBatch => bool, |it| File(Rights::APPEND, it.batch.file), repeatable "it names its claim, which ends only once", cancellable true;
+    1001: FindBatchFile => Option<Opened>, |_| Somewhere(Rights::APPEND), reads 0;
     215: IsSoleSender => bool, |it| File(Rights::APPEND, it.batch.file), reads 0;
 }
 
@@ -86,7 +88,7 @@ pub enum Untraceable {
     )]
     Trimmed,
     #[error(
-        "the coordinators have lost their latest history, which ended this epoch; get a new one for new batches. This \
+        "the coordinators have lost their latest history, which ended this epoch. This \
          batch's records may have been sent before the loss"
     )]
     LostEpoch,
@@ -96,6 +98,10 @@ pub enum Untraceable {
     )]
     LostHistory,
 }
+
+/// Asks which file a batch was first sent to, by its [alias](ClaimBatch::alias), for a retry whose path has no file now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindBatchFile(pub Added<4>, pub Fingerprint);
 
 /// A part's first sender has stored none of it, and has come to a later lease than its bound is in. The reply is whether no
 /// lease before that one has the part or will ever take it, which spares a search at every hand-over.

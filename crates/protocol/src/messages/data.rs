@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
+use super::fences::{AppendFence, LeaseTime};
 use crate::level::Hint;
 use crate::{
     Access, ChunkDigest, DiskId, Handle, Incarnation, LeaseId, Offset, Request, Rights, Sequence, Version,
@@ -41,6 +42,8 @@ pub struct Append {
     pub writer: WriterId,
     /// The writer has its answer for everything before this, or has given up on it (S8).
     pub oldest_outstanding: Sequence,
+    /// Only a gateway's appends have one (S25).
+    pub fence: Hint<4, Option<Box<AppendFence>>>,
 }
 
 /// Every record of the request is synced on three disks (S5).
@@ -54,6 +57,8 @@ pub struct Appended {
     pub commit_tag: u64,
     /// For each frame, how many of the lease's records come before it (T4). It is empty at level 0.
     pub ordinals: Hint<1, Vec<u64>>,
+    /// The primary's clock, once its lease has had an append with a fence.
+    pub clock: Hint<4, Option<LeaseTime>>,
 }
 
 /// Reads part of a replica that is at exactly `version` (S14). The reply's payload is the raw bytes, for the

@@ -33,6 +33,7 @@
 //! | [`quotas`] | operator | coordinator | 780… |
 //! | [`upgrade`] | anyone | any node | 790… |
 //! | [`members`] | operator | coordinator | 800… |
+//! | [`fences`] | gateway | coordinator | 1000 |
 //! | [`held`] | follower or chunkserver, for its clients | leader | 5,000 more than the request's own |
 //! | [`relay`] | client | follower, and on to the leader | 10,000 more than the request's own |
 //! | [`guides`] | chunkserver, for its clients | leader | 20,000 more than the request's own |
@@ -93,6 +94,7 @@ pub mod chunkserver_control;
 pub mod coding;
 pub mod consumers;
 pub mod data;
+pub mod fences;
 pub mod guides;
 pub mod heartbeat;
 pub mod held;
@@ -155,6 +157,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     consumers::visit(visitor);
     set_consumers::visit(visitor);
     data::visit(visitor);
+    fences::visit(visitor);
     visitor.visit::<data::Read>();
     visitor.visit::<data::Tail>();
     guides::visit(visitor);

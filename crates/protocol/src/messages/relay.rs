@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::level::Hint;
+use super::fences::LeaderTime;
+use crate::level::{Added, Hint, Since};
 use crate::{Access, Addr, Principal, Request};
 
 /// What a [`Relayed`] request adds to the number of its method.
@@ -15,6 +16,15 @@ pub const RELAYED_METHOD_BASE: u16 = 10_000;
 pub struct Relayed<R> {
     pub hop: Hop,
     pub request: R,
+    /// The leader refuses it from then on. Only a gateway's changes have one (S25).
+    pub expiry: Since<4, Option<LeaderTime>>,
+}
+
+impl<R> Relayed<R> {
+    /// One that doesn't expire.
+    pub fn new(hop: Hop, request: R) -> Self {
+        Self { hop, request, expiry: Since(None) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +38,8 @@ pub enum Hop {
         /// How many of the token's secrets the follower knew to be retired. The leader can't check the secret itself.
         retired: Hint<3, Option<u32>>,
     },
+    /// From a client to the member that it takes for the leader, only so that the request can have an expiry.
+    Direct(Added<4>),
 }
 
 /// Whether a follower may relay the request.
@@ -56,7 +68,7 @@ impl<R: Request> Request for Relayed<R> {
 
     fn access(&self) -> Access<'_> {
         match self.hop {
-            Hop::ToFollower { .. } if can_be_relayed(&self.request) => self.request.access(),
+            Hop::ToFollower { .. } | Hop::Direct(_) if can_be_relayed(&self.request) => self.request.access(),
             _ => Access::Coordinator,
         }
     }
@@ -67,7 +79,7 @@ impl<R: Request> Request for Relayed<R> {
 
     fn relayed_for(&self) -> Option<Principal> {
         match self.hop {
-            Hop::ToFollower { .. } => None,
+            Hop::ToFollower { .. } | Hop::Direct(_) => None,
             Hop::ToLeader { principal, .. } => Some(principal),
         }
     }

@@ -10,7 +10,7 @@ use tallyfs_protocol::messages::{
     namespace, places, replication, set_consumers, tokens, width,
 };
 use tallyfs_protocol::wire::{
-    BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
+    BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_at, decode_message,
 };
 use tallyfs_protocol::{
     ChunkSize, ClusterId, FileId, FilePath, LeaseId, Offset, Refusal, Request, Sequence, Version, WriterId,
@@ -47,7 +47,8 @@ fn a_bad_hello_says_what_is_wrong_with_it() {
 #[test]
 fn a_request_is_laid_out_as_documented() {
     let lease = LeaseId { file: FileId(7), version: Version(2) };
-    let append = data::Append { lease, writer: WriterId(300), oldest_outstanding: Sequence(5) };
+    let append =
+        data::Append { lease, writer: WriterId(300), oldest_outstanding: Sequence(5), fence: None.into() };
     let mut out = BytesMut::from("earlier");
     Envelope::write_at(Level(0), &mut out, 1, data::Append::METHOD, &append, 41).unwrap();
     let bytes = out.strip_prefix(b"earlier").unwrap();
@@ -58,7 +59,7 @@ fn a_request_is_laid_out_as_documented() {
         (Envelope::decode(bytes.first_chunk().unwrap()), Envelope::verify(bytes)),
         (Ok(envelope), Ok(()))
     );
-    assert_eq!(decode_message(&bytes[Envelope::BYTES..]), Ok(append));
+    assert_eq!(decode_at(Level(0), &bytes[Envelope::BYTES..]), Ok(append));
 }
 
 #[test]
@@ -69,8 +70,9 @@ fn a_reply_is_laid_out_as_documented() {
         commit: Offset(255),
         commit_tag: 7,
         ordinals: vec![0, 3].into(),
+        clock: None.into(),
     };
-    assert_eq!(reply("00 02 00 8001 ff01 07 02 00 03"), Ok(Ok(appended)));
+    assert_eq!(reply("00 02 00 8001 ff01 07 02 00 03 00"), Ok(Ok(appended)));
     assert_eq!(reply("01 00"), Ok(Err(Refusal::InDoubt)));
     assert_eq!(reply("01 01 02 6e6f"), Ok(Err(Refusal::Invalid("no".to_owned()))));
     assert_eq!(reply("01 0d"), Ok(Err(Refusal::NoLease)));
@@ -99,7 +101,7 @@ fn lengths_are_bounded() {
 
 #[test]
 fn a_message_is_taken_whole_or_not_at_all() {
-    for text in ["", "07 02 ac02", "07 02 ac02 05 00"] {
+    for text in ["", "07 02 ac02", "07 02 ac02 05 00 00"] {
         assert_eq!(decode_message::<data::Append>(&hex(text)), Err(BadWire::Malformed));
     }
     assert_eq!(decode_message::<Result<(), Refusal>>(&[]), Err(BadWire::Malformed), "silence isn't success");

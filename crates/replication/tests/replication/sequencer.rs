@@ -79,7 +79,8 @@ fn a_fresh_record_does_not_keep_the_repeats_that_came_with_it_in_memory() {
 #[test]
 fn a_resend_whose_bound_is_within_the_lease_is_stored_as_a_first_copy() {
     let mut sequencer = sequencer(9, &Config::default());
-    let request = Append { lease: LEASE, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let request =
+        Append { lease: LEASE, writer: WriterId(1), oldest_outstanding: Sequence(0), fence: None.into() };
     let kind = Kind::Resent { look_back_to: Offset(0) };
     let header = Header { kind, ..Header::record(request.writer, Sequence(0), b"x") };
     let frame = BytesMut::from_iter(header.encode().into_iter().chain(*b"x"));
@@ -216,8 +217,12 @@ fn a_chunk_takes_no_more_kafka_producers_than_a_holder_can_list() {
     let mut sequencer =
         Sequencer::new(&lease(1), size, FrameKey::derive(&protocol::Secret::draw(|| 0)), config);
     let send = |sequencer: &mut Sequencer, writer, sequence| {
-        let request =
-            Append { lease: LEASE, writer: WriterId(writer), oldest_outstanding: Sequence(sequence) };
+        let request = Append {
+            lease: LEASE,
+            writer: WriterId(writer),
+            oldest_outstanding: Sequence(sequence),
+            fence: None.into(),
+        };
         let pack = frame::Pack { codec: frame::Codec::None, records: 1, appended_bytes: 1, is_kafka: true };
         let frame =
             [&Header::of(request.writer, Sequence(sequence), Some(pack), b"x").encode()[..], b"x"].concat();

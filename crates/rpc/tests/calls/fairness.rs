@@ -180,6 +180,7 @@ fn a_flood_of_ready_requests_is_overtaken_by_other_principals() {
                 &Relayed {
                     hop: Hop::ToLeader { principal, retired: None.into() },
                     request: Stat { path: FilePath::root() },
+                    expiry: None.into(),
                 },
                 &[],
             )

@@ -70,6 +70,7 @@ impl InOrder<Append> for Service {
             commit: Offset(0),
             commit_tag: 0,
             ordinals: Default::default(),
+            clock: None.into(),
         }));
     }
 }
@@ -205,6 +206,7 @@ fn a_flood_of_payloads_waits_in_its_senders_and_none_is_cut_off() {
 fn files_that_are_flooded_and_stuck_leave_room_for_a_quiet_file_of_the_same_principal() {
     with_node(Limits::default(), async |_, _| {
         let append = |file| Append {
+            fence: None.into(),
             lease: LeaseId { file: FileId(file), version: Version(1) },
             writer: WriterId(1),
             oldest_outstanding: Sequence(0),

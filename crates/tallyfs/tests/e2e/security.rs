@@ -216,7 +216,7 @@ fn every_chunkserver_refuses_a_missing_expired_revoked_forged_or_wrongly_scoped_
     let read = Read { disk: chunk.holders[0].disk, handle, version, position: 0, length: 100 };
     let lease = secured.lease(&good).id;
     let tail = Tail { lease, from: Offset(0), max_bytes: 0, wait: false };
-    let append = Append { lease, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let append = Append { lease, writer: WriterId(1), oldest_outstanding: Sequence(0), fence: None.into() };
     let ask = |authorization: &Authorization| {
         let (kind, who) = (Kind::Chunkserver, || nobody(&good));
         [
@@ -524,7 +524,7 @@ fn a_token_that_sends_another_writers_id_hides_none_of_its_records() {
     let frame = [&Header::record(writer, sequence, b"forged").encode()[..], b"forged"].concat().into();
     eventually("the forgery is appended", || {
         let lease = secured.lease(&forger);
-        let request = Append { lease: lease.id, writer, oldest_outstanding: sequence };
+        let request = Append { lease: lease.id, writer, oldest_outstanding: sequence, fence: None.into() };
         let request = Shown(request, Authorization::FileToken(secured.file_token(&forger, FILE)));
         secured.tokio.block_on(async {
             let connection =

@@ -302,7 +302,11 @@ fn a_gateway_keeps_each_shippers_batches_in_order_and_spreads_its_shippers() {
     let producers = (0..12).map(|nth| Some(format!("shipper-{nth}"))).chain([None]).collect::<Vec<_>>();
     for batch in 0..6 {
         for producer in &producers {
-            let label = |name| format!("Tallyfs-Producer: {name}\r\nTallyfs-Sequence: {batch}\r\n");
+            let label = |name| {
+                format!(
+                    "Tallyfs-Producer: {name}\r\nTallyfs-Sequence: {batch}\r\nTallyfs-Sequence-Never-Restarts: true\r\n"
+                )
+            };
             let headers = producer.as_ref().map(label).unwrap_or_default();
             let record = format!("{} {batch}", producer.as_deref().unwrap_or("unnamed"));
             http(gateway.trim_start_matches("http://"), "POST /v1/files/web", &headers, &record);

@@ -35,7 +35,7 @@ const QUERIES: [&str; 7] = [
     "create=false",
     "oversized=refuse",
 ];
-const LABEL: &str = "Tallyfs-Producer: w\r\nTallyfs-Sequence: 1\r\nAuthorization: Bearer tfs1_AAAA\r\n";
+const LABEL: &str = "Tallyfs-Producer: w\r\nTallyfs-Sequence: 1\r\nTallyfs-Sequence-Never-Restarts: true\r\nAuthorization: Bearer tfs1_AAAA\r\n";
 
 struct Running {
     runtime: Runtime,

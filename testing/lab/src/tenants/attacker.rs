@@ -213,7 +213,7 @@ impl Sender {
         let leader = &leader.lock().clone();
         let pool = &pools[self.index % CONNECTIONS].0;
         let outcome = if *route == Route::ThroughFollowers && can_be_relayed(&request) {
-            let relayed = Relayed { hop: Hop::ToFollower { leader: leader.clone() }, request };
+            let relayed = Relayed::new(Hop::ToFollower { leader: leader.clone() }, request);
             let followers: Vec<_> = members.iter().filter(|it| *it != leader).collect();
             pool.get(followers[self.index % followers.len()]).send(&relayed, &[]).await
         } else {

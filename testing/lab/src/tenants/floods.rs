@@ -350,7 +350,7 @@ pub fn all() -> Result<Vec<Flood>> {
         Append => {
             let (lease, writer) = (lease(it), WriterId(runtime::random()));
             let frame = [&Header::record(writer, Sequence(0), b"x").encode()[..], b"x"].concat();
-            let append = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+            let append = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0), fence: None.into() };
             it.call_server(&lease.primary().addr, append, &[frame.into()]).await
         };
         Tail => {

@@ -140,7 +140,7 @@ impl Attacker {
         for (sequence, kind) in (first.0..).map(Sequence).zip(kinds) {
             self.cluster.note_append(file, stored_as, sequence, data.clone());
             let header = Header { kind, ..Header::record(writer, sequence, &data) };
-            let append = Append { lease: lease.id, writer, oldest_outstanding: first };
+            let append = Append { lease: lease.id, writer, oldest_outstanding: first, fence: None.into() };
             socket.send(&append, &[&header.encode()[..], &data].concat()).await?;
         }
         sleep(Duration::from_secs(1)).await;
@@ -207,7 +207,7 @@ impl Attacker {
     async fn leave_payloads_unfinished(&self) -> Result<(), Error> {
         let (random, writer) = (self.cluster.random(), WriterId(runtime::random()));
         let lease = self.queues.lease(self.victim.id).await?;
-        let append = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+        let append = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0), fence: None.into() };
         let payload_bytes = *random.pick(&[MAX_APPEND_BYTES, self.cluster.chunk_size().bytes() as usize]);
         let stall = async |_| {
             let mut socket = self.to_chunkserver(&self.queues, &lease.primary().addr, self.victim.id).await?;

@@ -104,7 +104,8 @@ impl Attacker {
                     let kind =
                         *random.pick(&[Kind::Record, Kind::Resent { look_back_to: Offset(extreme(random)) }]);
                     let header = Header { kind, ..Header::record(writer, sequence, b"x") };
-                    let append = Append { lease: id, writer, oldest_outstanding: sequence };
+                    let append =
+                        Append { lease: id, writer, oldest_outstanding: sequence, fence: None.into() };
                     primary.send(&mutated(random, append), &[&header.encode()[..], b"x"].concat()).await
                 }
             }?;

@@ -48,7 +48,8 @@ impl Attacker {
                 let look_back_to = Offset(random.below(2 * end) as u64);
                 let kind = *random.pick(&[Kind::Record, Kind::Resent { look_back_to }]);
                 let header = Header { kind, ..Header::record(writer, sequence, b"w") };
-                let append = Append { lease: lease.id, writer, oldest_outstanding: first };
+                let append =
+                    Append { lease: lease.id, writer, oldest_outstanding: first, fence: None.into() };
                 socket.send(&append, &[&header.encode()[..], b"w"].concat()).await?;
             }
             while runtime::timeout(Duration::from_millis(100), reader.next()).await.is_ok_and(|it| it.is_ok())

@@ -142,7 +142,7 @@ async fn appends_late(cluster: &Cluster, is_revoked: bool) -> bool {
     let file_token = client.call(&GetFileToken { token, file }).await.unwrap().file_token;
     let lease = cluster.lease(file).unwrap();
     let frame = [&Header::record(writer, Sequence(0), b"late").encode()[..], b"late"].concat();
-    let request = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+    let request = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0), fence: None.into() };
 
     let mut stream = connect(&lease.primary().addr).await;
     begin(&mut stream, &request, Authorization::FileToken(file_token), frame.len()).await;

@@ -93,7 +93,7 @@ fn a_token_gains_no_rights_by_being_relayed_or_by_posing_as_a_follower() {
         let client = cluster.client_of(cluster.create_token(Rights::READ, "/logs").await);
         let as_follower = Hop::ToLeader { principal: Principal::Role(Role::Operator), retired: None.into() };
         for hop in [Hop::ToFollower { leader: cluster.leader().addr.clone() }, as_follower] {
-            let outcome = client.call(&Relayed { hop, request: Status }).await;
+            let outcome = client.call(&Relayed::new(hop, Status)).await;
             assert!(matches!(outcome, Err(Error::Forbidden(_))), "{outcome:?}");
         }
     });

@@ -99,7 +99,12 @@ fn a_primary_paused_under_500_appenders_does_not_become_a_second_writer() {
         let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
         cluster.world.network().partition(std::slice::from_ref(&primary.machine), &coordinators);
         let stale = Connection::open(primary.addr.clone(), Identity::client());
-        let append = Append { lease: old.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+        let append = Append {
+            lease: old.id,
+            writer: WriterId(1),
+            oldest_outstanding: Sequence(0),
+            fence: None.into(),
+        };
         let frame = [&Header::record(WriterId(1), Sequence(0), b"stale").encode()[..], b"stale"].concat();
         let appended = stale.send(&append, &[frame.into()]);
         let end_of_file =

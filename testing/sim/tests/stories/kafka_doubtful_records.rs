@@ -74,7 +74,12 @@ fn one_seek_passes_all_the_packs_that_a_writer_resent() {
                 }
                 let (pack, payload) = builder.finish(Compression::default());
                 let header = Header { kind, ..Header::of(WRITER, Sequence(first), Some(pack), &payload) };
-                let request = Append { lease: lease.id, writer: WRITER, oldest_outstanding: Sequence(first) };
+                let request = Append {
+                    lease: lease.id,
+                    writer: WRITER,
+                    oldest_outstanding: Sequence(first),
+                    fence: None.into(),
+                };
                 let primary = rpc::Connection::open(lease.primary().addr.clone(), rpc::Identity::client());
                 primary.send(&request, &[header.encode().to_vec().into(), payload]).await.unwrap();
             }

@@ -151,7 +151,11 @@ fn a_record_that_was_held_up_is_not_stored_behind_those_of_its_appenders_success
                 let record = client::NewRecord::of(b"b");
                 let (room, deadline) =
                     (appender.reserve(record).await.unwrap(), runtime::now() + story::SECOND / 100);
-                appender.submit(room, record, None, Some(deadline)).unwrap().await.unwrap_err();
+                appender
+                    .submit(room, record, None, Some(&client::RelayedRequest::until(deadline)))
+                    .unwrap()
+                    .await
+                    .unwrap_err();
                 appender
             });
             let closed = closed.await.unwrap();

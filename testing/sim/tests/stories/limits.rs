@@ -100,7 +100,8 @@ fn appends_that_store_nothing_are_no_demand() {
             let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
             let (writer, record) = (WriterId(1), Bytes::from(vec![1; 10_000]));
             cluster.note_append(file, writer, Sequence(0), record.clone());
-            let request = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+            let request =
+                Append { lease: lease.id, writer, oldest_outstanding: Sequence(0), fence: None.into() };
             let header = Header::record(writer, Sequence(sequence), &record).encode();
             let frame = [Bytes::copy_from_slice(&header), record];
             for _ in 0..100 {

@@ -52,6 +52,7 @@ mod kafka_uncommitted;
 mod kafka_wide_trims;
 mod known_faults;
 mod late_changes;
+mod late_requests;
 mod late_starts;
 mod leaps;
 mod limits;

@@ -100,7 +100,7 @@ fn the_leader_takes_no_relayed_call_from_a_follower_that_has_missed_a_retirement
             Client::with_credentials([cluster.leader().addr.clone()], Default::default(), credentials);
         for known in [0, 1] {
             let hop = Hop::ToLeader { principal: Principal::Token(token), retired: Some(known).into() };
-            let outcome = follower.call(&Relayed { hop, request: Stat { path: FilePath::root() } }).await;
+            let outcome = follower.call(&Relayed::new(hop, Stat { path: FilePath::root() })).await;
             assert_eq!(outcome.is_ok(), known == 1, "{outcome:?}");
         }
     });

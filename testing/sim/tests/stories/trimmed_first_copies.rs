@@ -281,6 +281,7 @@ fn a_false_resend_stops_no_reader_of_a_trimmed_file() {
             lease: lease.id,
             writer: WRITER,
             oldest_outstanding: sequence,
+            fence: None.into(),
         };
         let primary = rpc::Connection::open(lease.primary().addr.clone(), rpc::Identity::client());
         assert!(

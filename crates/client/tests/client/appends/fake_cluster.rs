@@ -223,6 +223,7 @@ impl Script {
                 commit: Offset(start + lease.frames.len() as u64),
                 commit_tag: 0,
                 ordinals: Default::default(),
+                clock: None.into(),
             },
             lease.reply_delay,
         ))

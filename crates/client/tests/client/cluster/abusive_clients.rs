@@ -22,8 +22,12 @@ fn writers_that_fall_silent_in_mid_record_hold_up_no_other() {
         append(&appender, 1).await;
         let chunk = cluster.client.locate(FILE).await.unwrap().pop().unwrap();
         let mut bytes = BytesMut::from(&Hello { cluster: None }.encode()[..]);
-        let request =
-            Append { lease: chunk.handle.lease, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+        let request = Append {
+            lease: chunk.handle.lease,
+            writer: WriterId(1),
+            oldest_outstanding: Sequence(0),
+            fence: None.into(),
+        };
         Envelope::write(&mut bytes, 1, Append::METHOD, &request, 256 << 10);
         bytes.extend([0; 1400]);
         let silent = (0..500).map(async |_| {

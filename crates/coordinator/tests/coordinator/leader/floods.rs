@@ -48,7 +48,7 @@ impl Cluster {
                     };
                     let hop = Hop::ToFollower { leader: leader.clone() };
                     let reply = match through {
-                        Some(_) => connection.send(&Relayed { hop, request }, &[]).await,
+                        Some(_) => connection.send(&Relayed::new(hop, request), &[]).await,
                         None => connection.send(&request, &[]).await,
                     };
                     assert!(!connection.is_closed());

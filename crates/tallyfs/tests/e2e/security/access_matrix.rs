@@ -206,7 +206,7 @@ impl Sweep<'_> {
         // Members answer these themselves, so there is nothing to relay.
         let has_relay = !is_for_chunkservers
             && !matches!(R::METHOD, 540 | 790 | 791 | 794 | 795 | 800..=803 | 806 | 808 | 809 | 900..5000 | 6000..);
-        let relayed = |hop| Relayed { hop, request: request.clone() };
+        let relayed = |hop| Relayed::new(hop, request.clone());
 
         if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {
             if has_relay && !is_allowed {

@@ -224,7 +224,12 @@ impl Attacker {
 }
 
 fn first_append(lease: &Lease, rng: &mut load::Rng) -> Append {
-    Append { lease: lease.id, writer: WriterId(rng.random()), oldest_outstanding: Sequence(0) }
+    Append {
+        lease: lease.id,
+        writer: WriterId(rng.random()),
+        oldest_outstanding: Sequence(0),
+        fence: None.into(),
+    }
 }
 
 /// Sends as much of what is queued as the node will take, reads nothing, and hangs up after `time`.

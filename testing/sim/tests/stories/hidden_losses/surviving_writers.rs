@@ -156,7 +156,8 @@ fn a_forged_or_replayed_commit_mark_holds_up_no_seal() {
 
 /// Asks a primary for its commit mark, as any writer may.
 async fn tagged_commit(lease: &Lease) -> TaggedCommit {
-    let request = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let request =
+        Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0), fence: None.into() };
     let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
     let reply = primary.call(&request, SECOND).await.unwrap();
     TaggedCommit { mark: reply.commit, tag: reply.commit_tag }

@@ -75,7 +75,8 @@ fn end_of_file(lease: &Lease) -> Tail {
 async fn append_by_hand(cluster: &Cluster, lease: &Lease) -> Pending<Append> {
     cluster.note_append(lease.id.file, WriterId(1), Sequence(0), "late".into());
     let writer = Connection::open(lease.primary().addr.clone(), Identity::client());
-    let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let append =
+        Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0), fence: None.into() };
     let frame = [&Header::record(WriterId(1), Sequence(0), b"late").encode()[..], b"late"].concat();
     let appended = writer.send(&append, &[frame.into()]);
     sleep(SECOND / 10).await;
@@ -226,7 +227,8 @@ fn send_frames(writer: &Connection, lease: &Lease, frames: &[(u64, Kind)]) -> im
         let header = Header { kind, ..Header::record(WriterId(1), Sequence(sequence), b"late") };
         [&header.encode()[..], b"late"].concat()
     };
-    let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let append =
+        Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0), fence: None.into() };
     writer.send(&append, &[frames.iter().flat_map(encode).collect::<Vec<_>>().into()])
 }
 

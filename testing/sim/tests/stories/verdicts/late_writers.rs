@@ -99,7 +99,8 @@ fn a_token_finds_only_its_own_writers_records() {
         let file_token = owner.call(&GetFileToken { token, file }).await.unwrap().file_token;
         let lease = open_lease(cluster, &owner).await;
         let frame = [&Header::record(WRITER, Sequence(0), &record(0)).encode()[..], &record(0)].concat();
-        let append = Append { lease: lease.id, writer: WRITER, oldest_outstanding: Sequence(0) };
+        let append =
+            Append { lease: lease.id, writer: WRITER, oldest_outstanding: Sequence(0), fence: None.into() };
         let mut stream = connect(&lease.primary().addr).await;
         begin(&mut stream, &append, Authorization::FileToken(file_token), frame.len()).await;
         stream.writer.write_all(&frame).await.unwrap();

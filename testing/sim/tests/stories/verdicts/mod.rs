@@ -71,7 +71,7 @@ pub async fn store_frames(
         bytes.extend(&data);
         cluster.note_append(lease.id.file, writer, Sequence(sequence), data.into());
     }
-    let request = Append { lease: lease.id, writer, oldest_outstanding: first.unwrap() };
+    let request = Append { lease: lease.id, writer, oldest_outstanding: first.unwrap(), fence: None.into() };
     let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
     primary.send(&request, &[bytes.into()]).await.unwrap().0.offsets
 }

@@ -166,7 +166,7 @@ fn a_reader_by_number_doubts_no_resend_for_a_record_that_was_put_back() {
         let (writer, data) = (WriterId(1), record(b'r'));
         let kind = Kind::Resent { look_back_to: Offset(0) };
         let header = Header { kind, ..Header::record(writer, Sequence(0), &data) };
-        let resend = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+        let resend = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0), fence: None.into() };
         let primary = rpc::Connection::open(lease.primary().addr.clone(), rpc::Identity::client());
         primary.send(&resend, &[[&header.encode()[..], &data].concat().into()]).await.unwrap();
 
